@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+// printf prints a line of the result. Write errors stick to a.stdout, and Run reports them.
+func (a *app) printf(format string, args ...any) {
+	_, _ = a.stdout.WriteString(text.Message(fmt.Sprintf(format, args...)) + "\n")
+}
+
+// notef prints a line for the person at the terminal, after the result so far.
+func (a *app) notef(format string, args ...any) {
+	_ = a.stdout.Flush()
+	_, _ = fmt.Fprintln(a.stderr, text.Message(fmt.Sprintf(format, args...)))
+}
+
+// printJSON prints v on one line.
+func (a *app) printJSON(v any) error {
+	enc := json.NewEncoder(a.stdout)
+	enc.SetEscapeHTML(false)
+	return enc.Encode(v)
+}
+
+// table prints aligned columns. It holds its rows until flush.
+type table struct{ w *tabwriter.Writer }
+
+func (a *app) table(header ...any) table {
+	t := table{tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)}
+	if len(header) > 0 {
+		t.row(header...)
+	}
+	return t
+}
+
+func (t table) row(cells ...any) {
+	shown := make([]string, len(cells))
+	for i, c := range cells {
+		shown[i] = strings.ReplaceAll(text.Message(fmt.Sprint(c)), "\n", `\n`)
+	}
+	_, _ = fmt.Fprintln(t.w, strings.TrimRight(strings.Join(shown, "\t"), "\t"))
+}
+
+func (t table) flush() { _ = t.w.Flush() }

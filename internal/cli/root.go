@@ -1,0 +1,123 @@
+// Package cli is the ebb command. Each subcommand has a file, which registers it from init.
+//
+// Results go to standard output and everything else to standard error, so that a pipe carries only data.
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const defaultEndpoint = "127.0.0.1:7100"
+
+// The headings of `ebb help`.
+const (
+	groupStart   = "Getting started:"
+	groupData    = "Reading and writing:"
+	groupRecover = "Finding and undoing damage:"
+	groupCluster = "Running a cluster:"
+)
+
+// app is one run of the command: its streams and the flags that all subcommands share.
+type app struct {
+	stdin     io.Reader
+	stdout    *bufio.Writer // flushed when the command ends, and before anything goes to stderr
+	rawStdout io.Writer
+	stderr    io.Writer
+
+	endpointList string
+	timeout      time.Duration
+	json         bool
+}
+
+type registration struct {
+	group string
+	build func(*app) *cobra.Command
+}
+
+var registry []registration
+
+// register adds a subcommand under a heading.
+func register(group string, build func(*app) *cobra.Command) {
+	registry = append(registry, registration{group, build})
+}
+
+// Run runs the command line args and returns the exit code.
+// The first SIGINT or SIGTERM cancels the command's context, and a second ends the process.
+func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr}
+	root := a.root()
+	root.SetArgs(args)
+	started := false
+	watchStart(root, &started)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil && !started {
+		err = usagef("%w\nRun '%s --help' for examples.", err, cmd.CommandPath())
+	}
+	if flushErr := a.stdout.Flush(); flushErr != nil && !errors.Is(err, flushErr) {
+		err = errors.Join(err, flushErr)
+	}
+	return a.report(err)
+}
+
+// watchStart notes when a command's own code starts. Any error before then is one of usage.
+func watchStart(cmd *cobra.Command, started *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		watchStart(sub, started)
+	}
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "ebb",
+		Short: "A sharded, replicated key-value database that can read and rewind its own past",
+		Example: `  ebb dev                                  # a local cluster
+  ebb put invoice/42 paid
+  ebb get invoice/42 --as-of -5m
+  ebb rewind --prefix invoice/ --to 14:01`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(a.stdin)
+	root.SetOut(a.rawStdout)
+	root.SetErr(a.stderr)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.endpointList, "endpoints", "", "`addresses` of any nodes, with commas (default $EBB_ENDPOINTS or "+defaultEndpoint+")")
+	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
+	flags.BoolVar(&a.json, "json", false, "print JSON, one object a line")
+	for _, title := range []string{groupStart, groupData, groupRecover, groupCluster} {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+	}
+	for _, r := range registry {
+		cmd := r.build(a)
+		cmd.GroupID = r.group
+		root.AddCommand(cmd)
+	}
+	return root
+}
+
+// endpoints returns the addresses from --endpoints, EBB_ENDPOINTS or the default.
+func (a *app) endpoints() []string {
+	list := cmp.Or(a.endpointList, os.Getenv("EBB_ENDPOINTS"), defaultEndpoint)
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
+}
