@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -22,9 +23,14 @@ func (a *app) notef(format string, args ...any) {
 
 // printJSON prints v on one line.
 func (a *app) printJSON(v any) error {
-	enc := json.NewEncoder(a.stdout)
+	var line bytes.Buffer
+	enc := json.NewEncoder(&line)
 	enc.SetEscapeHTML(false)
-	return enc.Encode(v)
+	if err := enc.Encode(v); err != nil {
+		return err
+	}
+	_, err := a.stdout.Write(text.EscapeJSON(line.Bytes(), 0))
+	return err
 }
 
 // table prints aligned columns. It holds its rows until flush.
