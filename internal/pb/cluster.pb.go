@@ -78,6 +78,56 @@ func (Node_State) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// Where the node may turn if its cache will not do. Nodes narrow it as they pass a lookup on.
+type Lookup_Source int32
+
+const (
+	Lookup_ANYWHERE Lookup_Source = 0
+	Lookup_META     Lookup_Source = 1
+	Lookup_SURVEY   Lookup_Source = 2 // ask every node, for the meta range is down
+)
+
+// Enum value maps for Lookup_Source.
+var (
+	Lookup_Source_name = map[int32]string{
+		0: "ANYWHERE",
+		1: "META",
+		2: "SURVEY",
+	}
+	Lookup_Source_value = map[string]int32{
+		"ANYWHERE": 0,
+		"META":     1,
+		"SURVEY":   2,
+	}
+)
+
+func (x Lookup_Source) Enum() *Lookup_Source {
+	p := new(Lookup_Source)
+	*p = x
+	return p
+}
+
+func (x Lookup_Source) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Lookup_Source) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (Lookup_Source) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[1]
+}
+
+func (x Lookup_Source) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Lookup_Source.Descriptor instead.
+func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{7, 0}
+}
+
 type Problem_Kind int32
 
 const (
@@ -126,11 +176,11 @@ func (x Problem_Kind) String() string {
 }
 
 func (Problem_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cluster_proto_enumTypes[1].Descriptor()
+	return file_cluster_proto_enumTypes[2].Descriptor()
 }
 
 func (Problem_Kind) Type() protoreflect.EnumType {
-	return &file_cluster_proto_enumTypes[1]
+	return &file_cluster_proto_enumTypes[2]
 }
 
 func (x Problem_Kind) Number() protoreflect.EnumNumber {
@@ -150,7 +200,9 @@ type Node struct {
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State   Node_State             `protobuf:"varint,4,opt,name=state,proto3,enum=ebb.v1.Node_State" json:"state,omitempty"`
 	// Drawn when the folder was made, so that joining twice gives one id.
-	Token         uint64 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
+	// Grows when the node returns with another address or zone.
+	Revision      uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +268,13 @@ func (x *Node) GetState() Node_State {
 func (x *Node) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *Node) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -601,8 +660,9 @@ type Lookup struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The caller's routes have failed: read the meta range rather than a cache, if it is up.
-	Fresh         bool `protobuf:"varint,3,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	WithNodes     bool `protobuf:"varint,4,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
+	Fresh         bool          `protobuf:"varint,3,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	WithNodes     bool          `protobuf:"varint,4,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
+	Source        Lookup_Source `protobuf:"varint,5,opt,name=source,proto3,enum=ebb.v1.Lookup_Source" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +723,13 @@ func (x *Lookup) GetWithNodes() bool {
 		return x.WithNodes
 	}
 	return false
+}
+
+func (x *Lookup) GetSource() Lookup_Source {
+	if x != nil {
+		return x.Source
+	}
+	return Lookup_ANYWHERE
 }
 
 type LookupResult struct {
@@ -860,11 +927,13 @@ func (x *Configure) GetSettings() *Settings {
 	return nil
 }
 
-// PutPin adds or renews a pin, and returns it.
+// PutPin adds or renews a pin, and returns it. A pin with no timestamp holds all that is still readable.
 type PutPin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pin           *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
-	Ttl           int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"` // microseconds
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	Ttl   int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"` // microseconds; 0 for a pin that lasts until it is dropped
+	// Return before the nodes have heard of the pin. The owner's reads then set Request.pinned.
+	NoWait        bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,9 +982,17 @@ func (x *PutPin) GetTtl() int64 {
 	return 0
 }
 
+func (x *PutPin) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
 type DropPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	NoWait        bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +1032,13 @@ func (x *DropPin) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DropPin) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
 }
 
 type GetPolicy struct {
@@ -1174,7 +1258,7 @@ func (x *RangeState) GetLocks() uint32 {
 	return 0
 }
 
-// ListRanges pages through the ranges that overlap span.
+// ListRanges pages through the ranges that overlap span. Keys that no node has spoken for appear as range 0.
 type ListRanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -1891,13 +1975,14 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xd3\x01\n" +
+	"data.proto\"\xef\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12(\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x06R\x05token\"M\n" +
+	"\x05token\x18\x05 \x01(\x06R\x05token\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\rR\brevision\"M\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -1931,13 +2016,19 @@ const file_cluster_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12,\n" +
-	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"u\n" +
+	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"\xd2\x01\n" +
 	"\x06Lookup\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
-	"with_nodes\x18\x04 \x01(\bR\twithNodes\"\x96\x01\n" +
+	"with_nodes\x18\x04 \x01(\bR\twithNodes\x12-\n" +
+	"\x06source\x18\x05 \x01(\x0e2\x15.ebb.v1.Lookup.SourceR\x06source\",\n" +
+	"\x06Source\x12\f\n" +
+	"\bANYWHERE\x10\x00\x12\b\n" +
+	"\x04META\x10\x01\x12\n" +
+	"\n" +
+	"\x06SURVEY\x10\x02\"\x96\x01\n" +
 	"\fLookupResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12%\n" +
 	"\x06routes\x18\x02 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12!\n" +
@@ -1947,12 +2038,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
 	"\x03Now\"9\n" +
 	"\tConfigure\x12,\n" +
-	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"9\n" +
+	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"R\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
-	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\"\x1d\n" +
+	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\"6\n" +
 	"\aDropPin\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\v\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"\v\n" +
 	"\tGetPolicy\"G\n" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
@@ -2064,69 +2157,71 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
-	(Problem_Kind)(0),     // 1: ebb.v1.Problem.Kind
-	(*Node)(nil),          // 2: ebb.v1.Node
-	(*Settings)(nil),      // 3: ebb.v1.Settings
-	(*Pin)(nil),           // 4: ebb.v1.Pin
-	(*Policy)(nil),        // 5: ebb.v1.Policy
-	(*Hello)(nil),         // 6: ebb.v1.Hello
-	(*HelloResult)(nil),   // 7: ebb.v1.HelloResult
-	(*Init)(nil),          // 8: ebb.v1.Init
-	(*Lookup)(nil),        // 9: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 10: ebb.v1.LookupResult
-	(*Split)(nil),         // 11: ebb.v1.Split
-	(*Now)(nil),           // 12: ebb.v1.Now
-	(*Configure)(nil),     // 13: ebb.v1.Configure
-	(*PutPin)(nil),        // 14: ebb.v1.PutPin
-	(*DropPin)(nil),       // 15: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 16: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 17: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 18: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 19: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 20: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 21: ebb.v1.RangeList
-	(*Problem)(nil),       // 22: ebb.v1.Problem
-	(*StoreState)(nil),    // 23: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 24: ebb.v1.NodeStatus
-	(*Status)(nil),        // 25: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 26: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 27: ebb.v1.Order
-	(*Span)(nil),          // 28: ebb.v1.Span
-	(*Route)(nil),         // 29: ebb.v1.Route
+	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
+	(Problem_Kind)(0),     // 2: ebb.v1.Problem.Kind
+	(*Node)(nil),          // 3: ebb.v1.Node
+	(*Settings)(nil),      // 4: ebb.v1.Settings
+	(*Pin)(nil),           // 5: ebb.v1.Pin
+	(*Policy)(nil),        // 6: ebb.v1.Policy
+	(*Hello)(nil),         // 7: ebb.v1.Hello
+	(*HelloResult)(nil),   // 8: ebb.v1.HelloResult
+	(*Init)(nil),          // 9: ebb.v1.Init
+	(*Lookup)(nil),        // 10: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 11: ebb.v1.LookupResult
+	(*Split)(nil),         // 12: ebb.v1.Split
+	(*Now)(nil),           // 13: ebb.v1.Now
+	(*Configure)(nil),     // 14: ebb.v1.Configure
+	(*PutPin)(nil),        // 15: ebb.v1.PutPin
+	(*DropPin)(nil),       // 16: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 17: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 18: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 19: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 20: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 21: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 22: ebb.v1.RangeList
+	(*Problem)(nil),       // 23: ebb.v1.Problem
+	(*StoreState)(nil),    // 24: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 25: ebb.v1.NodeStatus
+	(*Status)(nil),        // 26: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 27: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 28: ebb.v1.Order
+	(*Span)(nil),          // 29: ebb.v1.Span
+	(*Route)(nil),         // 30: ebb.v1.Route
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	28, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	3,  // 2: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
-	4,  // 3: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	2,  // 4: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	3,  // 5: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	28, // 6: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	29, // 7: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	29, // 8: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	2,  // 9: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	3,  // 10: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	4,  // 11: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	0,  // 12: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	29, // 13: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	28, // 14: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	19, // 15: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	1,  // 16: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	22, // 17: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	2,  // 18: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	23, // 19: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	22, // 20: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	24, // 21: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	5,  // 22: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	29, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	4,  // 2: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
+	5,  // 3: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
+	3,  // 4: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	4,  // 5: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	29, // 6: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 7: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	30, // 8: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	30, // 9: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 10: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 11: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	5,  // 12: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	0,  // 13: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	30, // 14: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	29, // 15: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	20, // 16: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 17: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	23, // 18: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	3,  // 19: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	24, // 20: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	23, // 21: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	25, // 22: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	6,  // 23: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2140,7 +2235,7 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,

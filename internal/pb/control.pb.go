@@ -156,7 +156,9 @@ func (x *Join) GetNode() *Node {
 type JoinResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Directory     *LookupResult          `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Meta          *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
+	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,25 +200,195 @@ func (x *JoinResult) GetNode() uint32 {
 	return 0
 }
 
-func (x *JoinResult) GetDirectory() *LookupResult {
+func (x *JoinResult) GetCluster() uint64 {
 	if x != nil {
-		return x.Directory
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *JoinResult) GetMeta() *Route {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *JoinResult) GetUpdate() *Update {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+// Edition says how much of the meta range a node has seen.
+type Edition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The timestamp of the reading.
+	At int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// When the registry last changed.
+	Nodes int64 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Fingerprints of the policy without its horizon, and of the users.
+	Rules         uint64 `protobuf:"fixed64,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Users         uint64 `protobuf:"fixed64,4,opt,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edition) Reset() {
+	*x = Edition{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edition) ProtoMessage() {}
+
+func (x *Edition) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edition.ProtoReflect.Descriptor instead.
+func (*Edition) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Edition) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Edition) GetNodes() int64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Edition) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Edition) GetUsers() uint64 {
+	if x != nil {
+		return x.Users
+	}
+	return 0
+}
+
+// Update brings a node from the edition it named to a later one. Whatever has not changed is left out.
+type Update struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edition       *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Horizon       int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Rules         *Policy                `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Users         *UserList              `protobuf:"bytes,5,opt,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Update) Reset() {
+	*x = Update{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Update) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Update) ProtoMessage() {}
+
+func (x *Update) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Update.ProtoReflect.Descriptor instead.
+func (*Update) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Update) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Update) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Update) GetRules() *Policy {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Update) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Update) GetUsers() *UserList {
+	if x != nil {
+		return x.Users
 	}
 	return nil
 }
 
 // Report is a node's periodic word to the meta range's leader.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Ranges        []*RangeState          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The ranges that the node leads, and those in which it knows of no leader.
+	Ranges []*RangeState `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If set, ranges is complete. Otherwise it holds the changes since the last report to term.
+	Full    bool     `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Term    uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Edition *Edition `protobuf:"bytes,5,opt,name=edition,proto3" json:"edition,omitempty"`
+	// Nodes that were declared lost while the meta range was down.
+	Lost          []uint32 `protobuf:"varint,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +400,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +413,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetStatus() *NodeStatus {
@@ -258,17 +430,48 @@ func (x *Report) GetRanges() []*RangeState {
 	return nil
 }
 
+func (x *Report) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Report) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Report) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Report) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type ReportResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policy        *Policy                `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
-	Orders        []*Order               `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Update *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
+	Orders []*Order               `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	Meta   *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
+	// The next report must be a full one.
+	Resend        bool `protobuf:"varint,4,opt,name=resend,proto3" json:"resend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +483,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,12 +496,12 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ReportResult) GetPolicy() *Policy {
+func (x *ReportResult) GetUpdate() *Update {
 	if x != nil {
-		return x.Policy
+		return x.Update
 	}
 	return nil
 }
@@ -310,12 +513,636 @@ func (x *ReportResult) GetOrders() []*Order {
 	return nil
 }
 
+func (x *ReportResult) GetMeta() *Route {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *ReportResult) GetResend() bool {
+	if x != nil {
+		return x.Resend
+	}
+	return false
+}
+
+// Control is the rest of what nodes ask of each other.
+type Control struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Op:
+	//
+	//	*Control_Nudge_
+	//	*Control_Meet_
+	//	*Control_Survey_
+	//	*Control_Publish_
+	//	*Control_Reserve_
+	Op            isControl_Op `protobuf_oneof:"op"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control) Reset() {
+	*x = Control{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control) ProtoMessage() {}
+
+func (x *Control) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control.ProtoReflect.Descriptor instead.
+func (*Control) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Control) GetOp() isControl_Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *Control) GetNudge() *Control_Nudge {
+	if x != nil {
+		if x, ok := x.Op.(*Control_Nudge_); ok {
+			return x.Nudge
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetMeet() *Control_Meet {
+	if x != nil {
+		if x, ok := x.Op.(*Control_Meet_); ok {
+			return x.Meet
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetSurvey() *Control_Survey {
+	if x != nil {
+		if x, ok := x.Op.(*Control_Survey_); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetPublish() *Control_Publish {
+	if x != nil {
+		if x, ok := x.Op.(*Control_Publish_); ok {
+			return x.Publish
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetReserve() *Control_Reserve {
+	if x != nil {
+		if x, ok := x.Op.(*Control_Reserve_); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
+type isControl_Op interface {
+	isControl_Op()
+}
+
+type Control_Nudge_ struct {
+	Nudge *Control_Nudge `protobuf:"bytes,1,opt,name=nudge,proto3,oneof"`
+}
+
+type Control_Meet_ struct {
+	Meet *Control_Meet `protobuf:"bytes,2,opt,name=meet,proto3,oneof"`
+}
+
+type Control_Survey_ struct {
+	Survey *Control_Survey `protobuf:"bytes,3,opt,name=survey,proto3,oneof"`
+}
+
+type Control_Publish_ struct {
+	Publish *Control_Publish `protobuf:"bytes,4,opt,name=publish,proto3,oneof"`
+}
+
+type Control_Reserve_ struct {
+	Reserve *Control_Reserve `protobuf:"bytes,5,opt,name=reserve,proto3,oneof"`
+}
+
+func (*Control_Nudge_) isControl_Op() {}
+
+func (*Control_Meet_) isControl_Op() {}
+
+func (*Control_Survey_) isControl_Op() {}
+
+func (*Control_Publish_) isControl_Op() {}
+
+func (*Control_Reserve_) isControl_Op() {}
+
+type ControlResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Meet          *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
+	Survey        *Report                `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
+	FirstRange    uint64                 `protobuf:"varint,3,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlResult) Reset() {
+	*x = ControlResult{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlResult) ProtoMessage() {}
+
+func (x *ControlResult) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlResult.ProtoReflect.Descriptor instead.
+func (*ControlResult) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ControlResult) GetMeet() *Control_Meet {
+	if x != nil {
+		return x.Meet
+	}
+	return nil
+}
+
+func (x *ControlResult) GetSurvey() *Report {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+func (x *ControlResult) GetFirstRange() uint64 {
+	if x != nil {
+		return x.FirstRange
+	}
+	return 0
+}
+
+// PinRecord is a pin as the meta range keeps it.
+type PinRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
+	// The paced time that must also pass before the pin expires.
+	Due           int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinRecord) Reset() {
+	*x = PinRecord{}
+	mi := &file_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRecord) ProtoMessage() {}
+
+func (x *PinRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRecord.ProtoReflect.Descriptor instead.
+func (*PinRecord) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PinRecord) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+func (x *PinRecord) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+// Identity is the file that makes a data folder one node of one cluster.
+type Identity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"` // 0 until the node has joined
+	Node          uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Identity) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Identity) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Identity) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+// Known is what a node last heard of its cluster. It is kept on disk for restarts while the meta range is down.
+type Known struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edition *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Policy  *Policy                `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	Nodes   []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"` // by id
+	Users   []*User                `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
+	Meta    *Route                 `protobuf:"bytes,5,opt,name=meta,proto3" json:"meta,omitempty"`
+	// Nodes declared lost that the registry does not yet show so.
+	Unrecorded    []uint32 `protobuf:"varint,6,rep,packed,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Known) Reset() {
+	*x = Known{}
+	mi := &file_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Known) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Known) ProtoMessage() {}
+
+func (x *Known) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Known.ProtoReflect.Descriptor instead.
+func (*Known) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Known) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Known) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Known) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Known) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Known) GetMeta() *Route {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *Known) GetUnrecorded() []uint32 {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return nil
+}
+
+// Nudge makes a node report at once.
+type Control_Nudge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer only when that report's result is in force.
+	Wait          bool `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Nudge) Reset() {
+	*x = Control_Nudge{}
+	mi := &file_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Nudge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Nudge) ProtoMessage() {}
+
+func (x *Control_Nudge) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Nudge.ProtoReflect.Descriptor instead.
+func (*Control_Nudge) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Control_Nudge) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+// Meet swaps addresses, and spreads word of lost nodes, without the meta range.
+type Control_Meet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meta          *Route                 `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Meet) Reset() {
+	*x = Control_Meet{}
+	mi := &file_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Meet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Meet) ProtoMessage() {}
+
+func (x *Control_Meet) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Meet.ProtoReflect.Descriptor instead.
+func (*Control_Meet) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *Control_Meet) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Control_Meet) GetMeta() *Route {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+// Survey asks a node for the full report that it would send.
+type Control_Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Survey) Reset() {
+	*x = Control_Survey{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Survey) ProtoMessage() {}
+
+func (x *Control_Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Survey.ProtoReflect.Descriptor instead.
+func (*Control_Survey) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 2}
+}
+
+// Publish asks the meta leader to put its records in force on the live nodes.
+type Control_Publish struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Publish) Reset() {
+	*x = Control_Publish{}
+	mi := &file_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Publish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Publish) ProtoMessage() {}
+
+func (x *Control_Publish) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Publish.ProtoReflect.Descriptor instead.
+func (*Control_Publish) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 3}
+}
+
+// Reserve asks the meta leader for unused range ids.
+type Control_Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Reserve) Reset() {
+	*x = Control_Reserve{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Reserve) ProtoMessage() {}
+
+func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Reserve.ProtoReflect.Descriptor instead.
+func (*Control_Reserve) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 4}
+}
+
+func (x *Control_Reserve) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
-	"data.proto\"\xd5\x01\n" +
+	"data.proto\x1a\vusers.proto\"\xd5\x01\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\"\n" +
@@ -324,17 +1151,73 @@ const file_control_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\r.ebb.v1.RangeR\x06ranges\x12,\n" +
 	"\bsettings\x18\x06 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"(\n" +
 	"\x04Join\x12 \n" +
-	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\"T\n" +
+	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\"\x85\x01\n" +
 	"\n" +
 	"JoinResult\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x14.ebb.v1.LookupResultR\tdirectory\"`\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12!\n" +
+	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12&\n" +
+	"\x06update\x18\x04 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\"[\n" +
+	"\aEdition\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\x03R\x05nodes\x12\x14\n" +
+	"\x05rules\x18\x03 \x01(\x06R\x05rules\x12\x14\n" +
+	"\x05users\x18\x04 \x01(\x06R\x05users\"\xbf\x01\n" +
+	"\x06Update\x12)\n" +
+	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12$\n" +
+	"\x05rules\x18\x03 \x01(\v2\x0e.ebb.v1.PolicyR\x05rules\x12\"\n" +
+	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12&\n" +
+	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\"\xc7\x01\n" +
 	"\x06Report\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.ebb.v1.NodeStatusR\x06status\x12*\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"]\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12)\n" +
+	"\aedition\x18\x05 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x12\n" +
+	"\x04lost\x18\x06 \x03(\rR\x04lost\"\x98\x01\n" +
 	"\fReportResult\x12&\n" +
-	"\x06policy\x18\x01 \x01(\v2\x0e.ebb.v1.PolicyR\x06policy\x12%\n" +
-	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06ordersB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
+	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
+	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
+	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xa8\x03\n" +
+	"\aControl\x12-\n" +
+	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
+	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
+	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
+	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
+	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1a\x1b\n" +
+	"\x05Nudge\x12\x12\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\x1aM\n" +
+	"\x04Meet\x12\"\n" +
+	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
+	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1a\b\n" +
+	"\x06Survey\x1a\t\n" +
+	"\aPublish\x1a\x1f\n" +
+	"\aReserve\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05countB\x04\n" +
+	"\x02op\"\x82\x01\n" +
+	"\rControlResult\x12(\n" +
+	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
+	"\x06survey\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06survey\x12\x1f\n" +
+	"\vfirst_range\x18\x03 \x01(\x04R\n" +
+	"firstRange\"<\n" +
+	"\tPinRecord\x12\x1d\n" +
+	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\"N\n" +
+	"\bIdentity\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xe5\x01\n" +
+	"\x05Known\x12)\n" +
+	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12&\n" +
+	"\x06policy\x18\x02 \x01(\v2\x0e.ebb.v1.PolicyR\x06policy\x12\"\n" +
+	"\x05nodes\x18\x03 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12\"\n" +
+	"\x05users\x18\x04 \x03(\v2\f.ebb.v1.UserR\x05users\x12!\n" +
+	"\x04meta\x18\x05 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x1e\n" +
+	"\n" +
+	"unrecorded\x18\x06 \x03(\rR\n" +
+	"unrecordedB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -348,38 +1231,75 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_control_proto_goTypes = []any{
-	(*Bootstrap)(nil),    // 0: ebb.v1.Bootstrap
-	(*Join)(nil),         // 1: ebb.v1.Join
-	(*JoinResult)(nil),   // 2: ebb.v1.JoinResult
-	(*Report)(nil),       // 3: ebb.v1.Report
-	(*ReportResult)(nil), // 4: ebb.v1.ReportResult
-	(*Node)(nil),         // 5: ebb.v1.Node
-	(*Range)(nil),        // 6: ebb.v1.Range
-	(*Settings)(nil),     // 7: ebb.v1.Settings
-	(*LookupResult)(nil), // 8: ebb.v1.LookupResult
-	(*NodeStatus)(nil),   // 9: ebb.v1.NodeStatus
-	(*RangeState)(nil),   // 10: ebb.v1.RangeState
-	(*Policy)(nil),       // 11: ebb.v1.Policy
-	(*Order)(nil),        // 12: ebb.v1.Order
+	(*Bootstrap)(nil),       // 0: ebb.v1.Bootstrap
+	(*Join)(nil),            // 1: ebb.v1.Join
+	(*JoinResult)(nil),      // 2: ebb.v1.JoinResult
+	(*Edition)(nil),         // 3: ebb.v1.Edition
+	(*Update)(nil),          // 4: ebb.v1.Update
+	(*Report)(nil),          // 5: ebb.v1.Report
+	(*ReportResult)(nil),    // 6: ebb.v1.ReportResult
+	(*Control)(nil),         // 7: ebb.v1.Control
+	(*ControlResult)(nil),   // 8: ebb.v1.ControlResult
+	(*PinRecord)(nil),       // 9: ebb.v1.PinRecord
+	(*Identity)(nil),        // 10: ebb.v1.Identity
+	(*Known)(nil),           // 11: ebb.v1.Known
+	(*Control_Nudge)(nil),   // 12: ebb.v1.Control.Nudge
+	(*Control_Meet)(nil),    // 13: ebb.v1.Control.Meet
+	(*Control_Survey)(nil),  // 14: ebb.v1.Control.Survey
+	(*Control_Publish)(nil), // 15: ebb.v1.Control.Publish
+	(*Control_Reserve)(nil), // 16: ebb.v1.Control.Reserve
+	(*Node)(nil),            // 17: ebb.v1.Node
+	(*Range)(nil),           // 18: ebb.v1.Range
+	(*Settings)(nil),        // 19: ebb.v1.Settings
+	(*Route)(nil),           // 20: ebb.v1.Route
+	(*Policy)(nil),          // 21: ebb.v1.Policy
+	(*UserList)(nil),        // 22: ebb.v1.UserList
+	(*NodeStatus)(nil),      // 23: ebb.v1.NodeStatus
+	(*RangeState)(nil),      // 24: ebb.v1.RangeState
+	(*Order)(nil),           // 25: ebb.v1.Order
+	(*Pin)(nil),             // 26: ebb.v1.Pin
+	(*User)(nil),            // 27: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
-	5,  // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
-	6,  // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
-	6,  // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
-	7,  // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
-	5,  // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	8,  // 5: ebb.v1.JoinResult.directory:type_name -> ebb.v1.LookupResult
-	9,  // 6: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	10, // 7: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
-	11, // 8: ebb.v1.ReportResult.policy:type_name -> ebb.v1.Policy
-	12, // 9: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
+	18, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
+	18, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
+	19, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
+	17, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	20, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	4,  // 6: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
+	3,  // 7: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
+	21, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	17, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	22, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	23, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	24, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	3,  // 13: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
+	4,  // 14: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
+	25, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	20, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	12, // 17: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	13, // 18: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	14, // 19: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	15, // 20: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	16, // 21: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	13, // 22: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	5,  // 23: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	26, // 24: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	3,  // 25: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	21, // 26: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	17, // 27: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	27, // 28: ebb.v1.Known.users:type_name -> ebb.v1.User
+	20, // 29: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	17, // 30: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	20, // 31: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -389,13 +1309,21 @@ func file_control_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_data_proto_init()
+	file_users_proto_init()
+	file_control_proto_msgTypes[7].OneofWrappers = []any{
+		(*Control_Nudge_)(nil),
+		(*Control_Meet_)(nil),
+		(*Control_Survey_)(nil),
+		(*Control_Publish_)(nil),
+		(*Control_Reserve_)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -157,6 +157,7 @@ type Request struct {
 	//	*Request_Bootstrap
 	//	*Request_Join
 	//	*Request_Report
+	//	*Request_Control
 	//	*Request_StartRewind
 	//	*Request_GetRewind
 	//	*Request_CancelRewind
@@ -523,6 +524,15 @@ func (x *Request) GetReport() *Report {
 	return nil
 }
 
+func (x *Request) GetControl() *Control {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Control); ok {
+			return x.Control
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetStartRewind() *StartRewind {
 	if x != nil {
 		if x, ok := x.Op.(*Request_StartRewind); ok {
@@ -706,6 +716,10 @@ type Request_Report struct {
 	Report *Report `protobuf:"bytes,44,opt,name=report,proto3,oneof"`
 }
 
+type Request_Control struct {
+	Control *Control `protobuf:"bytes,45,opt,name=control,proto3,oneof"`
+}
+
 type Request_StartRewind struct {
 	StartRewind *StartRewind `protobuf:"bytes,50,opt,name=start_rewind,json=startRewind,proto3,oneof"`
 }
@@ -792,6 +806,8 @@ func (*Request_Join) isRequest_Op() {}
 
 func (*Request_Report) isRequest_Op() {}
 
+func (*Request_Control) isRequest_Op() {}
+
 func (*Request_StartRewind) isRequest_Op() {}
 
 func (*Request_GetRewind) isRequest_Op() {}
@@ -830,6 +846,7 @@ type Response struct {
 	//	*Response_Ranges
 	//	*Response_Join
 	//	*Response_Report
+	//	*Response_Control
 	//	*Response_Job
 	//	*Response_Jobs
 	//	*Response_Users
@@ -1038,6 +1055,15 @@ func (x *Response) GetReport() *ReportResult {
 	return nil
 }
 
+func (x *Response) GetControl() *ControlResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Control); ok {
+			return x.Control
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetJob() *Job {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Job); ok {
@@ -1129,6 +1155,10 @@ type Response_Report struct {
 	Report *ReportResult `protobuf:"bytes,38,opt,name=report,proto3,oneof"`
 }
 
+type Response_Control struct {
+	Control *ControlResult `protobuf:"bytes,39,opt,name=control,proto3,oneof"`
+}
+
 type Response_Job struct {
 	Job *Job `protobuf:"bytes,50,opt,name=job,proto3,oneof"`
 }
@@ -1171,6 +1201,8 @@ func (*Response_Join) isResponse_Result() {}
 
 func (*Response_Report) isResponse_Result() {}
 
+func (*Response_Control) isResponse_Result() {}
+
 func (*Response_Job) isResponse_Result() {}
 
 func (*Response_Jobs) isResponse_Result() {}
@@ -1186,7 +1218,7 @@ const file_service_proto_rawDesc = "" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xb5\x0e\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xe2\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1229,7 +1261,8 @@ const file_service_proto_rawDesc = "" +
 	"listRanges\x121\n" +
 	"\tbootstrap\x18* \x01(\v2\x11.ebb.v1.BootstrapH\x00R\tbootstrap\x12\"\n" +
 	"\x04join\x18+ \x01(\v2\f.ebb.v1.JoinH\x00R\x04join\x12(\n" +
-	"\x06report\x18, \x01(\v2\x0e.ebb.v1.ReportH\x00R\x06report\x128\n" +
+	"\x06report\x18, \x01(\v2\x0e.ebb.v1.ReportH\x00R\x06report\x12+\n" +
+	"\acontrol\x18- \x01(\v2\x0f.ebb.v1.ControlH\x00R\acontrol\x128\n" +
 	"\fstart_rewind\x182 \x01(\v2\x13.ebb.v1.StartRewindH\x00R\vstartRewind\x122\n" +
 	"\n" +
 	"get_rewind\x183 \x01(\v2\x11.ebb.v1.GetRewindH\x00R\tgetRewind\x12;\n" +
@@ -1239,7 +1272,7 @@ const file_service_proto_rawDesc = "" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
 	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsersB\x04\n" +
-	"\x02op\"\xf9\x06\n" +
+	"\x02op\"\xac\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1261,7 +1294,8 @@ const file_service_proto_rawDesc = "" +
 	"nodeStatus\x12+\n" +
 	"\x06ranges\x18$ \x01(\v2\x11.ebb.v1.RangeListH\x00R\x06ranges\x12(\n" +
 	"\x04join\x18% \x01(\v2\x12.ebb.v1.JoinResultH\x00R\x04join\x12.\n" +
-	"\x06report\x18& \x01(\v2\x14.ebb.v1.ReportResultH\x00R\x06report\x12\x1f\n" +
+	"\x06report\x18& \x01(\v2\x14.ebb.v1.ReportResultH\x00R\x06report\x121\n" +
+	"\acontrol\x18' \x01(\v2\x15.ebb.v1.ControlResultH\x00R\acontrol\x12\x1f\n" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05usersB\b\n" +
@@ -1318,33 +1352,35 @@ var file_service_proto_goTypes = []any{
 	(*Bootstrap)(nil),     // 30: ebb.v1.Bootstrap
 	(*Join)(nil),          // 31: ebb.v1.Join
 	(*Report)(nil),        // 32: ebb.v1.Report
-	(*StartRewind)(nil),   // 33: ebb.v1.StartRewind
-	(*GetRewind)(nil),     // 34: ebb.v1.GetRewind
-	(*CancelRewind)(nil),  // 35: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),   // 36: ebb.v1.ListRewinds
-	(*PutUser)(nil),       // 37: ebb.v1.PutUser
-	(*DropUser)(nil),      // 38: ebb.v1.DropUser
-	(*ListUsers)(nil),     // 39: ebb.v1.ListUsers
-	(*Error)(nil),         // 40: ebb.v1.Error
-	(*GetResult)(nil),     // 41: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 42: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 43: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 44: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 45: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 46: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 47: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 48: ebb.v1.LookupResult
-	(*Policy)(nil),        // 49: ebb.v1.Policy
-	(*Pin)(nil),           // 50: ebb.v1.Pin
-	(*Status)(nil),        // 51: ebb.v1.Status
-	(*NodeStatus)(nil),    // 52: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 53: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 54: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 55: ebb.v1.ReportResult
-	(*Job)(nil),           // 56: ebb.v1.Job
-	(*JobList)(nil),       // 57: ebb.v1.JobList
-	(*UserList)(nil),      // 58: ebb.v1.UserList
-	(*Packet)(nil),        // 59: ebb.v1.Packet
+	(*Control)(nil),       // 33: ebb.v1.Control
+	(*StartRewind)(nil),   // 34: ebb.v1.StartRewind
+	(*GetRewind)(nil),     // 35: ebb.v1.GetRewind
+	(*CancelRewind)(nil),  // 36: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),   // 37: ebb.v1.ListRewinds
+	(*PutUser)(nil),       // 38: ebb.v1.PutUser
+	(*DropUser)(nil),      // 39: ebb.v1.DropUser
+	(*ListUsers)(nil),     // 40: ebb.v1.ListUsers
+	(*Error)(nil),         // 41: ebb.v1.Error
+	(*GetResult)(nil),     // 42: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 43: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 44: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 45: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 46: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 47: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 48: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 49: ebb.v1.LookupResult
+	(*Policy)(nil),        // 50: ebb.v1.Policy
+	(*Pin)(nil),           // 51: ebb.v1.Pin
+	(*Status)(nil),        // 52: ebb.v1.Status
+	(*NodeStatus)(nil),    // 53: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 54: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 55: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 56: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 57: ebb.v1.ControlResult
+	(*Job)(nil),           // 58: ebb.v1.Job
+	(*JobList)(nil),       // 59: ebb.v1.JobList
+	(*UserList)(nil),      // 60: ebb.v1.UserList
+	(*Packet)(nil),        // 61: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1378,43 +1414,45 @@ var file_service_proto_depIdxs = []int32{
 	30, // 28: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
 	31, // 29: ebb.v1.Request.join:type_name -> ebb.v1.Join
 	32, // 30: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	33, // 31: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	34, // 32: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	35, // 33: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	36, // 34: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	37, // 35: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	38, // 36: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	39, // 37: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	40, // 38: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	41, // 39: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	42, // 40: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	43, // 41: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	44, // 42: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	45, // 43: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	46, // 44: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	47, // 45: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	48, // 46: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	49, // 47: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	50, // 48: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	51, // 49: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	52, // 50: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	53, // 51: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	54, // 52: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	55, // 53: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	56, // 54: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	57, // 55: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	58, // 56: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	0,  // 57: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	2,  // 58: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	59, // 59: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	1,  // 60: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	3,  // 61: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	3,  // 62: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Response
-	60, // [60:63] is the sub-list for method output_type
-	57, // [57:60] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	33, // 31: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	34, // 32: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	35, // 33: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	36, // 34: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	37, // 35: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	38, // 36: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	39, // 37: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	40, // 38: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	41, // 39: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	42, // 40: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	43, // 41: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	44, // 42: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	45, // 43: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	46, // 44: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	47, // 45: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	48, // 46: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	49, // 47: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	50, // 48: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	51, // 49: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	52, // 50: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	53, // 51: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	54, // 52: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	55, // 53: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	56, // 54: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	57, // 55: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	58, // 56: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	59, // 57: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	60, // 58: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	0,  // 59: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	2,  // 60: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	61, // 61: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	1,  // 62: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	3,  // 63: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	3,  // 64: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Response
+	62, // [62:65] is the sub-list for method output_type
+	59, // [59:62] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1459,6 +1497,7 @@ func file_service_proto_init() {
 		(*Request_Bootstrap)(nil),
 		(*Request_Join)(nil),
 		(*Request_Report)(nil),
+		(*Request_Control)(nil),
 		(*Request_StartRewind)(nil),
 		(*Request_GetRewind)(nil),
 		(*Request_CancelRewind)(nil),
@@ -1483,6 +1522,7 @@ func file_service_proto_init() {
 		(*Response_Ranges)(nil),
 		(*Response_Join)(nil),
 		(*Response_Report)(nil),
+		(*Response_Control)(nil),
 		(*Response_Job)(nil),
 		(*Response_Jobs)(nil),
 		(*Response_Users)(nil),
