@@ -1,0 +1,134 @@
+// Package disk is a simulated disk: files in memory that a crash cuts back to what was synced.
+//
+// Syncing the Raft log takes virtual time, so a crash can land between a write and its sync.
+// Other files sync at once, because Pebble writes them from goroutines that the world does not own.
+package disk
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Disk implements vfs.FS.
+type Disk struct {
+	*vfs.MemFS
+	// BeforeSync, if set, is called by the task that syncs a file of the log, and may block it.
+	BeforeSync func()
+	logDir     string
+}
+
+// New returns an empty disk that will keep the Raft log in logDir.
+func New(logDir string) *Disk { return &Disk{MemFS: vfs.NewCrashableMem(), logDir: logDir} }
+
+// Create implements vfs.FS.
+func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.MemFS.Create(name, category)
+	return d.wrap(name, f), err
+}
+
+// OpenReadWrite implements vfs.FS.
+func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.MemFS.OpenReadWrite(name, category, opts...)
+	return d.wrap(name, f), err
+}
+
+// GetDiskUsage implements vfs.FS. The disk is never short of space.
+func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 39, UsedBytes: 1 << 39, TotalBytes: 1 << 40}, nil
+}
+
+func (d *Disk) wrap(name string, f vfs.File) vfs.File {
+	if f == nil || !strings.HasPrefix(name, d.logDir+"/") {
+		return f
+	}
+	return &logFile{File: f, disk: d}
+}
+
+type logFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f *logFile) Sync() error {
+	if f.disk.BeforeSync != nil {
+		f.disk.BeforeSync()
+	}
+	return f.File.Sync()
+}
+
+func (f *logFile) SyncData() error { return f.Sync() }
+
+// Synced returns a copy of the disk that holds exactly what has been synced.
+func (d *Disk) Synced() *Disk {
+	return &Disk{MemFS: d.CrashClone(vfs.CrashCloneCfg{}), logDir: d.logDir}
+}
+
+// AfterPowerLoss returns what is left if the power fails now: all that was synced, and of each log
+// file's other bytes none, all, the first few, or those with a hole in them.
+//
+// CrashClone can keep a random part too, but draws it in the order of a map, which no seed repeats.
+func (d *Disk) AfterPowerLoss(rng *rand.Rand) *Disk {
+	after := d.Synced()
+	d.eachUnsynced(after, func(synced, written []byte) []byte {
+		same := 0
+		for same < min(len(synced), len(written)) && synced[same] == written[same] {
+			same++
+		}
+		cut := same + rng.IntN(len(written)-same+1)
+		switch rng.IntN(5) {
+		case 0:
+			return written
+		case 1:
+			return append(written[:cut], synced[min(cut, len(synced)):]...)
+		case 2:
+			clear(written[same:cut])
+			return written
+		}
+		return synced
+	})
+	return after.Synced()
+}
+
+// eachUnsynced replaces each log file of after that differs from d's with what keep returns, and syncs it.
+func (d *Disk) eachUnsynced(after *Disk, keep func(synced, written []byte) []byte) {
+	names, err := after.List(d.logDir)
+	if err != nil {
+		return // there is no log yet
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		path := d.PathJoin(d.logDir, name)
+		synced, _ := after.read(path)
+		if written, ok := d.read(path); ok && !bytes.Equal(synced, written) {
+			f, err := after.MemFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			must(err)
+			_, err = f.Write(keep(synced, written))
+			must(err)
+			must(f.Sync())
+			must(f.Close())
+		}
+	}
+}
+
+func (d *Disk) read(path string) ([]byte, bool) {
+	f, err := d.Open(path)
+	if err != nil {
+		return nil, false
+	}
+	data, err := io.ReadAll(f)
+	must(err)
+	must(f.Close())
+	return data, true
+}
+
+// must panics on an error, which a file in memory has no reason to give.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
