@@ -1,0 +1,163 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".log"
+	spareSuffix   = ".spare"
+	maxSpares     = 4
+)
+
+// zeros is how far ahead of the frames a new file is filled.
+var zeros [256 << 10]byte
+
+// segment is one file, named for the position at which its frames start.
+type segment struct {
+	start uint64
+
+	// The writer sets these before any of the segment is durable, and so before the loop reads the file.
+	file vfs.File
+	salt uint32
+	size int64 // of the file, which may go on past the frames
+}
+
+func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.start, segmentSuffix) }
+
+func (s *segment) offset(position uint64) int64 { return segmentHeaderBytes + int64(position-s.start) }
+
+func (s *segment) corrupt(position uint64, what string) error {
+	return fmt.Errorf("%w: %s, byte %d: %s", ErrCorrupt, s.name(), s.offset(position), what)
+}
+
+// writeAt writes frames. When they grow the file it grows it further, up to limit: syncing blocks that
+// already exist does not wait for the file system's own journal.
+func (s *segment) writeAt(frames []byte, position uint64, limit int64) error {
+	if _, err := s.file.WriteAt(frames, s.offset(position)); err != nil {
+		return err
+	}
+	end := s.offset(position) + int64(len(frames))
+	if end <= s.size {
+		return nil
+	}
+	s.size = end
+	if end >= limit || len(frames) > len(zeros)/4 { // writes this large would use up the zeros at once
+		return nil
+	}
+	n, err := s.file.WriteAt(zeros[:min(int64(len(zeros)), limit-end)], end)
+	s.size += int64(n)
+	return err
+}
+
+// folder owns the log's files.
+type folder struct {
+	Options
+	handle   vfs.File
+	segments []*segment // those with an open file
+	spares   []string   // reclaimed files that wait to be written over
+}
+
+func openFolder(opts Options) (*folder, error) {
+	if err := opts.FS.MkdirAll(opts.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	// Any folder on the path may be new. One that cannot be opened was not made here.
+	for dir := opts.Dir; dir != opts.FS.PathDir(dir); {
+		dir = opts.FS.PathDir(dir)
+		if parent, err := opts.FS.OpenDir(dir); err == nil {
+			_ = parent.Sync() // a read-only ancestor refuses, and has nothing to sync
+			_ = parent.Close()
+		}
+	}
+	handle, err := opts.FS.OpenDir(opts.Dir)
+	return &folder{Options: opts, handle: handle}, err
+}
+
+func (f *folder) path(name string) string { return f.FS.PathJoin(f.Dir, name) }
+
+// load opens the segments, oldest first, and deletes the spares.
+func (f *folder) load() error {
+	names, err := f.FS.List(f.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		start, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+		if s := (&segment{start: start}); name == s.name() {
+			err = f.open(s, name)
+		} else if strings.HasSuffix(name, spareSuffix) {
+			err = f.FS.Remove(f.path(name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.handle.Sync()
+}
+
+func (f *folder) open(s *segment, name string) (err error) {
+	if s.file, err = f.FS.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	f.segments = append(f.segments, s)
+	info, err := s.file.Stat()
+	if err == nil {
+		s.size = info.Size()
+	}
+	return err
+}
+
+// create gives s a file. The file gets its name last, so a segment with a bad header is always damage.
+func (f *folder) create(s *segment) error {
+	name := "new" + spareSuffix
+	if n := len(f.spares); n > 0 {
+		name, f.spares = f.spares[n-1], f.spares[:n-1]
+	}
+	if err := f.open(s, name); err != nil {
+		return err
+	}
+	// The salt changes checksums and nothing else, so it does not disturb a simulation.
+	var salt [4]byte
+	_, _ = rand.Read(salt[:]) // never fails
+	s.salt = le.Uint32(salt[:])
+	if _, err := s.file.WriteAt(s.header(), 0); err != nil {
+		return err
+	}
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	if err := f.FS.Rename(f.path(name), f.path(s.name())); err != nil {
+		return err
+	}
+	return f.handle.Sync()
+}
+
+// retire recycles or deletes a segment's file. Each goes durably before the next, so a crash leaves no gap.
+func (f *folder) retire(s *segment) error {
+	f.segments = slices.DeleteFunc(f.segments, func(other *segment) bool { return other == s })
+	err := s.file.Close()
+	if spare := s.name() + spareSuffix; len(f.spares) < maxSpares && s.size <= 2*f.SegmentBytes {
+		f.spares = append(f.spares, spare)
+		err = errors.Join(err, f.FS.Rename(f.path(s.name()), f.path(spare)))
+	} else {
+		err = errors.Join(err, f.FS.Remove(f.path(s.name())))
+	}
+	return errors.Join(err, f.handle.Sync())
+}
+
+func (f *folder) close() error {
+	err := f.handle.Close()
+	for _, s := range f.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}

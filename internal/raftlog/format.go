@@ -1,0 +1,132 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// The disk format. Fixed fields are little-endian; the fields of records are unsigned varints.
+//
+//	segment = magic[8] version[4] salt[4] start[8] checksum[4] frame... leftovers
+//	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
+//	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
+//	        | removeRecord range | ceilingRecord timestamp | floorRecord position
+//	entry   = term size type[1] data
+//
+// A frame's header checksum also covers the segment's random salt and the frame's position. So neither the
+// leftovers in a recycled file nor a value that a user wrote can pass for a frame. Its durable field is the
+// position up to which the log had been synced before it was written, which tells damage from a torn write.
+const (
+	magic              = "ebb-raft"
+	formatVersion      = 1
+	segmentHeaderBytes = 28
+	frameHeaderBytes   = 24
+)
+
+const (
+	groupRecord byte = iota + 1
+	removeRecord
+	ceilingRecord
+	floorRecord // the stream is needed only from this position on
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	le         = binary.LittleEndian
+)
+
+func checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
+
+func (s *segment) header() []byte {
+	h := le.AppendUint32([]byte(magic), formatVersion)
+	h = le.AppendUint64(le.AppendUint32(h, s.salt), s.start)
+	return le.AppendUint32(h, checksum(h))
+}
+
+// readHeader checks the start of a segment's file and takes the salt from it.
+func (s *segment) readHeader(h []byte) error {
+	if len(h) < segmentHeaderBytes || string(h[:len(magic)]) != magic {
+		return s.corrupt(s.start, "the file is not a log segment")
+	}
+	if v := le.Uint32(h[8:]); v != formatVersion {
+		return fmt.Errorf("%s has format version %d, and this build reads version %d", s.name(), v, formatVersion)
+	}
+	s.salt = le.Uint32(h[12:])
+	if string(h[:segmentHeaderBytes]) != string(s.header()) {
+		return s.corrupt(s.start, "the file's header fails its checksum")
+	}
+	return nil
+}
+
+func setFrameLength(frame []byte)      { le.PutUint64(frame[8:], uint64(len(frame)-frameHeaderBytes)) }
+func frameLength(frame []byte) uint64  { return le.Uint64(frame[8:]) }
+func frameDurable(frame []byte) uint64 { return le.Uint64(frame[16:]) }
+
+func (s *segment) headerChecksum(frame []byte, position uint64) uint32 {
+	return crc32.Update(s.salt^uint32(position), castagnoli, frame[4:frameHeaderBytes])
+}
+
+// finishFrames completes the headers of whole frames that go at position, which is also where the synced log ends.
+func (s *segment) finishFrames(frames []byte, position uint64) {
+	for at := uint64(0); at < uint64(len(frames)); {
+		frame := frames[at:][:frameHeaderBytes+frameLength(frames[at:])]
+		le.PutUint32(frame[4:], checksum(frame[frameHeaderBytes:]))
+		le.PutUint64(frame[16:], position)
+		le.PutUint32(frame, s.headerChecksum(frame, position+at))
+		at += uint64(len(frame))
+	}
+}
+
+// isFrameHeader reports whether data, found at position, starts with a header that was written there.
+func (s *segment) isFrameHeader(data []byte, position uint64) bool {
+	return len(data) >= frameHeaderBytes && le.Uint32(data) == s.headerChecksum(data, position)
+}
+
+// frameBody returns the records of the frame that data starts with, if it is intact.
+func (s *segment) frameBody(data []byte, position uint64) (body []byte, ok bool) {
+	if !s.isFrameHeader(data, position) || frameLength(data) > uint64(len(data)-frameHeaderBytes) {
+		return nil, false
+	}
+	body = data[frameHeaderBytes:][:frameLength(data)]
+	return body, checksum(body) == le.Uint32(data[4:])
+}
+
+func appendFields(buf []byte, fields ...uint64) []byte {
+	for _, f := range fields {
+		buf = binary.AppendUvarint(buf, f)
+	}
+	return buf
+}
+
+// decoder reads the records of one frame. Once it has failed it returns only zeros.
+type decoder struct {
+	rest   []byte
+	end    uint64 // the position just after rest
+	failed bool
+}
+
+func (d *decoder) position() uint64 { return d.end - uint64(len(d.rest)) }
+
+func (d *decoder) fail() { d.rest, d.failed = nil, true }
+
+func (d *decoder) field() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.fail()
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+// bytes takes the next n bytes, of which there must be at least one.
+func (d *decoder) bytes(n uint64) []byte {
+	if n == 0 || n > uint64(len(d.rest)) {
+		d.fail()
+		return nil
+	}
+	p := d.rest[:n]
+	d.rest = d.rest[n:]
+	return p
+}

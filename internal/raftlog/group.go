@@ -1,0 +1,220 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+type entryID struct{ index, term uint64 }
+
+type hardState struct{ term, vote, commit uint64 }
+
+// slot locates an entry's type and data in the stream. It has no pointers, so the collector skips the index.
+type slot struct {
+	term, position uint64
+	size, checksum uint32
+}
+
+func newSlot(term, position uint64, stored []byte) slot {
+	return slot{term: term, position: position, size: uint32(len(stored)), checksum: checksum(stored)}
+}
+
+// Group is one replica's part of the log. It has the log methods of raft.Storage.
+type Group struct {
+	log             *Log
+	rangeID, member uint64
+	removed         bool
+
+	state   hardState
+	base    entryID         // the entry before the first
+	slots   []slot          // the entries after base; their positions rise
+	recent  []*raftpb.Entry // the last len(recent) of them
+	flushed uint64          // base.index <= flushed
+	written uint64          // the position of the group's newest record
+}
+
+// Append buffers a hard state (nil or empty: unchanged) and entries, which replace those at and after their
+// first index. Both can be read at once. A change of commit alone is not worth a write, and waits for the next.
+func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
+	if g.removed {
+		panic(fmt.Sprintf("raftlog: append to removed member %d of range %d", g.member, g.rangeID))
+	}
+	before := g.state
+	if !raft.IsEmptyHardState(hs) {
+		g.state = hardState{hs.GetTerm(), hs.GetVote(), hs.GetCommit()}
+	}
+	if len(entries) == 0 {
+		if g.state.term != before.term || g.state.vote != before.vote {
+			g.write(nil)
+		}
+		return
+	}
+	first := entries[0].GetIndex()
+	if first <= g.base.index || first > g.last()+1 {
+		panic(fmt.Sprintf("raftlog: range %d appends at %d to entries (%d, %d]", g.rangeID, first, g.base.index, g.last()))
+	}
+	g.truncate(first - 1)
+	g.write(entries)
+	g.recent = append(g.recent, entries...)
+	g.log.evict()
+}
+
+// write buffers a record of the group's state and of entries that follow its last, and indexes them.
+func (g *Group) write(entries []*raftpb.Entry) {
+	l, last := g.log, g.last()
+	l.record(groupRecord, g.rangeID, g.member, g.state.term, g.state.vote, g.state.commit,
+		last, g.termAt(last), uint64(len(entries)))
+	g.written = l.end() - 1
+	data := l.open.data
+	for _, e := range entries {
+		data = appendFields(data, e.GetTerm(), uint64(1+len(e.Data)))
+		at := len(data)
+		data = append(append(data, byte(e.GetType())), e.Data...)
+		g.slots = append(g.slots, newSlot(e.GetTerm(), l.open.start+uint64(at), data[at:]))
+	}
+	l.open.data = data
+}
+
+// HardState returns the group's term, vote and commit index.
+func (g *Group) HardState() *raftpb.HardState {
+	s := g.state
+	return &raftpb.HardState{Term: &s.term, Vote: &s.vote, Commit: &s.commit}
+}
+
+// FirstIndex implements raft.Storage.
+func (g *Group) FirstIndex() (uint64, error) { return g.base.index + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (g *Group) LastIndex() (uint64, error) { return g.last(), nil }
+
+// Term implements raft.Storage, without I/O.
+func (g *Group) Term(index uint64) (uint64, error) {
+	switch {
+	case index < g.base.index:
+		return 0, raft.ErrCompacted
+	case index > g.last():
+		return 0, raft.ErrUnavailable
+	}
+	return g.termAt(index), nil
+}
+
+// Entries implements raft.Storage. Entries that have left memory are read from disk and checked.
+func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	switch {
+	case lo <= g.base.index:
+		return nil, raft.ErrCompacted
+	case hi > g.last()+1 || lo > hi:
+		return nil, raft.ErrUnavailable
+	}
+	entries := make([]*raftpb.Entry, g.fit(lo, hi, maxSize))
+	firstRecent := g.last() + 1 - uint64(len(g.recent))
+	for i := range entries {
+		var err error
+		if index := lo + uint64(i); index >= firstRecent {
+			entries[i] = g.recent[index-firstRecent]
+		} else if entries[i], err = g.load(index); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// fit counts the entries of [lo, hi) that maxSize allows. The first is always allowed.
+func (g *Group) fit(lo, hi, maxSize uint64) uint64 {
+	const envelopeBytes = 16 // about what protobuf adds to an entry
+	var size uint64
+	for index := lo; index < hi; index++ {
+		if size += uint64(g.slot(index).size) + envelopeBytes; size > maxSize && index > lo {
+			return index - lo
+		}
+	}
+	return hi - lo
+}
+
+func (g *Group) load(index uint64) (*raftpb.Entry, error) {
+	s := g.slot(index)
+	stored := make([]byte, s.size)
+	if err := g.log.readAt(stored, s.position); err != nil {
+		return nil, fmt.Errorf("reading entry %d of range %d from %s: %w", index, g.rangeID, g.log.opts.Dir, err)
+	}
+	if checksum(stored) != s.checksum {
+		return nil, fmt.Errorf("%w: entry %d of range %d in %s fails its checksum", ErrCorrupt, index, g.rangeID, g.log.opts.Dir)
+	}
+	// One allocation holds the entry and the numbers that it points to.
+	box := &struct {
+		entry raftpb.Entry
+		id    entryID
+		kind  raftpb.EntryType
+	}{id: entryID{index, s.term}, kind: raftpb.EntryType(stored[0])}
+	e := &box.entry
+	e.Index, e.Term, e.Type = &box.id.index, &box.id.term, &box.kind
+	if len(stored) > 1 {
+		e.Data = stored[1:]
+	}
+	return e, nil
+}
+
+// Release lets the entries up to index leave memory.
+func (g *Group) Release(index uint64) {
+	keep := g.last() - min(index, g.last())
+	drop := len(g.recent) - int(min(keep, uint64(len(g.recent))))
+	if drop >= len(g.recent)-drop && cap(g.recent) <= 64 {
+		g.recent = slices.Delete(g.recent, 0, drop) // the usual case, which reuses the array
+		return
+	}
+	clear(g.recent[:drop])
+	if g.recent = g.recent[drop:]; len(g.recent) == 0 {
+		g.recent = nil
+	}
+}
+
+// Flushed says that the state machine is durable through index, so Reclaim may drop the entries up to it.
+func (g *Group) Flushed(index uint64) { g.flushed = max(g.flushed, min(index, g.last())) }
+
+func (g *Group) last() uint64 { return g.base.index + uint64(len(g.slots)) }
+
+func (g *Group) slot(index uint64) slot { return g.slots[index-g.base.index-1] }
+
+func (g *Group) termAt(index uint64) uint64 {
+	if index == g.base.index {
+		return g.base.term
+	}
+	return g.slot(index).term
+}
+
+// holds reports whether id is one of the entries, or the one before them.
+func (g *Group) holds(id entryID) bool {
+	term, err := g.Term(id.index)
+	return err == nil && term == id.term
+}
+
+// lastBefore returns the last index whose entry lies before position, or the base's.
+func (g *Group) lastBefore(position uint64) uint64 {
+	return g.base.index + uint64(sort.Search(len(g.slots), func(i int) bool { return g.slots[i].position >= position }))
+}
+
+// restart empties the group, so that its next entry follows base.
+func (g *Group) restart(base entryID) {
+	g.base, g.slots, g.recent, g.flushed = base, nil, nil, base.index
+}
+
+// truncate drops the entries after index.
+func (g *Group) truncate(index uint64) {
+	keep := max(0, len(g.recent)-int(g.last()-index))
+	g.recent = slices.Delete(g.recent, keep, len(g.recent))
+	g.slots = g.slots[:index-g.base.index]
+}
+
+// compact drops the entries up to index.
+func (g *Group) compact(index uint64) {
+	if index == g.base.index {
+		return
+	}
+	g.Release(index)
+	// A copy lets go of the old array, so a group that has gone idle holds nothing.
+	g.base, g.slots = entryID{index, g.termAt(index)}, append([]slot(nil), g.slots[index-g.base.index:]...)
+}

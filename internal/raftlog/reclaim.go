@@ -1,0 +1,77 @@
+package raftlog
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// Bytes returns the length of the log that has not been reclaimed.
+func (l *Log) Bytes() int64 {
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return int64(l.end() - l.segments[0].start)
+}
+
+// Reclaim drops the oldest segments until keepBytes or only the newest is left, and buffers a copy of whatever
+// in them is still needed. Their files go once that copy is synced.
+//
+// It stops early rather than copy more than half of what it frees. So a log that stays long is waiting for Flushed.
+func (l *Log) Reclaim(keepBytes int64) error {
+	n := 0
+	for n < len(l.segments)-1 && int64(l.end()-l.segments[n].start) > keepBytes {
+		n++
+	}
+	for n > 0 && !l.worthCutting(l.segments[n].start) {
+		n--
+	}
+	if n == 0 {
+		return nil
+	}
+	floor := l.segments[n].start
+	for _, rangeID := range slices.Sorted(maps.Keys(l.groups)) {
+		if err := l.groups[rangeID].leave(floor); err != nil {
+			return err
+		}
+	}
+	l.SetCeiling(l.ceiling)
+	l.record(floorRecord, floor)
+	l.open.retires = append(l.open.retires, l.segments[:n]...)
+	l.segments = slices.Delete(l.segments, 0, n)
+	return nil
+}
+
+func (l *Log) worthCutting(floor uint64) bool {
+	budget := int64(floor-l.segments[0].start) / 2
+	for _, g := range l.groups {
+		if g.lastBefore(floor) <= g.flushed {
+			continue
+		}
+		for _, s := range g.slots[g.flushed-g.base.index:] {
+			if budget -= int64(s.size); budget < 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// leave makes the group independent of the stream before floor.
+func (g *Group) leave(floor uint64) error {
+	if old := g.lastBefore(floor); old <= g.flushed {
+		g.compact(old)
+		if g.written < floor {
+			g.write(nil)
+		}
+		return nil
+	}
+	// A record replaces all entries after its first, so the copy runs to the end of the group's log.
+	entries, err := g.Entries(g.flushed+1, g.last()+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	g.restart(entryID{g.flushed, g.termAt(g.flushed)})
+	g.write(entries)
+	return nil
+}

@@ -1,0 +1,119 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+)
+
+// recovery rebuilds a log's index from its files.
+type recovery struct {
+	log   *Log
+	floor uint64 // from the last floorRecord
+}
+
+// recover replays every segment, and leaves the stream ending at the last whole frame.
+func (l *Log) recover() error {
+	dir := l.writer.folder
+	if err := dir.load(); err != nil || len(dir.segments) == 0 {
+		return err
+	}
+	l.segments = slices.Clone(dir.segments)
+	first, last := l.segments[0], l.segments[len(l.segments)-1]
+	// A killed process leaves writes that can be read but are not yet on disk.
+	if err := last.file.SyncData(); err != nil {
+		return err
+	}
+	r := recovery{log: l}
+	var data []byte
+	end := first.start
+	for i, s := range l.segments {
+		if s.start != end {
+			return l.segments[i-1].corrupt(end, "the log breaks off here, and goes on in "+s.name())
+		}
+		data = slices.Grow(data[:0], int(s.size))[:s.size]
+		_, err := s.file.ReadAt(data, 0)
+		if err != nil && s.size > 0 {
+			return err
+		}
+		if end, err = r.segment(s, data); err != nil {
+			return err
+		}
+	}
+	if first.start > r.floor {
+		return fmt.Errorf("%w: the files before %s are missing", ErrCorrupt, first.name())
+	}
+	l.open.start = end
+	if end == last.start { // it holds nothing, and the next segment needs its name
+		l.segments = l.segments[:len(l.segments)-1]
+		return dir.retire(last)
+	}
+	return nil
+}
+
+// segment replays one file, and returns the position after its last whole frame.
+func (r *recovery) segment(s *segment, data []byte) (uint64, error) {
+	if err := s.readHeader(data); err != nil {
+		return 0, err
+	}
+	for end := s.start; ; {
+		rest := data[s.offset(end):]
+		body, ok := s.frameBody(rest, end)
+		if !ok {
+			if s.wasSynced(rest, end) {
+				return 0, s.corrupt(end, "a frame that had been synced fails its checksum")
+			}
+			return end, nil
+		}
+		d := decoder{rest: body, end: end + frameHeaderBytes + uint64(len(body))}
+		for len(d.rest) > 0 {
+			r.record(&d)
+		}
+		if d.failed {
+			return 0, s.corrupt(end, "a frame holds a malformed record")
+		}
+		end = d.end
+	}
+}
+
+// wasSynced looks in rest, which starts with a bad frame at position, for a frame written after that one was
+// synced. An intact frame alone proves nothing, since the blocks of one write reach the disk in any order.
+func (s *segment) wasSynced(rest []byte, position uint64) bool {
+	for at := position; len(rest) >= frameHeaderBytes; rest, at = rest[1:], at+1 {
+		if durable := frameDurable(rest); durable > position && durable <= at && s.isFrameHeader(rest, at) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *recovery) record(d *decoder) {
+	switch d.field() {
+	case uint64(groupRecord):
+		r.group(d)
+	case uint64(removeRecord):
+		r.log.forget(d.field())
+	case uint64(ceilingRecord):
+		r.log.ceiling = int64(d.field())
+	case uint64(floorRecord):
+		r.floor = d.field()
+	default:
+		d.fail()
+	}
+}
+
+// group replays one record. If the entry that it follows is unknown, then either the group restarted there,
+// or that entry was in a segment that has been reclaimed. Both mean the same.
+func (r *recovery) group(d *decoder) {
+	g, _ := r.log.claim(d.field(), d.field())
+	g.written = d.position()
+	g.state = hardState{term: d.field(), vote: d.field(), commit: d.field()}
+	if prev := (entryID{index: d.field(), term: d.field()}); g.holds(prev) {
+		g.truncate(prev.index)
+	} else {
+		g.restart(prev)
+	}
+	for n := d.field(); n > 0 && !d.failed; n-- {
+		term, size := d.field(), d.field()
+		g.slots = append(g.slots, newSlot(term, d.position(), d.bytes(size)))
+	}
+}

@@ -1,0 +1,139 @@
+package raftlog
+
+import (
+	"fmt"
+	"sync"
+)
+
+// keptBufferBytes is the largest buffer that is reused. A larger one served a burst, and is let go.
+const keptBufferBytes = 4 << 20
+
+// batch is a stretch of the stream that is not yet durable, with the changes to files that go with it.
+type batch struct {
+	start   uint64
+	data    []byte     // whole frames
+	begins  []*segment // to create; each starts at a frame of data
+	retires []*segment // to delete once data is durable
+}
+
+func (b *batch) end() uint64 { return b.start + uint64(len(b.data)) }
+
+// readAt fills p if the batch holds position.
+func (b *batch) readAt(p []byte, position uint64) bool {
+	if position < b.start || position >= b.end() {
+		return false
+	}
+	copy(p, b.data[position-b.start:])
+	return true
+}
+
+// moveTo empties b onto the end of next. If next is empty, the two only trade buffers.
+func (b *batch) moveTo(next *batch) {
+	end := b.end()
+	if len(next.data) == 0 {
+		*b, *next = *next, *b
+	} else {
+		next.data = append(next.data, b.data...)
+		next.begins = append(next.begins, b.begins...)
+		next.retires = append(next.retires, b.retires...)
+	}
+	b.reset(end)
+}
+
+func (b *batch) reset(start uint64) {
+	if cap(b.data) > keptBufferBytes {
+		b.data = nil
+	}
+	*b = batch{start: start, data: b.data[:0]}
+}
+
+// writer carries sealed frames to disk.
+type writer struct {
+	mu       sync.Mutex // never held during I/O
+	sealed   batch
+	writing  batch  // sync fills in its frame headers without the lock; the loop reads only entries
+	sequence uint64 // of the last seal
+
+	// The rest belongs to the task that calls sync.
+	folder  *folder
+	current *segment
+	durable uint64 // the position where the synced stream ends
+	err     error
+}
+
+// take seals b and returns its sequence number.
+func (w *writer) take(b *batch) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(b.data) > 0 {
+		b.moveTo(&w.sealed)
+		w.sequence++
+	}
+	return w.sequence
+}
+
+// readAt fills p if position is sealed and not yet durable.
+func (w *writer) readAt(p []byte, position uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sealed.readAt(p, position) || w.writing.readAt(p, position)
+}
+
+func (w *writer) sync() (uint64, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	w.mu.Lock()
+	w.sealed.moveTo(&w.writing)
+	sequence := w.sequence
+	w.mu.Unlock()
+
+	if err := w.write(&w.writing); err != nil {
+		w.err = fmt.Errorf("writing the Raft log in %s: %w", w.folder.Dir, err)
+		return 0, w.err
+	}
+
+	w.mu.Lock()
+	w.writing.reset(w.durable)
+	w.mu.Unlock()
+	return sequence, nil
+}
+
+// write makes b durable. A segment is synced before the next one exists, so only the last can be torn.
+func (w *writer) write(b *batch) error {
+	for _, next := range b.begins {
+		if err := w.append(b.data[w.durable-b.start : next.start-b.start]); err != nil {
+			return err
+		}
+		if err := w.folder.create(next); err != nil {
+			return err
+		}
+		w.current = next
+	}
+	if err := w.append(b.data[w.durable-b.start:]); err != nil {
+		return err
+	}
+	for _, s := range b.retires {
+		if err := w.folder.retire(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// append adds whole frames to the current segment and syncs them.
+func (w *writer) append(frames []byte) error {
+	if len(frames) == 0 {
+		return nil
+	}
+	s := w.current
+	s.finishFrames(frames, w.durable)
+	if err := s.writeAt(frames, w.durable, w.folder.SegmentBytes); err != nil {
+		return err
+	}
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	w.durable += uint64(len(frames))
+	return nil
+}
