@@ -733,11 +733,13 @@ func (x *Lookup) GetSource() Lookup_Source {
 }
 
 type LookupResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // in key order, from the range that holds span.start
-	Meta          *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Routes  []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // in key order, from the range that holds span.start
+	Meta    *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
+	Nodes   []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The retention window in microseconds, as the node last heard it; 0 if it has not.
+	Retention     int64 `protobuf:"varint,5,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +800,13 @@ func (x *LookupResult) GetNodes() []*Node {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *LookupResult) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
 }
 
 // Split makes key the first of a range. It goes to the key's leader, and does nothing if it already is.
@@ -2028,12 +2037,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\bANYWHERE\x10\x00\x12\b\n" +
 	"\x04META\x10\x01\x12\n" +
 	"\n" +
-	"\x06SURVEY\x10\x02\"\x96\x01\n" +
+	"\x06SURVEY\x10\x02\"\xb4\x01\n" +
 	"\fLookupResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12%\n" +
 	"\x06routes\x18\x02 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\"\n" +
-	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\"\x19\n" +
+	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12\x1c\n" +
+	"\tretention\x18\x05 \x01(\x03R\tretention\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
 	"\x03Now\"9\n" +
