@@ -1,0 +1,50 @@
+package traffic
+
+import (
+	"math"
+	"time"
+)
+
+// LatencyLimit is the p99 within which a rate counts as served.
+const LatencyLimit = 20 * time.Millisecond
+
+// Step is the result of offering one rate.
+type Step struct {
+	Offered   float64 `json:"offered_per_s"`
+	Served    float64 `json:"ops_per_s"`
+	P50       float64 `json:"p50_ms"`
+	P99       float64 `json:"p99_ms"`
+	Failed    int64   `json:"failed"`
+	OpsPerCPU float64 `json:"ops_per_server_cpu_s"`
+}
+
+// Good reports whether every request was served, and 99% of them within the limit.
+func (s Step) Good() bool { return s.Failed == 0 && s.P99 <= float64(LatencyLimit.Milliseconds()) }
+
+// Climb searches for the highest rate that is Good. From the first rate it goes up, or down, by
+// half at a time until it has one good rate and one bad, then narrows the gap to under 6%.
+// It returns every step tried, and the best good one (zero if there is none).
+func Climb(first float64, try func(rate float64) (Step, error)) (steps []Step, peak Step, err error) {
+	const factor, precision, lowest = 1.5, 1.06, 100
+	bad := math.Inf(1)
+	for rate := first; rate >= min(first, lowest) && bad > peak.Offered*precision; {
+		step, err := try(rate)
+		if err != nil {
+			return steps, peak, err
+		}
+		if steps = append(steps, step); step.Good() {
+			peak = step
+		} else {
+			bad = rate
+		}
+		switch {
+		case math.IsInf(bad, 1):
+			rate = math.Ceil(rate * factor)
+		case peak.Offered == 0:
+			rate = math.Floor(rate / factor)
+		default:
+			rate = math.Sqrt(peak.Offered * bad)
+		}
+	}
+	return steps, peak, nil
+}
