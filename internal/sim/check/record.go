@@ -1,0 +1,274 @@
+// Package check judges a record of what clients asked and were told against Ebb's promises.
+//
+// It imports nothing of Ebb's. It replays the commits in timestamp order on a model in which a
+// rewind eagerly writes every version (model.go, replay.go), compares each answer with the model at
+// the timestamp that the answer reports (reads.go), checks refusals (retention.go), and looks for a
+// cycle among real time and data dependencies (order.go). Replicas can agree and all be wrong, so
+// answers are never compared with each other.
+package check
+
+import (
+	"fmt"
+	"time"
+)
+
+// Record is one run. The cluster starts empty.
+type Record struct {
+	// Keys lists, in order, every key that anyone may write.
+	Keys     []string
+	Txns     []*Txn
+	Rewinds  []*Rewind
+	Reads    []*Read
+	Instants []*Instant
+	Pins     []*Pin
+
+	// Retention is in microseconds, like timestamps.
+	Retention int64
+	// Timeline samples the highest timestamp in the cluster, in order. Without it, a read past
+	// the window is not required to fail unless it is Unpinned.
+	Timeline []Tick
+}
+
+// Tick says that some clock had reached a timestamp by a true time.
+type Tick struct {
+	Time  time.Duration
+	Clock int64
+}
+
+// Span is the keys from Start up to End. An empty End means "to the last key".
+type Span struct{ Start, End string }
+
+// Point returns the span of one key.
+func Point(key string) Span { return Span{key, key + "\x00"} }
+
+func (s Span) has(key string) bool { return s.Start <= key && (s.End == "" || key < s.End) }
+
+// Version is what a key holds from a timestamp on. The zero Version is "never written".
+type Version struct {
+	At         int64
+	Exists     bool
+	Value, Tag string
+}
+
+func (v Version) String() string {
+	if !v.Exists {
+		return fmt.Sprintf("absent@%d/%s", v.At, v.Tag)
+	}
+	return fmt.Sprintf("%.16q@%d/%s", v.Value, v.At, v.Tag)
+}
+
+// Outcome is how a call ended.
+type Outcome int
+
+// A call that has not returned is Unknown.
+const (
+	Unknown Outcome = iota // it may or may not have had an effect, and may yet
+	OK
+	Failed // it had no effect and never will
+	TooOld // failed, naming the retention window
+)
+
+// Call is what all operations share. Invoked and Returned are true times.
+type Call struct {
+	Name              string
+	Invoked, Returned time.Duration
+	Outcome           Outcome
+	// Clock is the highest timestamp anywhere in the cluster when the call returned.
+	Clock int64
+}
+
+// Test is what a condition asks.
+type Test int
+
+// The tests.
+const (
+	WrittenAt      Test = iota // compares when the key was last written, or 0 if it is absent, with At
+	ValueIs                    // compares the value with Value; false if the key is absent
+	UnchangedSince             // no key in Span has a version after At
+)
+
+// Comparison relates what a key has to what a condition names.
+type Comparison int
+
+// The comparisons.
+const (
+	Equal Comparison = iota
+	NotEqual
+	Less
+	Greater
+)
+
+// Condition guards a transaction. Span is a Point unless the test is UnchangedSince.
+type Condition struct {
+	Test       Test
+	Comparison Comparison
+	Span       Span
+	At         int64
+	Value      string
+}
+
+// Write puts or deletes one key.
+type Write struct {
+	Key, Value string
+	Delete     bool
+}
+
+// Branch is what a transaction does. Clear deletes the live keys that Writes does not name.
+type Branch struct {
+	Writes []Write
+	Clear  []Span
+}
+
+func (b Branch) empty() bool { return len(b.Writes)+len(b.Clear) == 0 }
+
+// Txn is a transaction and its result.
+type Txn struct {
+	Call
+	Conditions      []Condition
+	Then, Otherwise Branch
+	Reads           []Span
+	Tag             string
+
+	Succeeded  bool
+	At, ReadAt int64
+
+	// Logged lists the timestamps at which the replicated logs say that it committed. It settles an
+	// Unknown outcome. It need not be trusted: either outcome is allowed, and the one chosen must
+	// then explain every answer in the record.
+	Logged []int64
+}
+
+// Rewind is a request for a rewind. Its outcome is OK once a client has been told that it committed.
+type Rewind struct {
+	Call
+	Spans   []Span
+	To      int64
+	OnlyTag string
+	// Undoes, if set, replaces the three fields above.
+	Undoes *Rewind
+
+	// Tag is the tag of the versions that it makes.
+	Tag string
+	// Told is the timestamp that a client was told, and At the one in the final list of jobs. 0 is "did not commit".
+	Told, At int64
+}
+
+// Query is the kind of a read.
+type Query int
+
+// The queries.
+const (
+	Get     Query = iota // Rows has one for each span, which is a Point
+	Scan                 // Rows has the live keys
+	Count                // Count counts them
+	History              // Rows has the versions of one key, newest first
+	Diff                 // Changes has the keys that differ from what they held at Since
+	Plan                 // Changes has what a rewind to Since, with OnlyTag, would change or leave as a conflict
+)
+
+func (q Query) String() string {
+	return [...]string{"get", "scan", "count", "history", "diff", "plan"}[q]
+}
+
+// Row is a key and one of its versions.
+type Row struct {
+	Key string
+	Version
+}
+
+// Change is one key of a diff or a plan.
+type Change struct {
+	Key           string
+	Before, After Version
+	Conflict      bool
+}
+
+// Read is a query and its answer.
+type Read struct {
+	Call
+	Query Query
+	Spans []Span
+	// AsOf is the timestamp asked for, or 0 for a current read.
+	AsOf    int64
+	Since   int64
+	OnlyTag string
+	Limit   int
+	Reverse bool
+	// Pin is a pin that the reader holds and has told the store of. Unpinned says that no pin exists.
+	Pin      *Pin
+	Unpinned bool
+
+	At      int64
+	Rows    []Row
+	Count   int
+	Changes []Change
+}
+
+// Instant is a request for "now": a timestamp at or above every write acknowledged in Spans.
+type Instant struct {
+	Call
+	Spans []Span
+	At    int64
+}
+
+// Pin is a request to keep Spans readable from At onward.
+type Pin struct {
+	Call
+	Spans       []Span
+	At, Expires int64
+	// Dropped is when someone first asked to drop it, or 0.
+	Dropped time.Duration
+}
+
+// Violation is a broken promise.
+type Violation struct {
+	Rule   string
+	Detail string
+}
+
+func (v *Violation) Error() string { return v.Rule + ": " + v.Detail }
+
+func violation(rule, format string, args ...any) error {
+	return &Violation{Rule: rule, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (c *Call) String() string { return fmt.Sprintf("%s [%v, %v]", c.Name, c.Invoked, c.Returned) }
+
+// Check returns the first Violation in the record, or nil.
+func (r *Record) Check() error {
+	j := &judge{Record: r, model: model{}}
+	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judge is the state of one Check.
+type judge struct {
+	*Record
+	model model
+	// serial holds the operations that must be strictly serializable.
+	serial []*operation
+}
+
+// keysIn returns the keys in any of spans, in order.
+func (r *Record) keysIn(spans ...Span) []string {
+	var keys []string
+	for _, key := range r.Keys {
+		if inAny(spans, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func inAny(spans []Span, key string) bool {
+	for _, s := range spans {
+		if s.has(key) {
+			return true
+		}
+	}
+	return false
+}

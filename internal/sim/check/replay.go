@@ -1,0 +1,161 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+)
+
+// commit is a change of the model at a timestamp.
+type commit struct {
+	at    int64
+	apply func() error
+}
+
+// replay builds the model, and checks each transaction's result against the state just before it.
+func (j *judge) replay() error {
+	var commits []commit
+	for _, t := range j.Txns {
+		switch {
+		case t.wrote():
+			commits = append(commits, commit{t.At, func() error { return j.applyTxn(t, t.At) }})
+		case t.Outcome == OK:
+			commits = append(commits, commit{t.ReadAt + 1, func() error { return j.applyReadOnly(t) }})
+		case t.Outcome == Unknown && len(t.Logged) > 0:
+			commits = append(commits, commit{t.Logged[0], func() error { return j.applyTxn(t, t.Logged[0]) }})
+		}
+	}
+	for _, r := range j.Rewinds {
+		if r.Outcome != Unknown && r.Told != r.At {
+			return violation("rewind outcome", "%v was told timestamp %d, but its job ends with %d (0: not committed)", r, r.Told, r.At)
+		}
+		if r.At > 0 {
+			commits = append(commits, commit{r.At, func() error { return j.applyRewind(r) }})
+		}
+	}
+	slices.SortStableFunc(commits, func(a, b commit) int { return cmp.Compare(a.at, b.at) })
+	for _, c := range commits {
+		if err := c.apply(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Txn) branch(succeeded bool) Branch {
+	if succeeded {
+		return t.Then
+	}
+	return t.Otherwise
+}
+
+func (t *Txn) wrote() bool { return t.Outcome == OK && !t.branch(t.Succeeded).empty() }
+
+// footprint returns the spans whose state decides a transaction's result.
+func (t *Txn) footprint() []Span {
+	spans := slices.Clone(t.Reads)
+	for _, c := range t.Conditions {
+		spans = append(spans, c.Span)
+	}
+	return spans
+}
+
+func (j *judge) checkBranch(t *Txn, at int64) error {
+	if failed := j.failing(t, at); t.Succeeded != (len(failed) == 0) {
+		return violation("condition", "%v reports succeeded=%t, but at %d these of %+v fail: %+v", t, t.Succeeded, at, t.Conditions, failed)
+	}
+	return nil
+}
+
+func (j *judge) applyTxn(t *Txn, at int64) error {
+	read := t.footprint()
+	if t.Outcome == OK {
+		if err := j.checkBranch(t, at-1); err != nil {
+			return err
+		}
+		for _, key := range j.keysIn(read...) {
+			if seen, before := j.model.get(key, t.ReadAt), j.model.get(key, at-1); t.ReadAt >= at || seen != before {
+				return violation("read timestamp", "%v read at %d, where %q is %v, but committed at %d on top of %v", t, t.ReadAt, key, seen, at, before)
+			}
+		}
+	}
+	branch := t.branch(len(j.failing(t, at-1)) == 0)
+	op := j.serialize(&t.Call, at-1, j.keysIn(append(read, branch.Clear...)...))
+	for _, w := range branch.Writes {
+		if err := j.write(op, w.Key, Version{At: at, Exists: !w.Delete, Value: w.Value, Tag: t.Tag}); err != nil {
+			return err
+		}
+	}
+	for _, key := range j.keysIn(branch.Clear...) {
+		named := slices.ContainsFunc(branch.Writes, func(w Write) bool { return w.Key == key })
+		if !named && j.model.get(key, at-1).Exists {
+			if err := j.write(op, key, Version{At: at, Tag: t.Tag}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *judge) applyReadOnly(t *Txn) error {
+	read := t.footprint()
+	// One failed condition settles a transaction, which then need not have looked at the others.
+	// With several to choose from, or a span in which any change will do, none in particular was read.
+	if failed := j.failing(t, t.ReadAt); len(failed) == 1 && failed[0].Test != UnchangedSince {
+		read = append(slices.Clone(t.Reads), failed[0].Span)
+	} else if len(failed) > 0 {
+		read = t.Reads
+	}
+	j.serialize(&t.Call, t.ReadAt, j.keysIn(read...))
+	return j.checkBranch(t, t.ReadAt)
+}
+
+// Target returns what a rewind asks for. An undo rewinds just its victim's writes, to just before them.
+func (r *Rewind) Target() (spans []Span, to int64, onlyTag string) {
+	if r.Undoes == nil {
+		return r.Spans, r.To, r.OnlyTag
+	}
+	spans, _, _ = r.Undoes.Target()
+	return spans, r.Undoes.Told - 1, r.Undoes.Tag
+}
+
+func (j *judge) applyRewind(r *Rewind) error {
+	spans, to, onlyTag := r.Target()
+	if to >= r.At {
+		return violation("rewind outcome", "%v to %d committed earlier, at %d", r, to, r.At)
+	}
+	op := j.serialize(&r.Call, r.At-1, j.keysIn(spans...))
+	for _, key := range op.reads {
+		if old, changed := j.model.rewound(key, r.At-1, to, onlyTag); changed {
+			if err := j.write(op, key, Version{At: r.At, Exists: old.Exists, Value: old.Value, Tag: r.Tag}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (j *judge) write(op *operation, key string, v Version) error {
+	all := j.model[key]
+	if newest(all).At == v.At {
+		return violation("timestamp", "%v and %v both wrote %q at %d", all[len(all)-1].writer, op, key, v.At)
+	}
+	j.model[key] = append(all, entry{v, op})
+	return nil
+}
+
+// checkLogs finds the commits that no client knows of, even if no read happened to see them.
+func (j *judge) checkLogs() error {
+	for _, t := range j.Txns {
+		switch {
+		case len(t.Logged) == 0:
+		case len(t.Logged) > 1:
+			return violation("applied twice", "%v committed at %v", t, t.Logged)
+		case t.Outcome == Unknown:
+		case !t.wrote():
+			return violation("failure applied", "%v was told that it wrote nothing, but committed at %d", t, t.Logged[0])
+		case t.Logged[0] != t.At:
+			return violation("applied twice", "%v was told %d, but committed at %d", t, t.At, t.Logged[0])
+		}
+	}
+	return nil
+}
