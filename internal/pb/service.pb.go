@@ -1299,11 +1299,11 @@ const file_service_proto_rawDesc = "" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05usersB\b\n" +
-	"\x06result2\x90\x01\n" +
+	"\x06result2\x93\x01\n" +
 	"\x03Ebb\x12/\n" +
 	"\x04Pipe\x12\x10.ebb.v1.Requests\x1a\x11.ebb.v1.Responses(\x010\x01\x12)\n" +
-	"\x04Call\x12\x0f.ebb.v1.Request\x1a\x10.ebb.v1.Response\x12-\n" +
-	"\aPackets\x12\x0e.ebb.v1.Packet\x1a\x10.ebb.v1.Response(\x01B\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
+	"\x04Call\x12\x0f.ebb.v1.Request\x1a\x10.ebb.v1.Response\x120\n" +
+	"\aPackets\x12\x0e.ebb.v1.Packet\x1a\x11.ebb.v1.Responses(\x010\x01B\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
 
 var (
 	file_service_proto_rawDescOnce sync.Once
@@ -1447,7 +1447,7 @@ var file_service_proto_depIdxs = []int32{
 	61, // 61: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
 	1,  // 62: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
 	3,  // 63: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	3,  // 64: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Response
+	1,  // 64: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
 	62, // [62:65] is the sub-list for method output_type
 	59, // [59:62] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name

@@ -30,12 +30,13 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type EbbClient interface {
-	// Pipe carries small requests in batches. Responses come in any order. An empty batch is a ping.
+	// Pipe carries small requests in batches. Responses come in any order. An empty batch is a ping,
+	// and gets an empty batch back. The node sends one first, once it has accepted the caller.
 	Pipe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
 	// Call carries one request that is large or has a large answer.
 	Call(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
-	// Packets carries replication between neighbours.
-	Packets(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Packet, Response], error)
+	// Packets carries replication between neighbours. The answers are empty: they only show that bytes arrive.
+	Packets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Packet, Responses], error)
 }
 
 type ebbClient struct {
@@ -69,29 +70,30 @@ func (c *ebbClient) Call(ctx context.Context, in *Request, opts ...grpc.CallOpti
 	return out, nil
 }
 
-func (c *ebbClient) Packets(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Packet, Response], error) {
+func (c *ebbClient) Packets(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Packet, Responses], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ebb_ServiceDesc.Streams[1], Ebb_Packets_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Packet, Response]{ClientStream: stream}
+	x := &grpc.GenericClientStream[Packet, Responses]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Ebb_PacketsClient = grpc.ClientStreamingClient[Packet, Response]
+type Ebb_PacketsClient = grpc.BidiStreamingClient[Packet, Responses]
 
 // EbbServer is the server API for Ebb service.
 // All implementations must embed UnimplementedEbbServer
 // for forward compatibility.
 type EbbServer interface {
-	// Pipe carries small requests in batches. Responses come in any order. An empty batch is a ping.
+	// Pipe carries small requests in batches. Responses come in any order. An empty batch is a ping,
+	// and gets an empty batch back. The node sends one first, once it has accepted the caller.
 	Pipe(grpc.BidiStreamingServer[Requests, Responses]) error
 	// Call carries one request that is large or has a large answer.
 	Call(context.Context, *Request) (*Response, error)
-	// Packets carries replication between neighbours.
-	Packets(grpc.ClientStreamingServer[Packet, Response]) error
+	// Packets carries replication between neighbours. The answers are empty: they only show that bytes arrive.
+	Packets(grpc.BidiStreamingServer[Packet, Responses]) error
 	mustEmbedUnimplementedEbbServer()
 }
 
@@ -108,7 +110,7 @@ func (UnimplementedEbbServer) Pipe(grpc.BidiStreamingServer[Requests, Responses]
 func (UnimplementedEbbServer) Call(context.Context, *Request) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Call not implemented")
 }
-func (UnimplementedEbbServer) Packets(grpc.ClientStreamingServer[Packet, Response]) error {
+func (UnimplementedEbbServer) Packets(grpc.BidiStreamingServer[Packet, Responses]) error {
 	return status.Error(codes.Unimplemented, "method Packets not implemented")
 }
 func (UnimplementedEbbServer) mustEmbedUnimplementedEbbServer() {}
@@ -158,11 +160,11 @@ func _Ebb_Call_Handler(srv interface{}, ctx context.Context, dec func(interface{
 }
 
 func _Ebb_Packets_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(EbbServer).Packets(&grpc.GenericServerStream[Packet, Response]{ServerStream: stream})
+	return srv.(EbbServer).Packets(&grpc.GenericServerStream[Packet, Responses]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Ebb_PacketsServer = grpc.ClientStreamingServer[Packet, Response]
+type Ebb_PacketsServer = grpc.BidiStreamingServer[Packet, Responses]
 
 // Ebb_ServiceDesc is the grpc.ServiceDesc for Ebb service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -186,6 +188,7 @@ var Ebb_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Packets",
 			Handler:       _Ebb_Packets_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

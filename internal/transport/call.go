@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"context"
+	"strconv"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// maxCallBacklog is how many bytes of Calls' responses may wait for one connection.
+const maxCallBacklog = 64 << 20
+
+// call is the node's end of one Call.
+func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
+	announced := 1 << 20
+	if header := metadata.ValueFromIncomingContext(stream.Context(), sizeHeader); len(header) == 1 {
+		if n, err := strconv.Atoi(header[0]); err == nil && n >= 0 && n <= MaxRequest {
+			announced = n
+		}
+	}
+	cost := s.admit(caller, 1, announced)
+	if cost == 0 {
+		return stream.SendMsg(&pb.Response{Error: errOverloaded})
+	}
+	req := new(pb.Request)
+	in := sized{message: req}
+	err := stream.RecvMsg(&in)
+	if err == nil && in.bytes > announced {
+		s.requests.give(cost)
+		if cost = s.admit(caller, 1, in.bytes); cost == 0 {
+			return stream.SendMsg(&pb.Response{Error: errOverloaded})
+		}
+	}
+	if err != nil {
+		s.requests.give(cost)
+		return err
+	}
+	answer := make(chan *pb.Response, 1)
+	caller.Handle(req, func(resp *pb.Response) { answer <- resp })
+	resp := <-answer
+	s.requests.give(cost)
+	return s.sendHeld(stream, resp)
+}
+
+// sendHeld sends a Call's response. gRPC takes it at once, however slow the caller is, so it
+// counts as held until gRPC gives the buffer back or the connection ends.
+func (s *Service) sendHeld(stream grpc.ServerStream, resp *pb.Response) error {
+	conn := connOf(stream)
+	resp, size := s.hold(resp, conn.backlog.Load() < maxCallBacklog)
+	conn.backlog.Add(size)
+	release := sync.OnceFunc(func() {
+		conn.backlog.Add(-size)
+		s.responses.give(size)
+	})
+	stop := context.AfterFunc(conn.ctx, release)
+	buf := buffers.Get(resp.SizeVT())
+	encode(resp, *buf)
+	return stream.SendMsg(mem.NewBuffer(buf, watchedPool{buffers, func() { stop(); release() }}))
+}
+
+// watchedPool tells when a buffer comes back.
+type watchedPool struct {
+	*bufferPool
+	returned func()
+}
+
+func (p watchedPool) Put(buf *[]byte) {
+	p.bufferPool.Put(buf)
+	p.returned()
+}

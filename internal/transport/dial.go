@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+const (
+	// Fixed windows turn off gRPC's bandwidth estimate, which costs a ping for nearly every small message.
+	streamWindow = 2 << 20
+	connWindow   = 8 << 20
+	ioBuffer     = 32 << 10
+
+	// The kernel repeats a lost SYN only after a second, then two, then four. Starting afresh
+	// this often finds a healed network sooner.
+	synEvery       = 300 * time.Millisecond
+	connectTimeout = 3 * time.Second
+)
+
+// TokenHeader is the request metadata that carries a user's token. etcd's clients use the same.
+const TokenHeader = "token"
+
+// link is a connection with one stream on it, which the node has accepted.
+type link struct {
+	stream grpc.ClientStream
+	ctx    context.Context // carries the token; its end closes the connection
+	cancel context.CancelCauseFunc
+	// reads counts arrivals of bytes, so that a long message on a slow network is not taken for silence.
+	reads atomic.Uint64
+	setup time.Duration // how long the node took to accept the stream
+}
+
+// connect dials an address, opens a stream, and waits for the node's greeting.
+func (p *Pool) connect(address, method string) (*link, *pb.Error) {
+	l := new(link)
+	l.ctx, l.cancel = context.WithCancelCause(p.ctx)
+	if p.config.TLS != nil && p.config.Token != "" {
+		l.ctx = metadata.AppendToOutgoingContext(l.ctx, TokenHeader, p.config.Token)
+	}
+	timeout := time.AfterFunc(connectTimeout, func() { l.cancel(errSilent) })
+	defer timeout.Stop()
+	if err := p.open(l, address, method); err != nil {
+		l.cancel(err)
+		return nil, p.refusal(address, context.Cause(l.ctx))
+	}
+	return l, nil
+}
+
+func (p *Pool) open(l *link, address, method string) error {
+	conn, err := p.dial(l, address)
+	if err != nil {
+		return err
+	}
+	// gRPC gets this one connection. Replacing it is left to the link's owner.
+	var used atomic.Bool
+	client, err := l.newClient(address, func(context.Context, string) (net.Conn, error) {
+		if used.Swap(true) {
+			return nil, net.ErrClosed
+		}
+		return conn, nil
+	})
+	if err != nil {
+		return err
+	}
+	began := now()
+	if l.stream, err = client.NewStream(l.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
+		return err
+	}
+	err = l.stream.RecvMsg(new(pb.Responses))
+	l.setup = now() - began
+	return err
+}
+
+// refusal explains why nothing could be sent to an address.
+func (p *Pool) refusal(address string, err error) *pb.Error {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, plain := errors.AsType[tls.RecordHeaderError](err)
+	if plain {
+		err = errors.New("it does not use TLS")
+	}
+	s := status.Convert(err)
+	// To a node, which has a certificate of its own, a stranger at a peer's address is only an absent peer.
+	isNode := p.config.TLS != nil && len(p.config.TLS.Certificates) > 0
+	if !isNode && (untrusted || plain || s.Code() == codes.Unauthenticated) {
+		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %s", address, s.Message())
+	}
+	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %s", address, s.Message())
+}
+
+// newClient returns a gRPC client that lives as long as the link. The dialer does the TLS.
+func (l *link) newClient(address string, dialer func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
+	client, err := grpc.NewClient("passthrough:///"+NodeName,
+		grpc.WithContextDialer(dialer),
+		grpc.WithAuthority(address),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 2, MaxDelay: synEvery},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithIdleTimeout(idleAfter),
+		grpc.WithDisableRetry(),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connWindow),
+		grpc.WithReadBufferSize(ioBuffer),
+		grpc.WithWriteBufferSize(4*ioBuffer), // pooled, and held only while writing
+		experimental.WithBufferPool(buffers),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+	if err == nil {
+		context.AfterFunc(l.ctx, func() { _ = client.Close() })
+	}
+	return client, err
+}
+
+// dial makes a connection that counts towards the link's reads and ends with it.
+func (p *Pool) dial(l *link, address string) (net.Conn, error) {
+	raw, err := p.dialTCP(l.ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &linkConn{Conn: raw, reads: &l.reads}
+	conn.release = context.AfterFunc(l.ctx, func() {
+		// Drop what is unsent, so that it cannot arrive long after its calls have failed.
+		_ = raw.(*net.TCPConn).SetLinger(0)
+		_ = raw.Close()
+	})
+	if p.config.TLS == nil {
+		return conn, nil
+	}
+	config := p.config.TLS.Clone()
+	config.NextProtos = []string{"h2"}
+	if config.ServerName == "" {
+		config.ServerName = NodeName
+	}
+	secure := tls.Client(conn, config)
+	if err := secure.HandshakeContext(l.ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secure, nil
+}
+
+// dialTCP returns the outcome of whichever attempt ends first.
+func (p *Pool) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	dialer := net.Dialer{KeepAlive: -1}
+	if p.config.Source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
+	}
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan outcome)
+	for {
+		go func() {
+			conn, err := dialer.DialContext(ctx, "tcp", address)
+			select {
+			case first <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.conn, o.err
+		case <-ctx.Done():
+			return nil, errSilent
+		case <-time.After(synEvery):
+		}
+	}
+}
+
+type linkConn struct {
+	net.Conn
+	reads   *atomic.Uint64
+	release func() bool
+}
+
+func (c *linkConn) Read(buf []byte) (int, error) {
+	n, err := c.Conn.Read(buf)
+	if n > 0 {
+		c.reads.Add(1)
+	}
+	return n, err
+}
+
+func (c *linkConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}

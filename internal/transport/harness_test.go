@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+type acceptedListener struct{ net.Listener }
+
+func (l acceptedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Accepted(conn), nil
+}
+
+func listen(t testing.TB) net.Listener {
+	t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// serve starts a service with the given memory that treats every caller alike.
+func serve(t testing.TB, memory int64, caller Caller) (*Service, string) {
+	t.Helper()
+	service := NewService(memory, func(context.Context) (Caller, error) { return caller, nil })
+	server, l := service.NewServer(), listen(t)
+	go server.Serve(acceptedListener{l}) //nolint:errcheck // it ends with the test
+	t.Cleanup(server.Stop)
+	return service, l.Addr().String()
+}
+
+func newPool(t testing.TB) *Pool {
+	pool := NewPool(Config{})
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+// echo answers a Get with its first key as the value.
+func echo(req *pb.Request, done func(*pb.Response)) {
+	done(valueResponse(req.Id, req.GetGet().GetKeys()[0]))
+}
+
+func valueResponse(id uint64, value []byte) *pb.Response {
+	return &pb.Response{Id: id, Result: &pb.Response_Get{Get: &pb.GetResult{Versions: []*pb.Version{{Value: value}}}}}
+}
+
+func get(key []byte) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{key}}}}
+}
+
+func do(pool *Pool, address string, req *pb.Request) *pb.Response {
+	answer := make(chan *pb.Response, 1)
+	pool.Send(address, req, func(resp *pb.Response) { answer <- resp })
+	return <-answer
+}
+
+func wantCode(t *testing.T, resp *pb.Response, code pb.Code) {
+	t.Helper()
+	if resp.Error == nil || resp.Error.Code != code {
+		t.Fatalf("got error %v (%v), want %v", resp.Error.GetCode(), resp.Error, code)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// wire is a network that can be slow, or lose for good the connections that meet a cut.
+type wire struct {
+	address     string
+	cut         atomic.Bool
+	bytesPerSec int
+	dials       atomic.Int64
+}
+
+func newWire(t *testing.T, to string, bytesPerSec int) *wire {
+	l := listen(t)
+	w := &wire{address: l.Addr().String(), bytesPerSec: bytesPerSec}
+	go func() {
+		for {
+			near, err := l.Accept()
+			if err != nil {
+				return
+			}
+			w.dials.Add(1)
+			far, err := net.Dial("tcp", to)
+			if err != nil || w.cut.Load() {
+				near.Close()
+				continue
+			}
+			end := sync.OnceFunc(func() { near.Close(); far.Close() })
+			var lost atomic.Bool
+			go w.carry(near, far, &lost, end)
+			go w.carry(far, near, &lost, end)
+		}
+	}()
+	return w
+}
+
+func (w *wire) carry(from, to net.Conn, lost *atomic.Bool, end func()) {
+	defer end()
+	buf := make([]byte, 8<<10)
+	for {
+		n, err := from.Read(buf)
+		if err != nil {
+			return
+		}
+		if w.cut.Load() {
+			lost.Store(true)
+		}
+		if w.bytesPerSec > 0 {
+			time.Sleep(time.Duration(n) * time.Second / time.Duration(w.bytesPerSec))
+		}
+		if !lost.Load() {
+			_, _ = to.Write(buf[:n])
+		}
+	}
+}

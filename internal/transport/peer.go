@@ -1,0 +1,372 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+const (
+	// maxPiped is the largest request that goes in a batch.
+	maxPiped = 30 << 10
+	// batchBytes bounds a batch. The node starts on one only when it has all of it.
+	batchBytes = 32 << 10
+
+	// Past these, calls to one address are refused as OVERLOADED.
+	maxCalls     = 1 << 16
+	maxCallBytes = 128 << 20
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// sizeHeader announces a Call's size, so that the node can refuse it without reading it.
+const sizeHeader = "ebb-size"
+
+var errIdle = errors.New("the connection was idle")
+
+// call is a request that awaits its response.
+type call struct {
+	done           func(*pb.Response)
+	began, expires time.Duration
+	bytes          int
+	abort          context.CancelFunc // of a bulk call under way
+}
+
+// bulkCall is an encoded request that will go by Call.
+type bulkCall struct {
+	id   uint64
+	body []byte
+}
+
+// peer is the calls to one address. Whoever takes a call out of calls answers it.
+type peer struct {
+	pool    *Pool
+	address string
+	wake    signal // there is something to write
+
+	mu      sync.Mutex
+	link    *link     // nil while connecting
+	down    *pb.Error // if set, why calls are refused
+	retired bool      // no longer in the pool
+	used    time.Duration
+	silence silence
+
+	calls   map[uint64]call
+	bytes   int           // of calls
+	soonest time.Duration // no call expires before this
+	lastID  uint64
+	// Calls with ids above written are still in batches and bulk, and surely not delivered.
+	written uint64
+	batches []*[]byte
+	bulk    []bulkCall
+}
+
+func newPeer(pool *Pool, address string) *peer {
+	return &peer{pool: pool, address: address, wake: newSignal(), calls: map[uint64]call{}, used: now()}
+}
+
+// send queues a call, unless it is refused or the peer has retired.
+func (p *peer) send(req *pb.Request, size int, bulk []byte, done func(*pb.Response)) (refusal *pb.Error, retired bool) {
+	c := call{done: done, began: now(), expires: never, bytes: size}
+	if req.TimeoutMs > 0 {
+		c.expires = c.began + time.Duration(req.TimeoutMs)*time.Millisecond
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.used = c.began
+	if p.retired || p.down != nil {
+		return p.down, p.retired
+	}
+	if len(p.calls) >= maxCalls || p.bytes+size > maxCallBytes || len(p.batches)*batchBytes > maxCallBytes {
+		return pb.Errorf(pb.Code_OVERLOADED, "too many requests are waiting for %s", p.address), false
+	}
+	p.lastID++
+	p.calls[p.lastID] = c
+	p.bytes += size
+	p.soonest = min(p.soonest, c.expires)
+	if bulk != nil {
+		p.bulk = append(p.bulk, bulkCall{p.lastID, bulk})
+	} else {
+		const framing = 16
+		batch := p.batchWithRoom(size + framing)
+		*batch = appendRequest(*batch, req, size, p.lastID)
+	}
+	if p.lastID == p.written+1 {
+		p.wake.notify()
+	}
+	return nil, false
+}
+
+func (p *peer) batchWithRoom(room int) *[]byte {
+	if n := len(p.batches); n == 0 || len(*p.batches[n-1])+room > cap(*p.batches[n-1]) {
+		batch := buffers.Get(batchBytes)
+		*batch = (*batch)[:0]
+		p.batches = append(p.batches, batch)
+	}
+	return p.batches[len(p.batches)-1]
+}
+
+// take removes a call. The caller holds mu.
+func (p *peer) take(id uint64) (call, bool) {
+	c, ok := p.calls[id]
+	if ok {
+		delete(p.calls, id)
+		p.bytes -= c.bytes
+	}
+	return c, ok
+}
+
+// run keeps a link up for as long as the address is in use.
+func (p *peer) run() {
+	for {
+		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)
+		if refusal != nil {
+			p.disconnect(refusal, true)
+			time.Sleep(redialAfter)
+		} else {
+			p.serve(l)
+			cause := context.Cause(l.ctx)
+			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent))
+		}
+		if p.retire() {
+			return
+		}
+	}
+}
+
+// retire takes the peer out of the pool if nobody wants it.
+func (p *peer) retire() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pool.ctx.Err() != nil && p.down != nil {
+		return true // it stays, to refuse
+	}
+	if len(p.calls) == 0 && now()-p.used > wantedFor {
+		p.retired = true
+		p.pool.peers.Delete(p.address)
+	}
+	return p.retired
+}
+
+// disconnect fails every call. If down, it also refuses new ones until the next link is up.
+func (p *peer) disconnect(refusal *pb.Error, down bool) {
+	p.mu.Lock()
+	p.link = nil
+	p.failAll(refusal, down)
+}
+
+// failAll is disconnect for a caller that holds mu. It unlocks it.
+func (p *peer) failAll(refusal *pb.Error, down bool) {
+	calls, written := p.calls, p.written
+	p.calls, p.bytes, p.batches, p.bulk, p.written = map[uint64]call{}, 0, nil, nil, p.lastID
+	p.silence.quiet = 0
+	if down {
+		p.down = refusal
+	}
+	p.mu.Unlock()
+	interrupted := &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
+	for id, c := range calls {
+		if id <= written {
+			c.done(&pb.Response{Error: interrupted})
+		} else {
+			c.done(&pb.Response{Error: refusal})
+		}
+	}
+}
+
+// serve carries calls on a link until it ends.
+func (p *peer) serve(l *link) {
+	p.mu.Lock()
+	p.link, p.down = l, nil
+	p.silence.connected(now(), l.setup)
+	var idle *time.Timer
+	idle = time.AfterFunc(idleAfter, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.calls) == 0 && now()-p.used >= idleAfter {
+			l.cancel(errIdle)
+		} else if l.ctx.Err() == nil {
+			idle.Reset(idleAfter)
+		}
+	})
+	p.mu.Unlock()
+	defer idle.Stop()
+
+	var writer sync.WaitGroup
+	writer.Go(func() { p.write(l) })
+	l.cancel(p.read(l))
+	p.wake.notify()
+	writer.Wait()
+}
+
+// write sends whatever is queued, until the link ends.
+func (p *peer) write(l *link) {
+	bulkClient := sync.OnceValues(func() (*grpc.ClientConn, error) {
+		return l.newClient(p.address, func(context.Context, string) (net.Conn, error) { return p.pool.dial(l, p.address) })
+	})
+	var batches []*[]byte
+	for crowded := false; l.ctx.Err() == nil; <-p.wake {
+		if crowded {
+			// Let the other callers that are ready to run add to this batch.
+			runtime.Gosched()
+		}
+		p.mu.Lock()
+		batches, p.batches = p.batches, batches[:0]
+		bulk := p.bulk
+		p.bulk, p.written = nil, p.lastID
+		crowded = len(p.calls) > 1
+		p.mu.Unlock()
+
+		for _, b := range bulk {
+			go p.callBulk(l, bulkClient, b)
+		}
+		for _, batch := range batches {
+			// The reader learns why the stream failed.
+			_ = l.stream.SendMsg(mem.NewBuffer(batch, buffers))
+		}
+		clear(batches)
+	}
+}
+
+// read answers calls until the link ends, and returns why it did.
+func (p *peer) read(l *link) error {
+	var batch pb.Responses
+	var dones []func(*pb.Response)
+	for {
+		if err := l.stream.RecvMsg(&batch); err != nil {
+			return err
+		}
+		at := now()
+		p.mu.Lock()
+		for _, resp := range batch.Responses {
+			c, ok := p.take(resp.Id)
+			if ok {
+				p.silence.answered(at - c.began)
+			}
+			dones = append(dones, c.done)
+		}
+		p.mu.Unlock()
+		for i, done := range dones {
+			if done != nil {
+				done(batch.Responses[i])
+			}
+		}
+		clear(dones)
+		clear(batch.Responses)
+		dones, batch.Responses = dones[:0], batch.Responses[:0]
+	}
+}
+
+// callBulk makes one Call. The link's pings watch over it.
+func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulkCall) {
+	ctx, abort := context.WithCancel(l.ctx)
+	defer abort()
+	p.mu.Lock()
+	c, waiting := p.calls[b.id]
+	if waiting {
+		c.abort = abort
+		p.calls[b.id] = c
+	}
+	p.mu.Unlock()
+	if !waiting {
+		return
+	}
+	resp := p.invoke(ctx, client, b.body)
+	p.mu.Lock()
+	_, waiting = p.take(b.id)
+	p.mu.Unlock()
+	if waiting {
+		c.done(resp)
+	}
+}
+
+func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), body []byte) *pb.Response {
+	var stream grpc.ClientStream
+	conn, err := client()
+	if err == nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.Itoa(len(body)))
+		stream, err = conn.NewStream(ctx, new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
+	}
+	if err != nil {
+		return pb.Failure(p.pool.refusal(p.address, err))
+	}
+	_ = stream.SendMsg(mem.SliceBuffer(body)) // RecvMsg says why it failed
+	resp := new(pb.Response)
+	if err := stream.RecvMsg(resp); err != nil {
+		refusal := p.pool.refusal(p.address, err)
+		if status.Code(err) != codes.Unauthenticated {
+			refusal.Code = pb.Code_INTERRUPTED
+		}
+		return pb.Failure(refusal)
+	}
+	return resp
+}
+
+func (p *peer) busy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.calls) > 0
+}
+
+// tick pings or gives up on a silent peer, and fails overdue calls. It reports whether any call waited.
+func (p *peer) tick() bool {
+	p.mu.Lock()
+	if len(p.calls) == 0 {
+		p.mu.Unlock()
+		return false
+	}
+	at, reads := now(), p.silence.reads
+	if p.link != nil {
+		reads = p.link.reads.Load()
+	}
+	switch v := p.silence.tick(at, reads); {
+	case v == dead && p.link == nil:
+		p.failAll(p.pool.refusal(p.address, errSilent), true)
+		return true
+	case v == dead:
+		p.link.cancel(errSilent)
+	case v == doubtful && p.link != nil:
+		// A batch with no capacity stays empty.
+		p.batches = append(p.batches, new([]byte))
+		p.wake.notify()
+	}
+	overdue := p.takeOverdue(at)
+	p.mu.Unlock()
+	for _, c := range overdue {
+		if c.abort != nil {
+			c.abort()
+		}
+		// Even one still queued will be sent if the link comes up.
+		c.done(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "%s did not answer in time", p.address)))
+	}
+	return true
+}
+
+func (p *peer) takeOverdue(at time.Duration) (overdue []call) {
+	if at < p.soonest {
+		return nil
+	}
+	p.soonest = never
+	for id, c := range p.calls {
+		if c.expires <= at {
+			p.take(id)
+			overdue = append(overdue, c)
+		} else {
+			p.soonest = min(p.soonest, c.expires)
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// Caller is the node as one authenticated stream sees it.
+type Caller struct {
+	// Handle serves a request and calls done once, with the request's id set. It never blocks.
+	Handle func(req *pb.Request, done func(*pb.Response))
+	// Deliver takes a packet, and never blocks. It is nil unless the caller may send them.
+	Deliver func(*pb.Packet)
+}
+
+// Service answers Pools.
+type Service struct {
+	accept func(context.Context) (Caller, error)
+	// The memory held by requests being served, and by responses that callers have yet to take.
+	// They are apart so that callers who do not read cannot stop the others from writing.
+	requests, responses budget
+	refused             atomic.Uint64
+}
+
+// NewService returns a service that holds at most about memory bytes for its callers. It calls
+// accept for each stream before reading from it; an error, which should be a gRPC status, ends the stream.
+func NewService(memory int64, accept func(context.Context) (Caller, error)) *Service {
+	s := &Service{accept: accept}
+	s.requests.limit, s.responses.limit = memory/2, memory/2
+	return s
+}
+
+// Held returns the bytes now held for callers.
+func (s *Service) Held() int64 { return s.requests.used.Load() + s.responses.used.Load() }
+
+// Refused returns how many requests have been refused for want of memory.
+func (s *Service) Refused() uint64 { return s.refused.Load() }
+
+// NewServer returns a gRPC server that offers the service. Others may be registered beside it.
+// Its connections must have passed through Accepted.
+func (s *Service) NewServer(options ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(buffers),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
+		grpc.ReadBufferSize(ioBuffer),
+		grpc.WriteBufferSize(4 * ioBuffer),
+		grpc.MaxRecvMsgSize(MaxRequest),
+		grpc.MaxConcurrentStreams(4096),
+		grpc.MaxHeaderListSize(16 << 10),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	}, options...)...)
+	// Call is served as a stream, which is the same on the wire, because gRPC reads the whole
+	// of a unary request before anything can refuse it.
+	server.RegisterService(&grpc.ServiceDesc{
+		ServiceName: pb.Ebb_ServiceDesc.ServiceName,
+		Streams: []grpc.StreamDesc{
+			{StreamName: "Pipe", Handler: s.handler(s.pipe), ClientStreams: true, ServerStreams: true},
+			{StreamName: "Call", Handler: s.handler(s.call), ServerStreams: true},
+			{StreamName: "Packets", Handler: s.handler(packets), ClientStreams: true, ServerStreams: true},
+		},
+	}, nil)
+	return server
+}
+
+func (s *Service) handler(serve func(grpc.ServerStream, Caller) error) grpc.StreamHandler {
+	return func(_ any, stream grpc.ServerStream) error {
+		caller, err := s.accept(stream.Context())
+		if err != nil {
+			return err
+		}
+		return serve(stream, caller)
+	}
+}
+
+// budget counts bytes in use against a limit.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// take reserves n bytes, unless that would pass the limit by more than slack. Small users never
+// keep a large one out for good: under half full, any size is let in.
+func (b *budget) take(n, slack int64) bool {
+	if used := b.used.Add(n); used > b.limit+slack && used-n > b.limit/2 {
+		b.used.Add(-n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int64) { b.used.Add(-n) }
+
+// admit reserves memory for requests, and returns how much; 0 if there is none.
+func (s *Service) admit(caller Caller, count, bytes int) int64 {
+	// A request is held decoded and again as a log entry, along with its bookkeeping.
+	cost := int64(2*bytes + count<<10)
+	var slack int64
+	if caller.Deliver != nil {
+		// Nodes finish the work that clients have started, so clients must not crowd them out.
+		slack = s.requests.limit / 2
+	}
+	if !s.requests.take(cost, slack) {
+		s.refused.Add(uint64(count))
+		return 0
+	}
+	return cost
+}
+
+var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the node is out of memory for requests")
+
+// hold reserves memory for a response until it is sent. If there is none, or the caller is not
+// reading, a read's large answer is dropped for a refusal; any other may report a write, and is kept.
+func (s *Service) hold(resp *pb.Response, reading bool) (*pb.Response, int64) {
+	const small, overhead = 4 << 10, 256
+	size := int64(resp.SizeVT() + overhead)
+	if size < small || resp.GetGet() == nil && resp.GetPage() == nil {
+		s.responses.used.Add(size)
+		return resp, size
+	}
+	if reading && s.responses.take(size, 0) {
+		return resp, size
+	}
+	s.refused.Add(1)
+	return s.hold(&pb.Response{Id: resp.Id, Clock: resp.Clock, Error: errOverloaded}, reading)
+}
+
+func packets(stream grpc.ServerStream, caller Caller) error {
+	if caller.Deliver == nil {
+		return status.Error(codes.PermissionDenied, "only nodes may send packets")
+	}
+	ended := make(chan error, 1)
+	go func() {
+		for {
+			packet := new(pb.Packet)
+			if err := stream.RecvMsg(packet); err != nil {
+				ended <- err
+				return
+			}
+			caller.Deliver(packet)
+		}
+	}()
+	for {
+		if err := stream.SendMsg(new(pb.Responses)); err != nil {
+			return err
+		}
+		select {
+		case <-connOf(stream).ackDue:
+		case err := <-ended:
+			return err
+		}
+	}
+}
+

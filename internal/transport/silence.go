@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"errors"
+	"time"
+)
+
+var errSilent = errors.New("no answer")
+
+const (
+	pingAfter = 100 * time.Millisecond
+	deadAfter = 400 * time.Millisecond
+	// maxLag caps how much a peer's past slowness delays the verdict on it.
+	maxLag = time.Second
+	// lagFades is how long it takes to forget a lag of maxLag.
+	lagFades = 8 * time.Second
+)
+
+// silence decides when a peer that owes answers is dead. It allows deadAfter, plus more for a
+// network that is long or a peer that has lately been slow to answer pings.
+type silence struct {
+	reads  uint64        // the link's count at the last tick
+	quiet  time.Duration // the ticks since it last moved, while calls waited
+	rtt    time.Duration // the quickest answer on this link
+	lag    time.Duration // the slowest recent answer to a ping
+	lagged time.Duration // when that was
+}
+
+type verdict int
+
+const (
+	alive verdict = iota
+	doubtful
+	dead
+)
+
+// connected starts on a new link, which the peer took setup to accept.
+func (s *silence) connected(now, setup time.Duration) {
+	s.reads, s.quiet, s.rtt = 0, 0, setup
+	s.noteLag(now, setup)
+}
+
+// answered notes how long a call took.
+func (s *silence) answered(took time.Duration) { s.rtt = min(s.rtt, took) }
+
+// tick is called once a tick while calls wait. It says doubtful once for each silence: time to ping.
+func (s *silence) tick(now time.Duration, reads uint64) verdict {
+	if reads != s.reads {
+		s.noteLag(now, s.quiet-pingAfter)
+		s.reads, s.quiet = reads, 0
+		return alive
+	}
+	s.quiet += tick
+	switch {
+	case s.quiet >= deadAfter+2*max(s.rtt, s.recentLag(now)):
+		return dead
+	case s.quiet == pingAfter:
+		return doubtful
+	}
+	return alive
+}
+
+func (s *silence) noteLag(now, lag time.Duration) {
+	if lag > s.recentLag(now) {
+		s.lag, s.lagged = min(lag, maxLag), now
+	}
+}
+
+func (s *silence) recentLag(now time.Duration) time.Duration {
+	return max(0, s.lag-(now-s.lagged)/(lagFades/maxLag))
+}

@@ -1,0 +1,242 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+const plenty = 1 << 30
+
+// answered sends until the address answers, as a router would on a machine busy enough to look silent.
+func answered(t *testing.T, pool *Pool, address string, req *pb.Request) (resp *pb.Response) {
+	t.Helper()
+	eventually(t, "a call is answered", func() bool {
+		resp = do(pool, address, req)
+		return resp.Error == nil
+	})
+	return resp
+}
+
+func TestEachCallGetsItsOwnAnswer(t *testing.T) {
+	service, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) { go echo(req, done) }})
+	pool := newPool(t)
+	var callers sync.WaitGroup
+	for i, size := range []int{1, 1, 1, 100, 5000, maxPiped - 20, maxPiped, 200_000} {
+		callers.Go(func() {
+			for j := range 100 {
+				key := fmt.Appendf(make([]byte, size), "%d.%d", i, j)
+				req := get(key)
+				if resp := answered(t, pool, address, req); !bytes.Equal(resp.GetGet().Versions[0].Value, key) || req.Id != 0 {
+					t.Errorf("call %d.%d got another's answer, or was modified", i, j)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
+}
+
+func TestFailuresSayWhetherTheRequestMayHaveArrived(t *testing.T) {
+	pool := newPool(t)
+	closed := listen(t)
+	closed.Close()
+	wantCode(t, do(pool, closed.Addr().String(), get([]byte("k"))), pb.Code_UNREACHABLE)
+	// A port that accepts and says nothing is what a paused process looks like.
+	wantCode(t, do(pool, listen(t).Addr().String(), get([]byte("k"))), pb.Code_UNREACHABLE)
+	wantCode(t, do(pool, closed.Addr().String(), get(make([]byte, MaxRequest))), pb.Code_LIMIT)
+
+	for _, size := range []int{1, 2 * maxPiped} {
+		pool := newPool(t)
+		_, address := serve(t, plenty, Caller{Handle: func(*pb.Request, func(*pb.Response)) { pool.Close() }})
+		wantCode(t, do(pool, address, get(make([]byte, size))), pb.Code_INTERRUPTED)
+		wantCode(t, do(pool, address, get(make([]byte, size))), pb.Code_UNREACHABLE)
+	}
+}
+
+func TestTimeout(t *testing.T) {
+	_, address := serve(t, plenty, Caller{Handle: func(*pb.Request, func(*pb.Response)) {}})
+	for _, size := range []int{1, 2 * maxPiped} {
+		req := get(make([]byte, size))
+		req.TimeoutMs = 50
+		wantCode(t, do(newPool(t), address, req), pb.Code_INTERRUPTED)
+	}
+}
+
+func TestSlowAnswerIsNotSilence(t *testing.T) {
+	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		time.AfterFunc(4*deadAfter, func() { echo(req, done) })
+	}})
+	if resp := do(newPool(t), address, get([]byte("k"))); resp.Error != nil {
+		t.Fatal(resp.Error)
+	}
+}
+
+func TestSlowNetworkIsNotSilence(t *testing.T) {
+	const size, rate = 1 << 20, 1 << 19
+	var delivered atomic.Bool
+	_, address := serve(t, plenty, Caller{
+		Handle: func(req *pb.Request, done func(*pb.Response)) { done(valueResponse(req.Id, make([]byte, size))) },
+		Deliver: func(p *pb.Packet) {
+			if len(p.Messages) > 0 {
+				delivered.Store(true)
+			}
+		},
+	})
+	w, pool := newWire(t, address, rate), newPool(t)
+	if resp := do(pool, w.address, get([]byte("k"))); resp.Error != nil {
+		t.Fatal(resp.Error)
+	}
+	large := &pb.Packet{Messages: make([]*pb.RangeMessage, size/2)}
+	for i := range large.Messages {
+		large.Messages[i] = new(pb.RangeMessage)
+	}
+	pool.SendPacket(w.address, large)
+	eventually(t, "the large packet arrives", func() bool {
+		pool.SendPacket(w.address, new(pb.Packet))
+		return delivered.Load()
+	})
+}
+
+func TestConnectionsLostInAPartitionAreReplaced(t *testing.T) {
+	var last atomic.Int64
+	_, address := serve(t, plenty, Caller{Handle: echo, Deliver: func(p *pb.Packet) {
+		if p.Clock <= last.Swap(p.Clock) {
+			t.Errorf("packet %d came out of order", p.Clock)
+		}
+	}})
+	w, pool := newWire(t, address, 0), newPool(t)
+	var clock int64
+	packetsArrive := func() {
+		from := clock
+		eventually(t, "packets arrive", func() bool {
+			clock++
+			pool.SendPacket(w.address, &pb.Packet{Clock: clock})
+			return last.Load() > from
+		})
+	}
+	answered(t, pool, w.address, get([]byte("k")))
+	packetsArrive()
+
+	w.cut.Store(true)
+	clock++
+	pool.SendPacket(w.address, &pb.Packet{Clock: clock})
+	wantCode(t, do(pool, w.address, get([]byte("k"))), pb.Code_INTERRUPTED)
+	inline := false
+	pool.Send(w.address, get([]byte("k")), func(resp *pb.Response) {
+		inline = resp.Error.GetCode() == pb.Code_UNREACHABLE
+	})
+	if !inline {
+		t.Error("a call to a silent peer was not refused at once")
+	}
+
+	w.cut.Store(false)
+	answered(t, pool, w.address, get([]byte("k")))
+	packetsArrive()
+}
+
+func TestSilenceAllowsForASlowPeer(t *testing.T) {
+	verdictAfter := func(s *silence, at time.Duration) (waited time.Duration, pings int) {
+		for s.quiet = 0; ; {
+			waited += tick
+			switch s.tick(at, s.reads) {
+			case dead:
+				return waited, pings
+			case doubtful:
+				pings++
+			}
+		}
+	}
+	var s silence
+	s.connected(0, 300*time.Millisecond)
+	if waited, pings := verdictAfter(&s, time.Hour); waited != deadAfter+600*time.Millisecond || pings != 1 {
+		t.Errorf("on a long network: dead after %v and %d pings", waited, pings)
+	}
+	s.answered(0)
+	if waited, _ := verdictAfter(&s, 0); waited <= deadAfter {
+		t.Errorf("just after a slow start: dead after %v", waited)
+	}
+	// However much time passes between ticks, as when this process is paused, only ticks count.
+	if waited, _ := verdictAfter(&s, time.Hour); waited != deadAfter {
+		t.Errorf("on a short network: dead after %v", waited)
+	}
+}
+
+func TestRequestsPastTheBudgetAreRefused(t *testing.T) {
+	const memory = 2 << 20
+	release := make(chan struct{})
+	service, address := serve(t, memory, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		go func() {
+			<-release
+			done(&pb.Response{Id: req.Id})
+		}()
+	}})
+	pool := newPool(t)
+	var calls sync.WaitGroup
+	var refused atomic.Int64
+	for i := range 200 {
+		calls.Add(1)
+		pool.Send(address, get(make([]byte, 20_000+i%2*maxPiped)), func(resp *pb.Response) {
+			if resp.Error.GetCode() == pb.Code_OVERLOADED {
+				refused.Add(1)
+			}
+			calls.Done()
+		})
+	}
+	eventually(t, "most calls are refused", func() bool { return refused.Load() > 150 })
+	if held := service.Held(); held > memory {
+		t.Errorf("%d bytes are held, past the budget of %d", held, memory)
+	}
+	close(release)
+	calls.Wait()
+	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
+}
+
+func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
+	const memory, asked = 256 << 20, 1000
+	value := make([]byte, 1<<20)
+	var served atomic.Int64
+	service, address := serve(t, memory, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		done(valueResponse(req.Id, value))
+		served.Add(1)
+	}})
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<16))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	pipe, err := pb.NewEbbClient(conn).Pipe(context.Background())
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := new(pb.Requests)
+	for range asked {
+		batch.Requests = append(batch.Requests, get([]byte("k")))
+		call, err := conn.NewStream(context.Background(), new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := call.SendMsg(get([]byte("k"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := pipe.Send(batch); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "everything is served or refused", func() bool { return served.Load()+int64(service.Refused()) >= 2*asked })
+	if held := service.Held(); held < maxCallBacklog/2 || held > memory {
+		t.Errorf("%d MiB are held for a caller that asked for %d", held>>20, 2*asked)
+	}
+	answered(t, newPool(t), address, get([]byte("k")))
+	conn.Close()
+	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
+}
