@@ -1,0 +1,81 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// addressFile lists the nodes' addresses, one a line.
+const addressFile = "addresses"
+
+// Saved returns the addresses of the cluster in dir, or none if there is no cluster.
+func Saved(dir string) ([]string, error) {
+	data, err := os.ReadFile(filepath.Join(dir, addressFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(data)), err
+}
+
+func (c *Cluster) saveAddresses() error {
+	return os.WriteFile(filepath.Join(c.options.Dir, addressFile), []byte(strings.Join(c.addresses, "\n")+"\n"), 0o644)
+}
+
+// planAddresses takes up the saved addresses and adds to them, checking that all are free.
+func (c *Cluster) planAddresses() (err error) {
+	if c.options.Dir == "" {
+		return errors.New("a cluster needs a folder")
+	}
+	if err := os.MkdirAll(c.options.Dir, 0o755); err != nil {
+		return err
+	}
+	if c.addresses, err = Saved(c.options.Dir); err != nil {
+		return err
+	}
+	if len(c.addresses) > 0 && c.options.Port != 0 && c.addresses[0] != loopback(c.options.Port) {
+		return fmt.Errorf("the cluster in %s starts at %s, and cannot move to port %d", c.options.Dir, c.addresses[0], c.options.Port)
+	}
+	for _, address := range c.addresses {
+		if err := checkFree(address); err != nil {
+			return fmt.Errorf("%w; is the cluster in %s already running?", err, c.options.Dir)
+		}
+	}
+	for err == nil && len(c.addresses) < c.options.Nodes {
+		err = c.addAddress()
+	}
+	return err
+}
+
+func (c *Cluster) addAddress() (err error) {
+	for range 100 {
+		// The kernel's own choice would be among the ports that it gives outgoing connections,
+		// one of which could take it while the node is down.
+		address := loopback(10000 + rand.IntN(22000))
+		if c.options.Port != 0 {
+			address = loopback(c.options.Port + len(c.addresses))
+		}
+		if err = checkFree(address); err == nil && !slices.Contains(c.addresses, address) {
+			c.addresses = append(c.addresses, address)
+			return nil
+		}
+	}
+	return err
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func checkFree(address string) error {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return l.Close()
+}

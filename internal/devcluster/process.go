@@ -1,0 +1,104 @@
+package devcluster
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// LifelineFlag is the flag of `ebb node` that makes it stop, without draining, when its standard input ends.
+const LifelineFlag = "stop-with-stdin"
+
+// stopTimeout is how long a node gets to stop before it is killed.
+const stopTimeout = 30 * time.Second
+
+// process is one run of a node.
+type process struct {
+	node     int
+	cmd      *exec.Cmd
+	log      string
+	lifeline io.Closer
+	told     atomic.Bool // to exit
+	exited   chan struct{}
+}
+
+func startProcess(node int, args []string, log string, crashes chan<- error) (*process, error) {
+	out, err := os.OpenFile(log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	p := &process{node: node, cmd: exec.Command(args[0], args[1:]...), log: log, exited: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = out, out
+	p.cmd.SysProcAttr = processAttributes()
+	if p.lifeline, err = p.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	started := make(chan error)
+	go func() {
+		// Linux takes the thread that started a process for its parent, so that thread must last.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := p.cmd.Start()
+		if started <- err; err != nil {
+			return
+		}
+		_ = p.cmd.Wait() // failure reads the outcome from cmd
+		crashed := !p.told.Load()
+		close(p.exited)
+		if crashed {
+			select {
+			case crashes <- p.failure():
+			default:
+			}
+		}
+	}()
+	return p, <-started
+}
+
+func (p *process) running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// signal does nothing to a process that has exited.
+func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
+
+func (p *process) end(s syscall.Signal) {
+	p.told.Store(true)
+	p.signal(s)
+	p.wait()
+}
+
+func (p *process) stop() {
+	p.told.Store(true)
+	_ = p.lifeline.Close()
+	p.wait()
+}
+
+func (p *process) wait() {
+	p.signal(syscall.SIGCONT)
+	kill := time.AfterFunc(stopTimeout, func() { p.signal(syscall.SIGKILL) })
+	defer kill.Stop()
+	<-p.exited
+}
+
+// failure describes the exit, with the log's last line or its last panic.
+func (p *process) failure() error {
+	log, _ := os.ReadFile(p.log) // without it there is less to say
+	why := strings.TrimSpace(string(log))
+	if at := strings.LastIndex(why, "\npanic: "); at >= 0 && p.cmd.ProcessState.ExitCode() == 2 {
+		why, _, _ = strings.Cut(why[at+1:], "\n")
+	}
+	return fmt.Errorf("node %d ended (%v); from %s: %s", p.node, p.cmd.ProcessState, p.log, why[strings.LastIndex(why, "\n")+1:])
+}
