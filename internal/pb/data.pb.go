@@ -1817,8 +1817,10 @@ type Change struct {
 	After  *Version               `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// The filter's tag wrote the key and another wrote over it, so the rewind leaves it alone.
 	// after is then what the key held before the filter's tag first wrote it.
-	Conflict      bool       `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	Discarded     []*Version `protobuf:"bytes,5,rep,name=discarded,proto3" json:"discarded,omitempty"` // newest first
+	Conflict  bool       `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	Discarded []*Version `protobuf:"bytes,5,rep,name=discarded,proto3" json:"discarded,omitempty"` // newest first
+	// How many older discarded versions did not fit in the page. The key's history has them.
+	Omitted       uint64 `protobuf:"varint,6,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1888,11 +1890,18 @@ func (x *Change) GetDiscarded() []*Version {
 	return nil
 }
 
+func (x *Change) GetOmitted() uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
 // Summary totals changes. Summaries of disjoint spans add up.
 type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
-	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"`
+	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
 	// The sum of Write.share over the discarded versions: not zero if a transaction is cut.
 	Shares        uint32 `protobuf:"fixed32,3,opt,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2265,13 +2274,14 @@ const file_data_proto_rawDesc = "" +
 	"\bversions\x18\x06 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12(\n" +
 	"\achanges\x18\a \x03(\v2\x0e.ebb.v1.ChangeR\achanges\x12)\n" +
 	"\asummary\x18\b \x01(\v2\x0f.ebb.v1.SummaryR\asummary\x12(\n" +
-	"\abuckets\x18\t \x03(\v2\x0e.ebb.v1.BucketR\abuckets\"\xb5\x01\n" +
+	"\abuckets\x18\t \x03(\v2\x0e.ebb.v1.BucketR\abuckets\"\xcf\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
 	"\x05after\x18\x03 \x01(\v2\x0f.ebb.v1.VersionR\x05after\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12-\n" +
-	"\tdiscarded\x18\x05 \x03(\v2\x0f.ebb.v1.VersionR\tdiscarded\"s\n" +
+	"\tdiscarded\x18\x05 \x03(\v2\x0f.ebb.v1.VersionR\tdiscarded\x12\x18\n" +
+	"\aomitted\x18\x06 \x01(\x04R\aomitted\"s\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12\x16\n" +

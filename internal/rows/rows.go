@@ -26,9 +26,12 @@ type Row struct {
 // Append packs one row at the end of buf.
 func Append(buf, key []byte, at int64, tag string, value []byte) []byte {
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(at))
-	buf = append(binary.AppendUvarint(buf, uint64(len(key))), key...)
-	buf = append(binary.AppendUvarint(buf, uint64(len(tag))), tag...)
-	return append(binary.AppendUvarint(buf, uint64(len(value))), value...)
+	return AppendField(AppendField(AppendField(buf, key), tag), value)
+}
+
+// AppendField appends a field's length and then its bytes.
+func AppendField[T string | []byte](buf []byte, field T) []byte {
+	return append(binary.AppendUvarint(buf, uint64(len(field))), field...)
 }
 
 // All yields the rows packed in buf, whose keys and values alias it. An error ends the sequence.
@@ -55,22 +58,22 @@ func (r *Row) unpack(buf []byte) (rest []byte, ok bool) {
 		return nil, false
 	}
 	r.At = int64(binary.LittleEndian.Uint64(buf))
-	if r.Key, rest, ok = field(buf[8:]); !ok {
+	if r.Key, rest, ok = CutField(buf[8:]); !ok {
 		return nil, false
 	}
-	tag, rest, ok := field(rest)
+	tag, rest, ok := CutField(rest)
 	if !ok {
 		return nil, false
 	}
 	if r.Tag != string(tag) {
 		r.Tag = string(tag)
 	}
-	r.Value, rest, ok = field(rest)
+	r.Value, rest, ok = CutField(rest)
 	return rest, ok
 }
 
-// field splits off a length-prefixed field, capped so that appending to it cannot reach the next.
-func field(buf []byte) (value, rest []byte, ok bool) {
+// CutField splits off a length-prefixed field, capped so that appending to it cannot reach the next.
+func CutField(buf []byte) (value, rest []byte, ok bool) {
 	size, n := binary.Uvarint(buf)
 	if n <= 0 || size > uint64(len(buf)-n) {
 		return nil, nil, false

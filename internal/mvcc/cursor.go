@@ -1,0 +1,216 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// Walk describes a pass over keys.
+type Walk struct {
+	Spans []*pb.Span // a set
+	// The pass visits the keys that have a logical version in (After, UpTo].
+	After, UpTo int64
+	Reverse     bool
+	// Budget ends the pass early, after about this many steps from one stored version to the next.
+	// The pass always gets past at least one key or span.
+	Budget int
+}
+
+// Cursor is a Walk in progress, and the History of the key that it is on.
+type Cursor struct {
+	History
+	walk   Walk
+	spans  []*pb.Span // those not yet begun
+	inSpan bool
+	upper  []byte // of the present span, until the scout has been given it
+	newest Version
+	// resume is set when the pass has ended early.
+	resume []byte
+	// passed is where the part that has been walked ends, in reverse.
+	passed []byte
+
+	// scout skips the blocks that have nothing in the window. It is sent ahead after a run of misses.
+	scout  *pebble.Iterator
+	misses int
+}
+
+// scoutAfter is the run of misses that suggests that the keys sought are sparse.
+const scoutAfter = 16
+
+// Each calls visit for every key of a pass, until it returns false or the budget is spent.
+// If the pass ends early, resume is not nil, and the pass has covered only the keys below it
+// (in reverse, at or above it). A key for which visit returned false is not covered.
+func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err error) {
+	it, err := r.it.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return nil, err
+	}
+	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
+	c := &Cursor{walk: w}
+	if w.After < w.UpTo {
+		c.spans = keys.Clip(w.Spans, r.view.Span)
+	}
+	c.init(it, &r.view)
+	for c.next() {
+		if !visit(c) {
+			c.stop()
+		}
+	}
+	if c.scout != nil {
+		c.fail(c.scout.Close())
+	}
+	c.fail(it.Close())
+	return c.resume, c.err
+}
+
+// Newest returns the present key's version as of Walk.UpTo.
+func (c *Cursor) Newest() Version { return c.newest }
+
+// next moves to the next key of the pass. It returns false at the end, once the budget is
+// spent, or after a failure.
+func (c *Cursor) next() bool {
+	for c.err == nil && c.resume == nil {
+		spent := c.work >= c.walk.Budget
+		if !c.inSpan && (len(c.spans) == 0 || spent) {
+			c.stopBetweenSpans()
+			return false
+		}
+		prefix, at := c.position(c.it, c.advance())
+		if c.inSpan = prefix != nil; !c.inSpan {
+			continue
+		}
+		c.enter(prefix, at)
+		if spent {
+			c.stop()
+			return false
+		}
+		if c.newest = c.AsOf(c.walk.UpTo); c.newest.At > c.walk.After {
+			c.misses = 0
+			return c.err == nil
+		}
+		c.misses++
+	}
+	return false
+}
+
+// stop ends the pass early, leaving the present key for the next one.
+func (c *Cursor) stop() {
+	if c.walk.Reverse {
+		c.resume = append([]byte{}, c.passed...)
+	} else {
+		c.resume = bytes.Clone(c.Key())
+	}
+}
+
+func (c *Cursor) stopBetweenSpans() {
+	switch {
+	case len(c.spans) == 0:
+	case c.walk.Reverse:
+		c.resume = c.spans[len(c.spans)-1].End
+	default:
+		c.resume = c.spans[0].Start
+	}
+}
+
+// advance moves the iterator to the next key of the present span, or to the first of the next span.
+// Going forward it lands on the key's newest version, and in reverse on its oldest.
+func (c *Cursor) advance() bool {
+	c.work++
+	switch {
+	case !c.inSpan:
+		return c.beginSpan()
+	case c.walk.Reverse:
+		// Stepping back would visit every version of the key.
+		c.work += seekWork
+		c.passed = append(c.passed[:0], c.Key()...)
+		return c.it.SeekLT(c.prefix)
+	case c.misses >= scoutAfter:
+		c.misses = scoutAfter - 2
+		return c.followScout()
+	case c.at == 0:
+		return c.it.Valid()
+	default:
+		return c.it.NextPrefix()
+	}
+}
+
+func (c *Cursor) beginSpan() bool {
+	var span *pb.Span
+	if last := len(c.spans) - 1; c.walk.Reverse {
+		span, c.spans = c.spans[last], c.spans[:last]
+	} else {
+		span, c.spans = c.spans[0], c.spans[1:]
+	}
+	lower, upper := c.view.Space.bounds(span)
+	c.work += seekWork
+	c.upper, c.misses = upper, 0
+	c.it.SetBounds(lower, upper)
+	if c.walk.Reverse {
+		c.passed = append(c.passed[:0], span.End...)
+		return c.it.Last()
+	}
+	return c.it.SeekGE(lower)
+}
+
+func (c *Cursor) enter(prefix []byte, at int64) {
+	c.prefix = append(c.prefix[:0], prefix...)
+	c.at, c.clear, c.decodedAt = at, math.MaxInt64, 0
+	c.serial++
+	if c.walk.Reverse {
+		c.clear = -1
+	}
+}
+
+// storedAfter returns a timestamp such that each key of the pass has a stored version between it
+// and UpTo. A marker's versions come from keys written after its To.
+func (c *Cursor) storedAfter() int64 {
+	after := c.walk.After
+	for _, m := range slices.Backward(c.view.Markers) {
+		if after < m.At && m.At <= c.walk.UpTo {
+			after = min(after, m.To)
+		}
+	}
+	return after
+}
+
+// followScout moves the iterator to the next key that may belong to the pass, or as far towards it
+// as the budget allows. What the scout sees outside the window may be out of date, since the
+// deletions there are skipped too, so it is used only to choose where to look.
+func (c *Cursor) followScout() bool {
+	after, upTo := c.storedAfter(), c.walk.UpTo
+	if c.scout == nil {
+		var err error
+		c.scout, err = c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{PointKeyFilters: timeFilter(after, upTo)}})
+		if err != nil {
+			c.fail(err)
+			return false
+		}
+	}
+	if c.upper != nil {
+		c.scout.SetBounds(c.prefix, c.upper)
+		c.upper = nil
+	}
+	c.work += 2 * seekWork
+	c.seekKey = comparer.ImmediateSuccessor(c.seekKey[:0], c.prefix)
+	prefix, at := c.position(c.scout, c.scout.SeekGE(c.seekKey))
+	for steps := 0; prefix != nil && (at <= after || at > upTo) && c.work < c.walk.Budget; c.work++ {
+		var valid bool
+		switch steps++; {
+		case at <= after:
+			valid, steps = c.scout.NextPrefix(), 0
+		case steps <= maxSteps:
+			valid = c.scout.Next()
+		default:
+			c.seekKey = appendSuffix(append(c.seekKey[:0], prefix...), upTo)
+			valid, steps = c.scout.SeekGE(c.seekKey), 0
+		}
+		prefix, at = c.position(c.scout, valid)
+	}
+	return prefix != nil && c.it.SeekGE(prefix)
+}

@@ -1,0 +1,33 @@
+// Package mvcc stores every version of a node's keys in one Pebble database, and reads them
+// as of any timestamp.
+//
+// # Versions and markers
+//
+// A write adds a stored version. A rewind adds only a marker: spans, the timestamp R at which
+// it committed, the timestamp T that it goes back to, and perhaps a tag to filter by. It means
+// that each key in the spans that was written after T has a new version at R.
+//
+//	time     10      20   T=25     30      40   R=50     60
+//	a        a1      a2    |       a3      a4   (a2)
+//	b        b1            |                              b2
+//	c                      |       c1           (gone)
+//	d        d1            |       gone         (d1)      d2
+//
+// The versions in brackets are not on disk. Stored versions and these together are a key's
+// logical versions, and they are all that a reader sees. As of 55, a holds a2 (written at 50),
+// b holds b1 (written at 10) and c is deleted. As of 45 nothing has changed: a holds a4.
+//
+// With a filter, a key gets a version only if its newest one has the filter's tag, and goes back
+// only as far as the first that has another tag or is at or below T.
+//
+// # Background work
+//
+// Settling writes a marker's versions to disk, after which the marker can be dropped.
+// Collection deletes the versions that no read at or above the threshold can see. Neither
+// changes an answer, so each replica does them at its own pace, in steps that may stop anywhere.
+//
+// # Durability
+//
+// There is no write-ahead log: the Raft log is replayed instead. After a crash the engine holds
+// a prefix of its committed batches, which includes all those before the last Flush.
+package mvcc

@@ -1,0 +1,98 @@
+package mvcc
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options configures an Engine.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Memory is the budget for the block cache and the memtables together. It is used only as needed.
+	Memory int64
+	Logger *slog.Logger
+	// ManualFlush is for the simulator: the engine flushes and compacts only inside the calls that say so.
+	ManualFlush bool
+}
+
+const (
+	minMemory = 16 << 20
+	// Writers are held back at the soft limits. Pebble itself, which would block the caller of
+	// Batch.Commit, stops only at twice the memtables and never for level 0.
+	softMemtables = 3
+	softSublevels = 20
+)
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	o.Memory = max(o.Memory, minMemory)
+	return o
+}
+
+func (o Options) pebble() *pebble.Options {
+	memtable := min(o.Memory/8, 64<<20)
+	p := &pebble.Options{
+		FS:                          o.FS,
+		Logger:                      logger{o.Logger},
+		Comparer:                    comparer,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newTimeCollector},
+		CacheSize:                   o.Memory,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 2 * softMemtables,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       math.MaxInt32,
+		LBaseMaxBytes:               8 * memtable,
+		MaxOpenFiles:                10000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+	}
+	p.TargetFileSizes[0] = 8 << 20
+	p.Levels[0] = pebble.LevelOptions{
+		BlockSize:      16 << 10,
+		IndexBlockSize: 64 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
+	p.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	if o.ManualFlush {
+		// Memtables start small and double; Pebble flushes by itself only at half of this.
+		p.MemTableSize = 1 << 30
+		p.DisableAutomaticCompactions = true
+		p.DisableTableStats = true
+		p.Experimental.FileCacheShards = 1
+		p.MaxOpenFiles = 100
+	}
+	return p
+}
+
+// logger passes Pebble's messages on.
+type logger struct{ log *slog.Logger }
+
+func (l logger) Infof(format string, args ...any) {
+	l.log.Debug("storage", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.Error("storage", "detail", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble calls it when it no longer knows what is on disk.
+func (l logger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	panic("storage failed: " + fmt.Sprintf(format, args...))
+}

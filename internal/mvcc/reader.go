@@ -1,0 +1,138 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// View is what a reader must know of one replica besides its stored versions.
+type View struct {
+	Space Space
+	Span  *pb.Span
+	// Markers are the unsettled rewinds, oldest first and clipped to Span. They are not modified.
+	Markers []*pb.Marker
+	// Threshold is the earliest timestamp that can be read.
+	Threshold int64
+}
+
+// Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.
+type Reader struct {
+	view View
+	it   *pebble.Iterator
+	key  History // for point reads, on it
+}
+
+// NewReader returns a reader of every batch committed so far. It must be closed.
+func (e *Engine) NewReader(view View) (*Reader, error) {
+	it, err := e.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{view: view, it: it}
+	r.key.init(it, &r.view)
+	r.key.point = true
+	return r, nil
+}
+
+// Close releases the reader.
+func (r *Reader) Close() error { return r.it.Close() }
+
+// Threshold returns the view's threshold.
+func (r *Reader) Threshold() int64 { return r.view.Threshold }
+
+// Readable fails with TOO_OLD if history at ts may have been collected.
+func (r *Reader) Readable(ts int64) error {
+	if ts >= r.view.Threshold {
+		return nil
+	}
+	err := pb.Errorf(pb.Code_TOO_OLD, "timestamp %d is older than the history kept, which starts at %d", ts, r.view.Threshold)
+	err.Earliest = r.view.Threshold
+	return err
+}
+
+// Visit calls f with the history of one key.
+func (r *Reader) Visit(key []byte, f func(*History)) error {
+	h := &r.key
+	if size := len(key) + keyOverhead; cap(h.seekKey) < size {
+		buf := make([]byte, 2*size)
+		h.prefix, h.seekKey = buf[:0:size], buf[size:]
+	}
+	h.prefix = appendPrefix(h.prefix[:0], r.view.Space.region(), key)
+	h.clear = -1
+	h.serial++
+	f(h)
+	return h.err
+}
+
+// Get returns a key's logical version as of at.
+func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
+	if err := r.Readable(at); err != nil {
+		return nil, err
+	}
+	var v *pb.Version
+	if err := r.Visit(key, func(h *History) { v = h.Copy(h.AsOf(at)) }); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// FindRequest returns the timestamp of the key's version above after that a request wrote, or 0.
+func (r *Reader) FindRequest(key []byte, after int64, client, sequence uint64) (at int64, err error) {
+	after = max(after, 0)
+	err = r.Visit(key, func(h *History) {
+		for ts := h.find(math.MaxInt64); ts > after && h.decode(); ts = h.find(ts - 1) {
+			if h.decoded.Client == client && h.decoded.Sequence == sequence {
+				at = ts
+				return
+			}
+		}
+	})
+	return at, err
+}
+
+// ChangedSince reports whether a key in span has a logical version after since, deletions included.
+// It fails with LIMIT if it cannot tell from about budget keys, and with TOO_OLD if such a
+// deletion may have been collected.
+func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, error) {
+	changed := false
+	walk := Walk{Spans: []*pb.Span{span}, After: since, UpTo: math.MaxInt64, Budget: budget + min(4*seekWork, math.MaxInt-budget)}
+	if err := r.Readable(since); err != nil {
+		return false, err
+	}
+	resume, err := r.Each(walk, func(*Cursor) bool {
+		changed = true
+		return false
+	})
+	if err == nil && !changed && resume != nil {
+		err = pb.Errorf(pb.Code_LIMIT, "the condition on %s covers more than %d keys", keys.Format(span), budget)
+	}
+	return changed, err
+}
+
+// LiveKeys returns the keys in span that exist now. It fails with LIMIT if there are more than limit.
+func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
+	var live [][]byte
+	_, err := r.Each(Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Budget: math.MaxInt}, func(c *Cursor) bool {
+		if c.Load(c.Newest()).Exists {
+			live = append(live, bytes.Clone(c.Key()))
+		}
+		return len(live) <= limit
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(live) > limit {
+		return nil, pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
+	}
+	return live, nil
+}
+
+// cloneWithin returns another iterator over the same state of the engine as it.
+func cloneWithin(it *pebble.Iterator, lower, upper []byte) (*pebble.Iterator, error) {
+	return it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: lower, UpperBound: upper}})
+}

@@ -1,0 +1,41 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// maxEditBytes ends a step of settling, whatever its budget, since the store's loop must apply it.
+const maxEditBytes = 1 << 20
+
+// Settle takes one step towards storing the versions that the view's oldest marker makes.
+// A pass starts with from nil and goes on from resume until that is nil; then the marker can be
+// dropped. A step reads about budget stored versions. Repeating a step or a pass is harmless.
+//
+// Every such version is written, even if its value is the one that it replaces or the key has been
+// overwritten since: timestamps, tags and reads of the past all show it.
+func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, err error) {
+	if len(r.view.Markers) == 0 {
+		return nil, nil, errors.New("there is no marker to settle")
+	}
+	m := r.view.Markers[0]
+	edits = &Edits{}
+	walk := Walk{Spans: keys.Clip(m.Spans, &pb.Span{Start: from}), After: m.At - 1, UpTo: m.At, Budget: budget}
+	resume, err = r.Each(walk, func(c *Cursor) bool {
+		if edits.Added >= maxEditBytes {
+			return false
+		}
+		if v := c.Newest(); v.marker == 1 {
+			version := c.Load(v)
+			c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), v.At, version))
+			edits.Added += Size(c.Key(), *version)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return edits, resume, nil
+}

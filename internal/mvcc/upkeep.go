@@ -1,0 +1,176 @@
+package mvcc
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	upkeepEvery = 5 * time.Second
+	// flushGap is the least time between the flushes that callers ask for, so that snapshots
+	// arriving together share one table.
+	flushGap = 25 * time.Millisecond
+	// The engine is quiet when it takes less than quietBytes of writes in upkeepEvery.
+	quietBytes = 1 << 20
+	// A span is worth rewriting when one part in reclaimRatio of its files is deleted data.
+	reclaimRatio = 8
+)
+
+// upkeep watches Pebble from the side. It has goroutines and a clock, as Pebble does, and so is
+// switched off by Options.ManualFlush.
+type upkeep struct {
+	options  Options
+	db       *pebble.DB
+	memtable uint64
+	wake     chan struct{}
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+
+	written      atomic.Uint64 // bytes committed
+	pressureBits atomic.Uint64
+	diskBytes    atomic.Uint64
+	lastError    atomic.Int64 // in Unix seconds
+	lastFlush    time.Time    // under Engine.flushMu
+
+	mu   sync.Mutex
+	dead map[string]deadSpan // by lower bound
+}
+
+// deadSpan is a span of Pebble keys in which data has been deleted, but may still be on disk.
+type deadSpan struct {
+	lower, upper []byte
+	bytes        uint64
+}
+
+// allBytes is deadSpan.bytes when the whole span was deleted. Sums of it do not overflow.
+const allBytes = 1 << 40
+
+func newUpkeep(o Options) *upkeep {
+	return &upkeep{options: o, wake: make(chan struct{}, 1), cancel: func() {}, dead: map[string]deadSpan{}}
+}
+
+// listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
+func (u *upkeep) listener() *pebble.EventListener {
+	return &pebble.EventListener{
+		FlushEnd:        func(pebble.FlushInfo) { u.notify() },
+		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
+		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
+		BackgroundError: u.logError,
+		// The read that found it fails. Pebble's default would end the process.
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			u.options.Logger.Error("a storage file is corrupt", "file", info.Path, "error", info.Details)
+		},
+	}
+}
+
+// logError logs at most once a second, because Pebble retries failed work at once.
+func (u *upkeep) logError(err error) {
+	if now := time.Now().Unix(); u.lastError.Swap(now) != now {
+		u.options.Logger.Error("storage cannot flush or compact", "error", err)
+	}
+}
+
+func (u *upkeep) start(db *pebble.DB, memtable uint64) {
+	u.db, u.memtable = db, memtable
+	if u.options.ManualFlush {
+		return
+	}
+	var ctx context.Context
+	ctx, u.cancel = context.WithCancel(context.Background())
+	u.measure()
+	u.running.Go(func() { u.watch(ctx) })
+	u.running.Go(func() { u.reclaimWhenQuiet(ctx) })
+}
+
+func (u *upkeep) stop() {
+	u.cancel()
+	u.running.Wait()
+}
+
+func (u *upkeep) notify() {
+	select {
+	case u.wake <- struct{}{}:
+	default:
+	}
+}
+
+// committed notes a batch, and has the pressure measured a few times for each memtable.
+func (u *upkeep) committed(bytes uint64, dead []deadSpan) {
+	if u.options.ManualFlush {
+		return
+	}
+	step := u.memtable / 8
+	if total := u.written.Add(bytes); total/step != (total-bytes)/step {
+		u.notify()
+	}
+	for _, d := range dead {
+		u.addDead(d)
+	}
+}
+
+func (u *upkeep) addDead(d deadSpan) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if old, ok := u.dead[string(d.lower)]; ok {
+		d.bytes = min(d.bytes+old.bytes, allBytes)
+		if compare(old.upper, d.upper) > 0 {
+			d.upper = old.upper
+		}
+	}
+	u.dead[string(d.lower)] = d
+}
+
+func (u *upkeep) paceFlush() {
+	if !u.options.ManualFlush {
+		time.Sleep(flushGap - time.Since(u.lastFlush))
+		u.lastFlush = time.Now()
+	}
+}
+
+func (u *upkeep) pressure() float64 { return math.Float64frombits(u.pressureBits.Load()) }
+
+func (u *upkeep) watch(ctx context.Context) {
+	tick := time.NewTicker(upkeepEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-u.wake:
+		case <-tick.C:
+		}
+		u.measure()
+	}
+}
+
+func (u *upkeep) measure() {
+	m := u.db.Metrics()
+	// One memtable takes writes; only those that wait for a flush are a backlog.
+	waiting := max(float64(m.MemTable.Size)/float64(u.memtable)-1, 0)
+	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)
+	u.pressureBits.Store(math.Float64bits(pressure))
+	u.diskBytes.Store(m.DiskSpaceUsage())
+}
+
+// reclaimWhenQuiet returns deleted data's space. Under a stream of writes Pebble's own compactions
+// do that; without one, the deletions would wait in the memtable and the upper levels for ever.
+func (u *upkeep) reclaimWhenQuiet(ctx context.Context) {
+	for {
+		before := u.written.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(upkeepEvery):
+		}
+		if u.written.Load()-before < quietBytes {
+			if err := u.reclaim(ctx); err != nil && ctx.Err() == nil {
+				u.logError(err)
+			}
+		}
+	}
+}

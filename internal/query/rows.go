@@ -1,0 +1,52 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/mvcc"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/rows"
+)
+
+// longScan is the size at which a page is taken to be one that will fill. Growing to its full size
+// in one step costs less than the copies on the way there.
+const longScan = 32 << 10
+
+func (p *page) rows(q *pb.RowsQuery) error {
+	result := p.result
+	keysOnly, countOnly := q.GetKeysOnly(), q.GetCountOnly()
+	return p.each(mvcc.Walk{Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+		v := c.Load(c.Newest())
+		if !v.Exists {
+			return true
+		}
+		if p.full() {
+			return false
+		}
+		result.Count++
+		if countOnly {
+			return true
+		}
+		value := v.Value
+		if keysOnly {
+			value = nil
+		}
+		result.Rows = rows.Append(result.Rows, c.Key(), c.Newest().At, v.Tag, value)
+		if p.size < longScan && len(result.Rows) >= longScan {
+			result.Rows = slices.Grow(result.Rows, p.bytesToCome())
+		}
+		p.size = len(result.Rows)
+		return true
+	})
+}
+
+// bytesToCome guesses how much more the page will take, from the rows so far.
+func (p *page) bytesToCome() int {
+	size, count := len(p.result.Rows), p.result.Count
+	rowBytes := size/int(count) + 1
+	more := uint64(max(p.Bytes-size, 0)/rowBytes + 2)
+	if p.request.Limit > 0 {
+		more = min(more, p.request.Limit-count)
+	}
+	return min(int(more)*rowBytes, p.Bytes)
+}
