@@ -12,8 +12,8 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-// replicas is how many nodes a range wants.
-const replicas = 3
+// Replicas is how many nodes a range wants.
+const Replicas = 3
 
 // Records of nodes are never deleted, so the highest id in the registry is the highest ever given.
 func nodeKey(id uint32) string { return fmt.Sprintf("%s%010d", nodePrefix, id) }
@@ -82,9 +82,9 @@ func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) 
 			return nil
 		case Gone(n), state == pb.Node_REMOVED && n.State != pb.Node_DECOMMISSIONING:
 			return pb.Errorf(pb.Code_CONFLICT, "node %d is %s, so it cannot become %s", id, StateName(n.State), StateName(state))
-		case state == pb.Node_DECOMMISSIONING && staying < replicas:
+		case state == pb.Node_DECOMMISSIONING && staying < Replicas:
 			return pb.Errorf(pb.Code_CONFLICT,
-				"decommissioning node %d would leave %d nodes for %d replicas of each range; add a node first", id, staying, replicas)
+				"decommissioning node %d would leave %d nodes for %d replicas of each range; add a node first", id, staying, Replicas)
 		}
 		n.State = state
 		return nil

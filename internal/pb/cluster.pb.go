@@ -936,7 +936,7 @@ func (x *Configure) GetSettings() *Settings {
 	return nil
 }
 
-// PutPin adds or renews a pin, and returns it. A pin with no timestamp holds all that is still readable.
+// PutPin adds or renews a pin, and returns it.
 type PutPin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
@@ -1681,13 +1681,15 @@ func (x *StoreState) GetDiskBytes() uint64 {
 }
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Live          bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	Store         *StoreState            `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
-	CpuSeconds    float64                `protobuf:"fixed64,4,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	PeakMemory    uint64                 `protobuf:"varint,5,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
-	Version       string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Live       bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	Store      *StoreState            `protobuf:"bytes,3,opt,name=store,proto3" json:"store,omitempty"`
+	CpuSeconds float64                `protobuf:"fixed64,4,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	PeakMemory uint64                 `protobuf:"varint,5,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
+	Version    string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// The process is shutting down, and takes no leaderships.
+	Stopping      bool `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1762,6 +1764,13 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 type Status struct {
@@ -2125,7 +2134,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tsnapshots\x18\x18 \x01(\x04R\tsnapshots\x12'\n" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\"\xc8\x01\n" +
+	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\"\xe4\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2135,7 +2144,8 @@ const file_cluster_proto_rawDesc = "" +
 	"cpuSeconds\x12\x1f\n" +
 	"\vpeak_memory\x18\x05 \x01(\x04R\n" +
 	"peakMemory\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\x9a\x02\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1a\n" +
+	"\bstopping\x18\a \x01(\bR\bstopping\"\x9a\x02\n" +
 	"\x06Status\x12+\n" +
 	"\bproblems\x18\x01 \x03(\v2\x0f.ebb.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.ebb.v1.NodeStatusR\x05nodes\x12&\n" +

@@ -923,7 +923,8 @@ func (x *Known) GetUnrecorded() []uint32 {
 type Control_Nudge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer only when that report's result is in force.
-	Wait          bool `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait          bool   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	Meta          *Route `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +964,13 @@ func (x *Control_Nudge) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *Control_Nudge) GetMeta() *Route {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
 }
 
 // Meet swaps addresses, and spreads word of lost nodes, without the meta range.
@@ -1180,15 +1188,16 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xa8\x03\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xcb\x03\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
 	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
-	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1a\x1b\n" +
+	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1a>\n" +
 	"\x05Nudge\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\x1aM\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
+	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1aM\n" +
 	"\x04Meet\x12\"\n" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1a\b\n" +
@@ -1293,13 +1302,14 @@ var file_control_proto_depIdxs = []int32{
 	17, // 27: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
 	27, // 28: ebb.v1.Known.users:type_name -> ebb.v1.User
 	20, // 29: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	17, // 30: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	20, // 31: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 30: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	17, // 31: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	20, // 32: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
