@@ -1,0 +1,177 @@
+package placement
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// These bound the work of one Plan. What one does not look at, a later one will.
+const (
+	visitsPerPlan    = 300
+	replicasPerVisit = 12
+	leadersPerVisit  = 96
+	strangersPerTry  = 4
+)
+
+// partingGain is what it is worth to take a range off a link that is being closed:
+// more than any unevenness within the limits, and less than a count beyond them.
+const partingGain = 0.05
+
+// balancer moves replicas and leaders off one node after another.
+type balancer struct {
+	*Planner
+	ready  []*node // those that take part
+	hungry []*node // those of them that are short of replicas
+}
+
+func (p *Planner) balance() {
+	b := balancer{Planner: p}
+	var replicasUneven, leadersUneven bool
+	for _, n := range p.listed {
+		if !b.takesPart(n) {
+			continue
+		}
+		b.ready = append(b.ready, n)
+		if n.deviation(replicas, 0) < -tolerance[replicas] {
+			b.hungry = append(b.hungry, n)
+		}
+		n.chooseClosing()
+		replicasUneven = replicasUneven || n.closing != nil || n.uneven(replicas, leaders)
+		leadersUneven = leadersUneven || n.uneven(leaders, measures)
+	}
+	for visits, idle := 0, 0; visits < visitsPerPlan && idle < len(b.ready); visits++ {
+		p.cursor++
+		n := b.ready[p.cursor%len(b.ready)]
+		idle++
+		if replicasUneven && b.shedReplica(n) {
+			idle = 0
+		}
+		if leadersUneven && b.shedLeader(n) {
+			idle = 0
+		}
+	}
+}
+
+func (b *balancer) takesPart(n *node) bool { return n.leads() && !b.resting(n) }
+
+// movable reports whether the range is whole and at rest. Repair comes first for any other.
+func (s *shard) movable() bool {
+	return s.move == nil && s.leader != nil && s.learner == nil && s.liveVoters() == len(s.voters) && s.id() != pb.MetaRange
+}
+
+// shedLeader hands over the leadership whose going helps most, if any does.
+func (b *balancer) shedLeader(from *node) bool {
+	if from.traffic.handovers >= balancePace.handovers {
+		return false
+	}
+	var best *shard
+	var heir *node
+	bestGain := leastGain
+	for s := range sample(b.rng, from.shards, leadersPerVisit) {
+		if s.leader != from || s.move != nil || s.id() == pb.MetaRange {
+			continue
+		}
+		relief := from.leaderGain(s, -1)
+		for _, to := range s.voters {
+			if to == from || !b.takesPart(to) || to.Full || to.traffic.handovers >= balancePace.handovers {
+				continue
+			}
+			if gain := relief + to.leaderGain(s, 1); gain > bestGain {
+				best, heir, bestGain = s, to, gain
+			}
+		}
+	}
+	if best != nil {
+		b.begin(best, move{leader: heir})
+	}
+	return best != nil
+}
+
+// shedReplica moves the replica whose going helps most, if any does.
+func (b *balancer) shedReplica(from *node) bool {
+	var best *shard
+	var target choice
+	for s := range sample(b.rng, from.shards, replicasPerVisit) {
+		if !s.movable() || len(s.voters) != userVoters || s.leaver() != nil || !s.leader.canCopy(s, balancePace) {
+			continue
+		}
+		relief := from.replicaGain(s, -1)
+		if slices.ContainsFunc(s.voters, func(n *node) bool { return parting(from, n) }) {
+			relief += partingGain
+		}
+		for to := range b.destinations(s, from) {
+			gain := relief + to.replicaGain(s, 1)
+			if gain <= leastGain || !b.accepts(s, from, to) {
+				continue
+			}
+			opened, neighbours := strain(s.voters, from, to)
+			if neighbours > neighbourLimit(from, to) {
+				continue
+			}
+			if from == s.leader {
+				gain /= 2 // a follower moves with less fuss
+			}
+			if target.offer(to, flag(neighbours > maxNeighbours), float64(opened), -gain, to.deviation(replicas, 0)) {
+				best = s
+			}
+		}
+	}
+	if best != nil {
+		b.begin(best, move{add: target.node, remove: from})
+	}
+	return best != nil
+}
+
+// destinations yields the neighbours of a voter that will remain, and a few strangers.
+func (b *balancer) destinations(s *shard, from *node) iter.Seq[*node] {
+	return func(yield func(*node) bool) {
+		remaining := s.voters[0]
+		if remaining == from {
+			remaining = s.voters[1]
+		}
+		for _, l := range remaining.links {
+			if !yield(l.to) {
+				return
+			}
+		}
+		for _, strangers := range [][]*node{b.hungry, b.ready} {
+			for n := range sample(b.rng, strangers, strangersPerTry) {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// accepts reports whether to can take over from's replica now, without crowding a zone.
+func (b *balancer) accepts(s *shard, from, to *node) bool {
+	return b.takesPart(to) && !to.Full && to.canCopy(s, balancePace) && !slices.Contains(s.voters, to) &&
+		(to.zone == from.zone || zoneMates(s.voters, to) <= zoneMates(s.voters, from))
+}
+
+// neighbourLimit is the most neighbours that a move between two nodes may leave anyone with.
+func neighbourLimit(from, to *node) int {
+	if math.Max(from.deviation(replicas, 0), -to.deviation(replicas, 0)) > countLimit {
+		return stretchedNeighbours
+	}
+	return maxNeighbours
+}
+
+// sample yields all the items if there are at most count, or else count of them at random.
+func sample[T any](rng *rand.Rand, items []T, count int) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for i := range min(count, len(items)) {
+			if len(items) > count {
+				i = rng.IntN(len(items))
+			}
+			if !yield(items[i]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	userVoters = 3
+	metaVoters = 5
+)
+
+// zone is a set of nodes that may fail together.
+type zone struct {
+	nodes []*node // those that stay
+}
+
+// groupByZone gives each node its zone, and returns the zones that have nodes which stay, largest first.
+func groupByZone(nodes []*node) []*zone {
+	var zones []*zone
+	byName := map[string]*zone{}
+	for _, n := range nodes {
+		if n.zone = byName[n.Zone]; n.zone == nil {
+			n.zone = &zone{}
+			byName[n.Zone] = n.zone
+			zones = append(zones, n.zone)
+		}
+		if n.stays() {
+			n.zone.nodes = append(n.zone.nodes, n)
+		}
+	}
+	slices.SortStableFunc(zones, func(a, b *zone) int { return cmp.Compare(len(b.nodes), len(a.nodes)) })
+	return slices.DeleteFunc(zones, func(z *zone) bool { return len(z.nodes) == 0 })
+}
+
+func nodesIn(zones []*zone) (count int) {
+	for _, z := range zones {
+		count += len(z.nodes)
+	}
+	return count
+}
+
+// metaVotersAmong never gives four, which survive no more failures than three.
+func metaVotersAmong(zones []*zone) int {
+	if nodesIn(zones) >= metaVoters {
+		return metaVoters
+	}
+	return userVoters
+}
+
+// crowding counts the pairs of voters that share a zone.
+func crowding(voters []*node) (pairs int) {
+	for i, n := range voters {
+		pairs += zoneMates(voters[:i], n)
+	}
+	return pairs
+}
+
+// zoneMates counts the other voters in n's zone.
+func zoneMates(voters []*node, n *node) (count int) {
+	for _, other := range voters {
+		if other != n && other.zone == n.zone {
+			count++
+		}
+	}
+	return count
+}
+
+// shape is the best that a range can be in this cluster.
+type shape struct{ voters, crowding int }
+
+func (p *Planner) ideal(voters int) shape { return shape{voters, crowding(spread(p.zones, voters))} }
+
+// spread takes up to count nodes from the zones in turn, which crowds them least.
+func spread(zones []*zone, count int) (picked []*node) {
+	for rank := range count {
+		for _, z := range zones {
+			if rank < len(z.nodes) && len(picked) < count {
+				picked = append(picked, z.nodes[rank])
+			}
+		}
+	}
+	return picked
+}
+
+// share sets what each node would hold in an even cluster. A zone takes only so many replicas of one range,
+// so the nodes of a zone that is larger than the others get less.
+func (p *Planner) share(total amounts) {
+	nodesLeft, leading := nodesIn(p.zones), 0
+	votersLeft := float64(min(userVoters, nodesLeft))
+	for _, n := range p.listed {
+		if n.leads() {
+			leading++
+		}
+	}
+	for _, z := range p.zones {
+		most := float64((userVoters + len(p.zones) - 1) / len(p.zones))
+		voters := min(most, votersLeft*float64(len(z.nodes))/float64(nodesLeft))
+		nodesLeft, votersLeft = nodesLeft-len(z.nodes), votersLeft-voters
+		for _, n := range z.nodes {
+			n.fair.add(&total, voters/float64(len(z.nodes)))
+			n.fair[leaders] = total[leaders] / float64(max(1, leading))
+			n.fair[leaderLoad] = total[leaderLoad] / float64(max(1, leading))
+		}
+	}
+}
