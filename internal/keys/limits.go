@@ -304,5 +304,5 @@ func checkPin(p *pb.PutPin) error {
 	if p.Ttl < 0 {
 		return invalid("a pin's lifetime is negative")
 	}
-	return first(checkText("the pin's name", pin.Name, MaxPinName), checkSet(pin.Spans), checkPast(pin.At, 0))
+	return first(checkText("the pin's name", pin.Name, MaxPinName), checkSet(pin.Spans), checkTime(pin.At))
 }

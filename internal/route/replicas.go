@@ -1,0 +1,292 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/sched"
+)
+
+const (
+	// scoutPause is how often a range without a leader is polled. When very many are, each scout
+	// waits scoutShare for every one of them, which caps the router's polling.
+	scoutPause = 25 * time.Millisecond
+	scoutShare = 100 * time.Microsecond
+	// A failing route is looked up again after this many rounds: soon if no replica admits to holding
+	// the range, and otherwise only once the failure has outlasted an election.
+	homelessRounds   = 16
+	leaderlessRounds = 80
+	// closedAge is the age, in microseconds, at which followers have nearly always closed a timestamp.
+	closedAge = 500_000
+)
+
+// search is a call's progress through one range's replicas. In a round each is tried at most once,
+// so replicas that point at each other, or at a dead node, cannot make it spin.
+type search struct {
+	// replica, if not 0, is the only one to ask. spread, if not 0, lets any replica be asked first.
+	replica int
+	spread  uint64
+
+	// The round so far. It starts afresh when a newer generation or term is heard of.
+	generation, term uint64
+	tried            []uint32
+	housed           bool // a replica has said that it holds the range
+
+	scouting *segment
+	parked   bool
+}
+
+func (s *search) newRound() { s.tried, s.housed = s.tried[:0], false }
+
+// next returns the node to try, or 0 at the end of a round.
+func (s *search) next(route *pb.Route, self uint32) uint32 {
+	if route.Range.Generation > s.generation || route.Term > s.term {
+		s.generation, s.term = route.Range.Generation, route.Term
+		s.newRound()
+	}
+	members := route.Range.Members
+	first := route.Leader
+	switch {
+	case s.replica > 0:
+		if len(s.tried) > 0 {
+			return 0
+		}
+		return voter(members, uint64(s.replica-1))
+	case s.spread != 0 && route.Range.Member(self) != nil:
+		first = self
+	case s.spread != 0:
+		first = voter(members, s.spread+route.Range.Id)
+	}
+	for _, node := range [...]uint32{first, route.Leader} {
+		if node != 0 && !slices.Contains(s.tried, node) {
+			return node
+		}
+	}
+	for _, m := range members {
+		if !slices.Contains(s.tried, m.GetNode()) {
+			return m.GetNode()
+		}
+	}
+	return 0
+}
+
+// voter returns the node of the nth voter, counting round and round.
+func voter(members []*pb.Member, n uint64) uint32 {
+	voters := make([]uint32, 0, 8)
+	for _, m := range members {
+		if !m.GetLearner() {
+			voters = append(voters, m.GetNode())
+		}
+	}
+	if len(voters) == 0 {
+		return 0
+	}
+	return voters[n%uint64(len(voters))]
+}
+
+// readAt returns the timestamp of an as-of read, which a follower may answer, and otherwise 0.
+func (c *call) readAt() int64 { return max(c.req.GetGet().GetAt(), c.req.GetPage().GetAt()) }
+
+func (c *call) toRange() (*pb.Response, error) { return c.toReplica(0, 0) }
+
+// toReplica runs the call against its range. replica is as in ReadOptions. Old reads with the same
+// salt go to the same replica of a range, whose cache is then warm.
+func (c *call) toReplica(replica int, salt uint64) (*pb.Response, error) {
+	s := search{replica: replica}
+	if at := c.readAt(); at > 0 && at < c.r.clock.Now()-closedAge {
+		if salt == 0 {
+			salt = c.r.rt.Uint64()
+		}
+		s.spread = salt>>1 + 1
+	}
+	resp, err := c.run(&s)
+	c.resign(&s)
+	c.end()
+	return resp, err
+}
+
+func (c *call) run(s *search) (*pb.Response, error) {
+	want, err := c.extent()
+	if err != nil {
+		return nil, err
+	}
+	for {
+		seg, err := c.locate(want.first)
+		if err != nil {
+			return nil, err
+		}
+		if !want.within(seg.span) {
+			return nil, pb.Errorf(pb.Code_WRONG_RANGE, "the keys are divided between ranges at %q", seg.span.End)
+		}
+		route := seg.route.Load()
+		timeout := c.timeLeft()
+		if timeout == 0 {
+			return nil, c.expire(describe(route.Range))
+		}
+		node := s.next(route, c.r.cfg.Self)
+		if node == 0 {
+			c.awaitLeader(s, seg)
+			continue
+		}
+		resp := c.try(target{node: node}, timeout)
+		if resp.Error == nil {
+			c.served(s, seg, route, node)
+			return resp, nil
+		}
+		if !c.refused(s, node, resp.Error) {
+			return nil, c.fail(resp.Error)
+		}
+	}
+}
+
+func describe(rg *pb.Range) string {
+	if rg.Id == pb.MetaRange {
+		return "the meta range"
+	}
+	return fmt.Sprintf("range %d (%s)", rg.Id, keys.Format(rg.Span))
+}
+
+func (c *call) served(s *search, seg *segment, route *pb.Route, node uint32) {
+	if node == route.Leader && seg.failures.Load() == 0 && !s.parked {
+		return
+	}
+	leader := c.readAt() == 0
+	if leader && node != route.Leader {
+		seg.ledBy(node, route)
+	}
+	if leader || s.parked {
+		seg.failures.Store(0)
+		seg.wakeAll()
+	}
+}
+
+// refused handles a failed try, and reports whether the call goes on.
+func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
+	switch c.judge(target{node: node}, e) {
+	case stop:
+		return false
+	case elsewhere:
+		s.tried = append(s.tried, node)
+		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
+		if misaddressed(e) {
+			c.r.surveySoon()
+		}
+	case later:
+		c.resign(s)
+		c.backOff(maxPause)
+		if s.newRound(); s.spread != 0 {
+			s.spread++
+		}
+	case again:
+	}
+	return true
+}
+
+// awaitLeader pauses after a round in which no replica served the call.
+func (c *call) awaitLeader(s *search, seg *segment) {
+	c.bound()
+	defer s.newRound()
+	pause := c.nextPause(min(max(scoutPause, time.Duration(c.r.scouts.Load())*scoutShare), maxPause))
+	if s.replica > 0 {
+		// One replica's silence says nothing of the range, so this call neither scouts nor parks.
+		c.suspect(s, seg, c.backoffs)
+		sched.Sleep(c.ctx, c.r.rt, pause)
+		return
+	}
+	if s.scouting != seg {
+		c.resign(s)
+	}
+	wake := c.r.rt.NewSignal()
+	s.parked = true
+	if seg.park(wake) {
+		s.scouting = seg
+		c.r.scouts.Add(1)
+	}
+	if s.scouting == seg {
+		c.suspect(s, seg, int(seg.failures.Add(1)))
+	} else {
+		pause = sched.Jitter(c.r.rt, maxPause)
+	}
+	if !wake.Wait(c.ctx, pause) {
+		seg.leave(wake)
+	}
+}
+
+// suspect has a route that has failed for some rounds looked up again, in the background: the
+// replicas may all have moved. The call keeps trying them, since the meta range may be down.
+func (c *call) suspect(s *search, seg *segment, rounds int) {
+	switch {
+	case c.req.Meta:
+		c.r.surveySoon()
+	case !s.housed && rounds%homelessRounds == 1, rounds%leaderlessRounds == 0:
+		want, _ := c.extent()
+		c.r.repairs.add(&wish{span: &pb.Span{Start: slices.Clone(want.first), End: seg.span.End}})
+	}
+}
+
+func (c *call) resign(s *search) {
+	if s.scouting != nil {
+		s.scouting.resign()
+		s.scouting = nil
+		c.r.scouts.Add(-1)
+	}
+}
+
+// extent is the keys that a request needs in one range: from first, through last or up to end.
+type extent struct {
+	first, last []byte
+	end         *pb.Span
+}
+
+func (e extent) within(span *pb.Span) bool {
+	return keys.Below(e.last, span.End) && (e.end == nil || keys.Encloses(span, e.end))
+}
+
+func (c *call) extent() (extent, error) {
+	if c.req.Meta {
+		return extent{}, nil
+	}
+	if t := c.txn; t != nil && len(t.Then)+len(t.Otherwise)+len(t.Conditions)+len(t.Reads) > 0 {
+		return extent{first: keys.Anchor(t)}, nil
+	}
+	if ks := c.req.GetGet().GetKeys(); len(ks) > 0 {
+		return extent{first: ks[0], last: ks[len(ks)-1]}, nil
+	}
+	switch op := c.req.Op.(type) {
+	case *pb.Request_Split:
+		return extent{first: op.Split.GetKey()}, nil
+	case *pb.Request_Decide:
+		return extent{first: op.Decide.GetAnchor()}, nil
+	case *pb.Request_Forget:
+		return extent{first: op.Forget.GetAnchor()}, nil
+	case *pb.Request_Commit:
+		anchor := op.Commit.GetAnchor()
+		if op.Commit.GetTxn() == nil {
+			return extent{first: anchor}, nil
+		}
+		return extentOf(keys.Normalize(append(keys.OfTxn(op.Commit.Txn), keys.Point(anchor))))
+	case *pb.Request_Page:
+		return extentOf(op.Page.GetSpans())
+	case *pb.Request_Prepare:
+		return extentOf(op.Prepare.GetLock().GetSpans())
+	case *pb.Request_Resolve:
+		return extentOf(op.Resolve.GetSpans())
+	case *pb.Request_Probe:
+		return extentOf(op.Probe.GetSpans())
+	case *pb.Request_Hold:
+		return extentOf(op.Hold.GetSpans())
+	case *pb.Request_Release:
+		return extentOf(op.Release.GetSpans())
+	}
+	return extentOf(nil)
+}
+
+func extentOf(set []*pb.Span) (extent, error) {
+	if len(set) == 0 {
+		return extent{}, pb.Errorf(pb.Code_INVALID, "the request names no key, so it has no range")
+	}
+	return extent{first: set[0].Start, end: set[len(set)-1]}, nil
+}
