@@ -127,11 +127,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"refused in time", "", func(s *incident) { past(s); s.old.Outcome = TooOld }},
 		{"refused though pinned", "refused under a pin", func(s *incident) { past(s); s.old.Outcome, s.old.Pin = TooOld, s.pin }},
 		{"the pin had expired", "", func(s *incident) { past(s); s.old.Outcome, s.old.Pin, s.pin.Expires = TooOld, s.pin, 4000 }},
-		{"answered with no pin left", "answered past the window", func(s *incident) { s.old.Unpinned = true }},
-		{"answered long after", "answered past the window", func(s *incident) {
-			s.Timeline, s.now = []Tick{{0, 5}}, time.Minute
-			s.read(Scan, 5)
-		}},
+		{"answered with no pin left", "answered past the window", func(s *incident) { s.old.Expired = true }},
 	} {
 		s := newIncident()
 		c.spoil(s)

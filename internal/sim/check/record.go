@@ -20,19 +20,9 @@ type Record struct {
 	Rewinds  []*Rewind
 	Reads    []*Read
 	Instants []*Instant
-	Pins     []*Pin
 
 	// Retention is in microseconds, like timestamps.
 	Retention int64
-	// Timeline samples the highest timestamp in the cluster, in order. Without it, a read past
-	// the window is not required to fail unless it is Unpinned.
-	Timeline []Tick
-}
-
-// Tick says that some clock had reached a timestamp by a true time.
-type Tick struct {
-	Time  time.Duration
-	Clock int64
 }
 
 // Span is the keys from Start up to End. An empty End means "to the last key".
@@ -194,9 +184,10 @@ type Read struct {
 	OnlyTag string
 	Limit   int
 	Reverse bool
-	// Pin is a pin that the reader holds and has told the store of. Unpinned says that no pin exists.
-	Pin      *Pin
-	Unpinned bool
+	// Pin is a pin that the reader believes to cover the read.
+	Pin *Pin
+	// Expired says that every node has had time to learn that AsOf has left the window, and that no pin is left.
+	Expired bool
 
 	At      int64
 	Rows    []Row

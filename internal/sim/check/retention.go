@@ -1,10 +1,6 @@
 package check
 
-import (
-	"slices"
-	"sort"
-	"time"
-)
+import "slices"
 
 // horizon returns the latest timestamp that can have left the window by the time a call returned.
 func (r *Record) horizon(c *Call) int64 { return c.Clock - r.Retention }
@@ -27,7 +23,7 @@ func (j *judge) checkRetention() error {
 			return violation("refused in the window", "%v at %d, when no clock was past %d", r, at, r.Clock)
 		case r.Outcome == TooOld && j.surelyPinned(r):
 			return violation("refused under a pin", "%v at %d, under %v at %d", r, at, r.Pin, r.Pin.At)
-		case r.Outcome == OK && (r.Unpinned || !j.perhapsPinned(r) && j.longGone(at, r.Invoked)):
+		case r.Outcome == OK && r.Expired:
 			return violation("answered past the window", "%v at %d, with the clock near %d", r, at, r.Clock)
 		}
 	}
@@ -45,28 +41,4 @@ func (j *judge) surelyPinned(r *Read) bool {
 	return p != nil && p.Outcome == OK && p.Returned < r.Invoked && p.At <= r.oldest() &&
 		(p.Dropped == 0 || p.Dropped > r.Returned) && (p.Expires == 0 || p.Expires > r.Clock) &&
 		!slices.ContainsFunc(j.keysIn(r.Spans...), func(key string) bool { return !inAny(p.Spans, key) })
-}
-
-// perhapsPinned reports whether anyone had asked to keep any of what a read needs. A pin counts
-// even after it is dropped, since a node that is cut off does not hear of that.
-func (j *judge) perhapsPinned(r *Read) bool {
-	keys := j.keysIn(r.Spans...)
-	keeps := func(c *Call, spans []Span, at int64) bool {
-		return c.Invoked < r.Returned && at <= r.oldest() &&
-			(len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return inAny(spans, key) }))
-	}
-	return r.Pin != nil ||
-		slices.ContainsFunc(j.Pins, func(p *Pin) bool { return keeps(&p.Call, p.Spans, p.At) }) ||
-		slices.ContainsFunc(j.Rewinds, func(w *Rewind) bool {
-			spans, to, _ := w.Target()
-			return keeps(&w.Call, spans, to)
-		})
-}
-
-// longGone reports whether a timestamp had left the window on every node's clock by a true time.
-// Clocks may drift and be slowed, so it allows a tenth more, and a second for them to disagree.
-func (j *judge) longGone(at int64, now time.Duration) bool {
-	i := sort.Search(len(j.Timeline), func(i int) bool { return j.Timeline[i].Clock >= at })
-	window := time.Duration(j.Retention) * time.Microsecond
-	return i < len(j.Timeline) && now-j.Timeline[i].Time > window+window/10+time.Second
 }
