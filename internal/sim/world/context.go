@@ -9,7 +9,7 @@ import (
 
 // scope is a context that ends in virtual time.
 type scope struct {
-	values   context.Context //nolint:containedctx // it is the parent
+	values   context.Context
 	process  *Process
 	parent   *scope
 	deadline time.Duration // on the process's monotonic clock

@@ -34,7 +34,7 @@ type World struct {
 
 // New returns a world at time zero.
 func New(seed uint64) *World {
-	return &World{Rand: rand.New(rand.NewPCG(seed, 0x656262))} //nolint:gosec // must be repeatable
+	return &World{Rand: rand.New(rand.NewPCG(seed, 0x656262))}
 }
 
 // Now returns the true time, which no process can read.
@@ -117,7 +117,7 @@ func (w *World) step() {
 		return
 	}
 	w.events++
-	w.Mix(uint64(e.at)) //nolint:gosec // never negative
+	w.Mix(uint64(e.at))
 	e.run()
 }
 
