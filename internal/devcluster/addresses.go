@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,4 +79,10 @@ func checkFree(address string) error {
 		return err
 	}
 	return l.Close()
+}
+
+// PortOf returns the port of one of Saved's addresses.
+func PortOf(address string) int {
+	parsed, _ := netip.ParseAddrPort(address) // a damaged address is reported when a node is given it
+	return int(parsed.Port())
 }

@@ -126,6 +126,8 @@ type Request struct {
 	Pinned bool `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	// Who asks. The front door overwrites it unless the sender is a node.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
+	// The signature of the Permit for the timestamp being read, if the sender has one. Set by the transport.
+	Permit uint64 `protobuf:"fixed64,9,opt,name=permit,proto3" json:"permit,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -254,6 +256,13 @@ func (x *Request) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Request) GetPermit() uint64 {
+	if x != nil {
+		return x.Permit
+	}
+	return 0
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -828,7 +837,8 @@ type Response struct {
 	Clock int64                  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Error *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The answer to Instant, Now, Probe and Hold.
-	At int64 `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	At     int64   `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -911,6 +921,13 @@ func (x *Response) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Response) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -1218,7 +1235,7 @@ const file_service_proto_rawDesc = "" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xe2\x0e\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xfa\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1228,7 +1245,8 @@ const file_service_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04meta\x18\x06 \x01(\bR\x04meta\x12\x16\n" +
 	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
-	"\x04user\x18\b \x01(\tR\x04user\x12\x1f\n" +
+	"\x04user\x18\b \x01(\tR\x04user\x12\x16\n" +
+	"\x06permit\x18\t \x01(\x06R\x06permit\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -1272,12 +1290,13 @@ const file_service_proto_rawDesc = "" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
 	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsersB\x04\n" +
-	"\x02op\"\xac\a\n" +
+	"\x02op\"\xd4\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
 	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\x12%\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\x12&\n" +
+	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +
@@ -1361,26 +1380,27 @@ var file_service_proto_goTypes = []any{
 	(*DropUser)(nil),      // 39: ebb.v1.DropUser
 	(*ListUsers)(nil),     // 40: ebb.v1.ListUsers
 	(*Error)(nil),         // 41: ebb.v1.Error
-	(*GetResult)(nil),     // 42: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 43: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 44: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 45: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 46: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 47: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 48: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 49: ebb.v1.LookupResult
-	(*Policy)(nil),        // 50: ebb.v1.Policy
-	(*Pin)(nil),           // 51: ebb.v1.Pin
-	(*Status)(nil),        // 52: ebb.v1.Status
-	(*NodeStatus)(nil),    // 53: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 54: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 55: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 56: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 57: ebb.v1.ControlResult
-	(*Job)(nil),           // 58: ebb.v1.Job
-	(*JobList)(nil),       // 59: ebb.v1.JobList
-	(*UserList)(nil),      // 60: ebb.v1.UserList
-	(*Packet)(nil),        // 61: ebb.v1.Packet
+	(*Permit)(nil),        // 42: ebb.v1.Permit
+	(*GetResult)(nil),     // 43: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 44: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 45: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 46: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 47: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 48: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 49: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 50: ebb.v1.LookupResult
+	(*Policy)(nil),        // 51: ebb.v1.Policy
+	(*Pin)(nil),           // 52: ebb.v1.Pin
+	(*Status)(nil),        // 53: ebb.v1.Status
+	(*NodeStatus)(nil),    // 54: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 55: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 56: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 57: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 58: ebb.v1.ControlResult
+	(*Job)(nil),           // 59: ebb.v1.Job
+	(*JobList)(nil),       // 60: ebb.v1.JobList
+	(*UserList)(nil),      // 61: ebb.v1.UserList
+	(*Packet)(nil),        // 62: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1423,36 +1443,37 @@ var file_service_proto_depIdxs = []int32{
 	39, // 37: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
 	40, // 38: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
 	41, // 39: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	42, // 40: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	43, // 41: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	44, // 42: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	45, // 43: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	46, // 44: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	47, // 45: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	48, // 46: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	49, // 47: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	50, // 48: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	51, // 49: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	52, // 50: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	53, // 51: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	54, // 52: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	55, // 53: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	56, // 54: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	57, // 55: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	58, // 56: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	59, // 57: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	60, // 58: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	0,  // 59: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	2,  // 60: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	61, // 61: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	1,  // 62: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	3,  // 63: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	1,  // 64: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	62, // [62:65] is the sub-list for method output_type
-	59, // [59:62] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	42, // 40: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	43, // 41: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	44, // 42: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	45, // 43: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	46, // 44: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	47, // 45: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	48, // 46: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	49, // 47: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	50, // 48: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	51, // 49: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	52, // 50: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	53, // 51: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	54, // 52: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	55, // 53: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	56, // 54: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	57, // 55: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	58, // 56: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	59, // 57: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	60, // 58: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	61, // 59: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	0,  // 60: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	2,  // 61: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	62, // 62: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	1,  // 63: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	3,  // 64: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	1,  // 65: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	63, // [63:66] is the sub-list for method output_type
+	60, // [60:63] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }

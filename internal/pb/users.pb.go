@@ -360,6 +360,60 @@ func (x *UserList) GetUsers() []*User {
 	return nil
 }
 
+// Permit lets a user without the HISTORY right finish a current read, by reading as of the
+// timestamp that the cluster picked for it.
+type Permit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Signature     uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_users_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_users_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_users_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Permit) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Permit) GetSignature() uint64 {
+	if x != nil {
+		return x.Signature
+	}
+	return 0
+}
+
 var File_users_proto protoreflect.FileDescriptor
 
 const file_users_proto_rawDesc = "" +
@@ -386,7 +440,10 @@ const file_users_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\v\n" +
 	"\tListUsers\".\n" +
 	"\bUserList\x12\"\n" +
-	"\x05users\x18\x01 \x03(\v2\f.ebb.v1.UserR\x05usersB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
+	"\x05users\x18\x01 \x03(\v2\f.ebb.v1.UserR\x05users\"6\n" +
+	"\x06Permit\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\x06R\tsignatureB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
 
 var (
 	file_users_proto_rawDescOnce sync.Once
@@ -401,7 +458,7 @@ func file_users_proto_rawDescGZIP() []byte {
 }
 
 var file_users_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_users_proto_goTypes = []any{
 	(Grant_Right)(0),  // 0: ebb.v1.Grant.Right
 	(*Grant)(nil),     // 1: ebb.v1.Grant
@@ -410,6 +467,7 @@ var file_users_proto_goTypes = []any{
 	(*DropUser)(nil),  // 4: ebb.v1.DropUser
 	(*ListUsers)(nil), // 5: ebb.v1.ListUsers
 	(*UserList)(nil),  // 6: ebb.v1.UserList
+	(*Permit)(nil),    // 7: ebb.v1.Permit
 }
 var file_users_proto_depIdxs = []int32{
 	0, // 0: ebb.v1.Grant.rights:type_name -> ebb.v1.Grant.Right
@@ -434,7 +492,7 @@ func file_users_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_users_proto_rawDesc), len(file_users_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,9 @@ const (
 // TokenHeader is the request metadata that carries a user's token. etcd's clients use the same.
 const TokenHeader = "token"
 
+// nodeHeader tells a node's streams from a client's where there are no certificates to do it.
+const nodeHeader = "ebb-node"
+
 // link is a connection with one stream on it, which the node has accepted.
 type link struct {
 	stream grpc.ClientStream
@@ -51,6 +54,9 @@ func (p *Pool) connect(address, method string) (*link, *pb.Error) {
 	l.ctx, l.cancel = context.WithCancelCause(p.ctx)
 	if p.config.TLS != nil && p.config.Token != "" {
 		l.ctx = metadata.AppendToOutgoingContext(l.ctx, TokenHeader, p.config.Token)
+	}
+	if p.config.Node {
+		l.ctx = metadata.AppendToOutgoingContext(l.ctx, nodeHeader, "1")
 	}
 	timeout := time.AfterFunc(connectTimeout, func() { l.cancel(errSilent) })
 	defer timeout.Stop()
@@ -94,9 +100,8 @@ func (p *Pool) refusal(address string, err error) *pb.Error {
 		err = errors.New("it does not use TLS")
 	}
 	s := status.Convert(err)
-	// To a node, which has a certificate of its own, a stranger at a peer's address is only an absent peer.
-	isNode := p.config.TLS != nil && len(p.config.TLS.Certificates) > 0
-	if !isNode && (untrusted || plain || s.Code() == codes.Unauthenticated) {
+	// To a node, a stranger at a peer's address is only an absent peer.
+	if !p.config.Node && (untrusted || plain || s.Code() == codes.Unauthenticated) {
 		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %s", address, s.Message())
 	}
 	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %s", address, s.Message())

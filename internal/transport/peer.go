@@ -261,6 +261,7 @@ func (p *peer) read(l *link) error {
 		p.mu.Unlock()
 		for i, done := range dones {
 			if done != nil {
+				p.pool.permits.Learn(batch.Responses[i])
 				done(batch.Responses[i])
 			}
 		}
@@ -289,6 +290,7 @@ func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulk
 	_, waiting = p.take(b.id)
 	p.mu.Unlock()
 	if waiting {
+		p.pool.permits.Learn(resp)
 		c.done(resp)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/ebbkv/ebb/internal/pb"
@@ -20,6 +21,8 @@ type Caller struct {
 	Handle func(req *pb.Request, done func(*pb.Response))
 	// Deliver takes a packet, and never blocks. It is nil unless the caller may send them.
 	Deliver func(*pb.Packet)
+
+	node bool
 }
 
 // Service answers Pools.
@@ -80,6 +83,7 @@ func (s *Service) handler(serve func(grpc.ServerStream, Caller) error) grpc.Stre
 		if err != nil {
 			return err
 		}
+		caller.node = caller.Deliver != nil && len(metadata.ValueFromIncomingContext(stream.Context(), nodeHeader)) > 0
 		return serve(stream, caller)
 	}
 }
@@ -107,7 +111,7 @@ func (s *Service) admit(caller Caller, count, bytes int) int64 {
 	// A request is held decoded and again as a log entry, along with its bookkeeping.
 	cost := int64(2*bytes + count<<10)
 	var slack int64
-	if caller.Deliver != nil {
+	if caller.node {
 		// Nodes finish the work that clients have started, so clients must not crowd them out.
 		slack = s.requests.limit / 2
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	Token string
 	// Source, if set, is the IP address that connections come from.
 	Source net.IP
+	// Node says that the pool is a node's. It proves nothing; the certificate in TLS does that.
+	Node bool
 }
 
 // Pool sends to any number of addresses, connecting on first use. It is safe for concurrent use.
@@ -54,6 +56,7 @@ type Pool struct {
 	peers      sync.Map // address to *peer
 	neighbours sync.Map // address to *neighbour
 	watching   atomic.Bool
+	permits    Permits
 }
 
 // NewPool returns a pool with no connections.
@@ -72,6 +75,7 @@ func (p *Pool) Close() { p.close() }
 // it surely has not. A call fails within a tick of req.TimeoutMs, or about 400 ms after its peer
 // falls silent; new calls to that peer then fail at once until it is heard again.
 func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	req = p.permits.Attach(req)
 	size := req.SizeVT()
 	if size > MaxRequest {
 		done(pb.Failure(pb.Errorf(pb.Code_LIMIT, "the request is %d bytes; the limit is %d MiB", size, MaxRequest>>20)))

@@ -1,0 +1,126 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// The files of a cluster's credentials. NodeDir holds a copy of CAFile and the last three, and is all that a node gets.
+const (
+	CAFile    = "ca.crt"
+	CAKeyFile = "ca.key"
+	TokenFile = "root.token"
+	NodeDir   = "node"
+
+	nodeCertFile = "node.crt"
+	nodeKeyFile  = "node.key"
+	rootHashFile = "root.sha256"
+)
+
+// Certs is a node's credentials.
+type Certs struct {
+	dir     string
+	trust   *tls.Config
+	current atomic.Pointer[renewable]
+}
+
+// renewable is what can be replaced while the node runs.
+type renewable struct {
+	cert    tls.Certificate
+	expires time.Time
+	root    tokenHash
+}
+
+// LoadCerts reads a node's folder of credentials.
+func LoadCerts(dir string) (*Certs, error) {
+	if _, err := os.Stat(filepath.Join(dir, NodeDir, nodeCertFile)); err == nil {
+		return nil, fmt.Errorf("%s holds the authority's key and root's token, which no node should have; give it %s", dir, filepath.Join(dir, NodeDir))
+	}
+	trust, err := transport.ClientTLS(filepath.Join(dir, CAFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w; `ebb certs` makes the files", err)
+	}
+	c := &Certs{dir: dir, trust: trust}
+	return c, c.Reload()
+}
+
+// Reload takes up a renewed certificate and a replaced root token. On an error, the old ones stay.
+func (c *Certs) Reload() error {
+	certFile, hashFile := filepath.Join(c.dir, nodeCertFile), filepath.Join(c.dir, rootHashFile)
+	cert, err := tls.LoadX509KeyPair(certFile, filepath.Join(c.dir, nodeKeyFile))
+	if err != nil {
+		return fmt.Errorf("reading the certificate in %s: %w", c.dir, err)
+	}
+	next := &renewable{cert: cert}
+	if next.expires, err = c.verify(cert); err != nil {
+		return fmt.Errorf("%s: %w", certFile, err)
+	}
+	text, err := os.ReadFile(hashFile)
+	if err != nil {
+		return err
+	}
+	hash, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+	if err != nil || len(hash) != len(next.root) {
+		return fmt.Errorf("%s does not hold a SHA-256 in hexadecimal", hashFile)
+	}
+	next.root = tokenHash(hash)
+	c.current.Store(next)
+	return nil
+}
+
+// verify checks that other nodes will accept cert, and returns until when.
+func (c *Certs) verify(cert tls.Certificate) (expires time.Time, err error) {
+	if !isNode(cert.Leaf) {
+		return expires, fmt.Errorf("a node's certificate must name %s", transport.NodeName)
+	}
+	options := x509.VerifyOptions{Roots: c.trust.RootCAs, Intermediates: x509.NewCertPool()}
+	for _, der := range cert.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return expires, err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	var chains [][]*x509.Certificate
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if chains, err = cert.Leaf.Verify(options); err != nil {
+			return expires, err
+		}
+	}
+	return slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
+}
+
+func isNode(cert *x509.Certificate) bool { return slices.Contains(cert.DNSNames, transport.NodeName) }
+
+// Expires returns when the node's certificate, or its authority's, runs out.
+func (c *Certs) Expires() time.Time { return c.current.Load().expires }
+
+// ServerTLS returns the configuration for the node's port.
+func (c *Certs) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current.Load().cert, nil },
+		ClientAuth:     tls.VerifyClientCertIfGiven,
+		ClientCAs:      c.trust.RootCAs,
+		// Browsers offer both and get the first; gRPC offers only h2.
+		NextProtos: []string{"http/1.1", "h2"},
+	}
+}
+
+// ClientTLS returns the configuration for the node's connections to its peers.
+func (c *Certs) ClientTLS() *tls.Config {
+	config := c.trust.Clone()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current.Load().cert, nil }
+	return config
+}

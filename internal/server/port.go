@@ -1,0 +1,188 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+const (
+	// greetTimeout is how long a new connection has to finish TLS and show its protocol.
+	greetTimeout = 10 * time.Second
+	maxConnections   = 8192
+
+	tlsHandshakeRecord = 0x16
+	http2Preface       = "PRI"
+)
+
+// port sorts the connections to one listener by their first bytes: HTTP/2 is gRPC, and the rest is HTTP/1.
+// It lets plain text through even when there are certificates, so that it can be refused with a reason.
+type port struct {
+	listener net.Listener
+	tls      *tls.Config // nil without certificates
+	logger   *slog.Logger
+	rpc, web *queue
+	open     atomic.Int64
+	warned   atomic.Int64 // when, in Unix seconds
+}
+
+func newPort(listener net.Listener, secure *tls.Config, logger *slog.Logger) *port {
+	return &port{listener: listener, tls: secure, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
+}
+
+// serve runs until the listener is closed.
+func (p *port) serve() {
+	for {
+		conn, err := p.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			p.warn("cannot accept a connection", "error", err)
+			time.Sleep(50 * time.Millisecond)
+		case p.open.Load() >= maxConnections:
+			p.warn("refusing a connection: too many are open", "limit", maxConnections)
+			_ = conn.Close()
+		default:
+			p.open.Add(1)
+			go p.sort(&countedConn{transport.Accepted(conn), sync.OnceFunc(func() { p.open.Add(-1) })})
+		}
+	}
+}
+
+// warn logs at most once a second, since strangers can cause what it reports.
+func (p *port) warn(message string, args ...any) {
+	if now := time.Now().Unix(); p.warned.Swap(now) != now {
+		p.logger.Warn(message, args...)
+	}
+}
+
+func (p *port) sort(raw net.Conn) {
+	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
+	conn, err := peek(raw)
+	if err == nil && conn.head[0] == tlsHandshakeRecord {
+		conn, err = p.secure(conn)
+	}
+	if err != nil {
+		_ = raw.Close()
+		return
+	}
+	_ = raw.SetDeadline(time.Time{})
+	if string(conn.head) == http2Preface {
+		p.rpc.push(conn)
+	} else {
+		p.web.push(conn)
+	}
+}
+
+// secure returns the connection inside a TLS one.
+func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
+	if p.tls == nil {
+		// TLS clients report a reply in plain text as such, where a silent close would look like a crash.
+		_, _ = io.WriteString(outer, "HTTP/1.0 400 Bad Request\r\n\r\nThis node does not use TLS.\n")
+		_, _ = io.Copy(io.Discard, outer)
+		return nil, errors.ErrUnsupported
+	}
+	inner := tls.Server(outer, p.tls)
+	if err := inner.Handshake(); err != nil {
+		p.warn("a TLS handshake failed", "from", outer.RemoteAddr().String(), "error", err)
+		return nil, err
+	}
+	conn, err := peek(inner)
+	conn.tls = new(inner.ConnectionState())
+	return conn, err
+}
+
+// sortedConn is a connection whose first bytes have been read, and will be read again.
+type sortedConn struct {
+	net.Conn
+	head []byte
+	tls  *tls.ConnectionState // nil in plain text
+}
+
+func peek(conn net.Conn) (*sortedConn, error) {
+	head := make([]byte, len(http2Preface))
+	_, err := io.ReadFull(conn, head)
+	return &sortedConn{Conn: conn, head: head}, err
+}
+
+func (c *sortedConn) Read(buf []byte) (int, error) {
+	if len(c.head) == 0 {
+		return c.Conn.Read(buf)
+	}
+	n := copy(buf, c.head)
+	c.head = c.head[n:]
+	return n, nil
+}
+
+type countedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (c *countedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+// queue is a listener for the connections of one protocol.
+type queue struct {
+	address net.Addr
+	conns   chan net.Conn
+	ctx     context.Context
+	close   context.CancelFunc
+}
+
+func newQueue(address net.Addr) *queue {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &queue{address: address, conns: make(chan net.Conn), ctx: ctx, close: cancel}
+}
+
+func (q *queue) push(conn net.Conn) {
+	select {
+	case q.conns <- conn:
+	case <-q.ctx.Done():
+		_ = conn.Close()
+	}
+}
+
+func (q *queue) Accept() (net.Conn, error) {
+	select {
+	case conn := <-q.conns:
+		return conn, nil
+	case <-q.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (q *queue) Addr() net.Addr { return q.address }
+
+func (q *queue) Close() error {
+	q.close()
+	return nil
+}
+
+// sortedCredentials tells gRPC of the TLS that the port has already done.
+type sortedCredentials struct {
+	credentials.TransportCredentials
+}
+
+func newSortedCredentials() sortedCredentials { return sortedCredentials{insecure.NewCredentials()} }
+
+func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if state := conn.(*sortedConn).tls; state != nil {
+		return conn, credentials.TLSInfo{State: *state}, nil
+	}
+	return c.TransportCredentials.ServerHandshake(conn)
+}
