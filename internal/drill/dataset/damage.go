@@ -56,8 +56,9 @@ func (d *Set) Splits(damaged, others int) []Key {
 	damage := Interval{d.accounts, d.InvoicesOf(d.damageEnd).Start}
 	var splits []Key
 	cut := func(i Interval, parts int) {
-		for n := range min(max(parts, 1), int(i.End-i.Start)) {
-			splits = append(splits, i.Part(n, min(max(parts, 1), int(i.End-i.Start))).Start)
+		parts = min(max(parts, 1), int(i.End-i.Start))
+		for n := range parts {
+			splits = append(splits, i.Part(n, parts).Start)
 		}
 	}
 	if d.damageEnd == 0 {
@@ -67,7 +68,7 @@ func (d *Set) Splits(damaged, others int) []Key {
 		if others == 0 {
 			others = damaged * rest / int(damage.End-damage.Start)
 		}
-		forAccounts := others * int(d.accounts) / rest
+		forAccounts := max(1, others*int(d.accounts)/rest)
 		cut(Interval{0, d.accounts}, forAccounts)
 		cut(damage, damaged)
 		cut(Interval{damage.End, fixed.End}, others-forAccounts)

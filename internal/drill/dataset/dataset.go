@@ -11,6 +11,7 @@ package dataset
 import (
 	"errors"
 	"fmt"
+	"sort"
 )
 
 const (
@@ -185,4 +186,22 @@ func (d *Set) Own(index int) Key {
 		return d.InvoicesOf(d.OwnAccount((index-own)/Slots)).Start + Key((index-own)%Slots)
 	}
 	return d.Issued(d.Worker).Start + Key(index-own*(1+Slots))
+}
+
+// Share returns the nth of parts pieces of some intervals, which must be in order.
+func Share(intervals []Interval, n, parts int) []Interval {
+	bounds := Interval{intervals[0].Start, intervals[len(intervals)-1].End}.Part(n, parts)
+	var share []Interval
+	for _, i := range intervals {
+		if i = (Interval{max(i.Start, bounds.Start), min(i.End, bounds.End)}); i.Start < i.End {
+			share = append(share, i)
+		}
+	}
+	return share
+}
+
+// Among reports whether k is in any of some intervals, which must be in order.
+func Among(intervals []Interval, k Key) bool {
+	i := sort.Search(len(intervals), func(i int) bool { return k < intervals[i].End })
+	return i < len(intervals) && intervals[i].Contains(k)
 }

@@ -21,6 +21,15 @@ func (r *Record) Floor(k dataset.Key) int64 {
 	return v.At
 }
 
+// Newest returns the highest Floor of any key.
+func (r *Record) Newest() (at int64) {
+	r.each(func(dataset.Key) bool { return true }, func(h history) {
+		v, _ := h.last(h.entries())
+		at = max(at, v.At)
+	})
+	return at
+}
+
 // Read judges an answer: k held got at timestamp at. The floor of an as-of read is 0.
 func (r *Record) Read(k dataset.Key, floor, at int64, got Version) {
 	if at < floor {

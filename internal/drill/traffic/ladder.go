@@ -3,6 +3,8 @@ package traffic
 import (
 	"math"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/drill/latency"
 )
 
 // LatencyLimit is the p99 within which a rate counts as served.
@@ -18,8 +20,24 @@ type Step struct {
 	OpsPerCPU float64 `json:"ops_per_server_cpu_s"`
 }
 
+// NewStep describes the requests sent during some time, in which the servers used some CPU-seconds.
+func NewStep(offered float64, s *latency.Stats, took time.Duration, cpu float64) Step {
+	all, served := s.All(), float64(s.Served())
+	return Step{math.Round(offered), math.Round(served / took.Seconds()), all.Millis(50), all.Millis(99), s.Failed, PerCPU(served, cpu)}
+}
+
+// PerCPU returns operations per CPU-second, or 0 if the CPU time is not known.
+func PerCPU(ops, cpu float64) float64 {
+	if cpu <= 0 {
+		return 0
+	}
+	return math.Round(ops / cpu)
+}
+
 // Good reports whether every request was served, and 99% of them within the limit.
-func (s Step) Good() bool { return s.Failed == 0 && s.P99 <= float64(LatencyLimit.Milliseconds()) }
+func (s Step) Good() bool {
+	return s.Failed == 0 && s.Served >= 0.95*s.Offered && s.P99 <= float64(LatencyLimit.Milliseconds())
+}
 
 // Climb searches for the highest rate that is Good. From the first rate it goes up, or down, by
 // half at a time until it has one good rate and one bad, then narrows the gap to under 6%.

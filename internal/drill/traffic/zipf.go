@@ -54,8 +54,16 @@ func (z *zipf) draw(random *rand.Rand, most float64) int {
 	default:
 		rank = min(z.n-1, uint64(float64(z.n)*math.Pow(z.eta*u-z.eta+1, 1/(1-skew))))
 	}
-	if most*z.zeta < 1 && random.Float64() > most*z.zeta*math.Pow(float64(rank+1), skew) {
+	if most*z.zeta < 1 && random.Float64()*z.share(rank) > most {
 		rank = random.Uint64N(z.n)
 	}
 	return int((rank*z.stride + z.offset) % z.n)
+}
+
+// share returns how often draw picks a rank. The method is exact for the first two, and gives the next few a little more than their due.
+func (z *zipf) share(rank uint64) float64 {
+	if rank < 2 {
+		return math.Pow(float64(rank+1), -skew) / z.zeta
+	}
+	return (math.Pow(float64(rank+1)/float64(z.n), 1-skew) - math.Pow(float64(rank)/float64(z.n), 1-skew)) / z.eta
 }
