@@ -1,0 +1,92 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"reflect"
+	"testing"
+)
+
+// Pebble's order must be the user's order, and then newest first, for any bytes at all.
+func FuzzKeyOrder(f *testing.F) {
+	f.Add([]byte("a"), int64(1), []byte("a\x00"), int64(2))
+	f.Add([]byte("a"), int64(1), []byte("a"), int64(latest))
+	f.Add([]byte("a\x09"), int64(9), []byte("a\x00\xff\xff\xff\xff\xff\xff\xff\xfe"), int64(1))
+	f.Add([]byte("abc"), int64(5), []byte("azz"), int64(5))
+	f.Fuzz(func(t *testing.T, keyA []byte, atA int64, keyB []byte, atB int64) {
+		splitVersion(keyA)
+		splitRecordKey(keyA)
+		if atA <= 0 || atB <= 0 {
+			return
+		}
+		a := appendSuffix(appendPrefix(nil, regionUser, keyA), atA)
+		b := appendSuffix(appendPrefix(nil, regionUser, keyB), atB)
+		prefix, at, ok := splitVersion(a)
+		if !ok || at != atA || !bytes.Equal(nameOf(prefix), keyA) || compare(prefix, a) >= 0 {
+			t.Fatalf("%q came back as %q at %d", a, prefix, at)
+		}
+		order := cmp.Or(bytes.Compare(keyA, keyB), cmp.Compare(atB, atA))
+		if compare(a, b) != order || cmp.Compare(comparer.AbbreviatedKey(a), comparer.AbbreviatedKey(b))*order < 0 {
+			t.Fatalf("%q and %q are out of order", a, b)
+		}
+		if order >= 0 {
+			return
+		}
+		if between := separator(nil, a, b); compare(a, between) > 0 || compare(between, b) >= 0 {
+			t.Fatalf("%q does not separate %q and %q", between, a, b)
+		}
+	})
+}
+
+func encoded(v Stored) []byte {
+	buf := make([]byte, v.size())
+	v.encode(buf)
+	return buf
+}
+
+func FuzzValue(f *testing.F) {
+	f.Add([]byte{})
+	f.Add(encoded(Stored{}))
+	f.Add(encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 1, Sequence: 1 << 63, Share: 5}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var v Stored
+		again := Stored{Exists: true, Tag: "left over", Client: 1, Sequence: 1, Share: 1}
+		if v.decode(data) && (!again.decode(encoded(v)) || !reflect.DeepEqual(v, again)) {
+			t.Fatalf("%+v came back as %+v", v, again)
+		}
+	})
+}
+
+func FuzzPlace(f *testing.F) {
+	f.Add(place{[]byte("k"), 7}.encode())
+	f.Add([]byte("short"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := decodePlace(bytes.Clone(data)); err == nil && !bytes.Equal(p.encode(), data) {
+			t.Fatalf("%q came back as %q", data, p.encode())
+		}
+	})
+}
+
+// Changing these bytes is changing the disk format.
+func TestFormatOne(t *testing.T) {
+	key := appendSuffix(appendPrefix(nil, User.region(), []byte("k")), 0x0102)
+	value := encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 3, Sequence: 300, Share: 5})
+	for got, want := range map[string]string{
+		string(key):                          "\x03k\x00\xff\xff\xff\xff\xff\xff\xfe\xfd\x09",
+		string(value):                        "\x0f\x01t\x03\x00\x00\x00\x00\x00\x00\x00\xac\x02\x05\x00\x00\x00v",
+		string(appendRecordKey(nil, 2, "r")): "\x01\x00\x00\x00\x00\x00\x00\x00\x02r\x00",
+		string(formatKey):                    "\x00format\x00",
+	} {
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestWriteDoesNotAllocate(t *testing.T) {
+	b := newFixture(t).engine.NewBatch()
+	key, v := []byte("key"), Stored{Exists: true, Value: []byte("value"), Tag: "tag", Client: 1, Share: 1}
+	if allocations := testing.AllocsPerRun(1000, func() { b.Write(User, key, 1, v) }); allocations > 0 {
+		t.Errorf("%v allocations a write", allocations)
+	}
+}
