@@ -526,11 +526,13 @@ func (*Hello) Descriptor() ([]byte, []int) {
 }
 
 type HelloResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // 0 until the node has joined
-	Node          *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Join          []string               `protobuf:"bytes,3,rep,name=join,proto3" json:"join,omitempty"`
-	Version       string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // 0 until the node has joined
+	Node    *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Join    []string               `protobuf:"bytes,3,rep,name=join,proto3" json:"join,omitempty"`
+	Version string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The node has its place in a new cluster, but has not yet heard from the meta range.
+	Founding      bool `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +593,13 @@ func (x *HelloResult) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *HelloResult) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
 }
 
 // Init starts a new cluster on the empty nodes at addresses. The node that gets it leads the work.
@@ -2024,12 +2033,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
 	"\x04pins\x18\x03 \x03(\v2\v.ebb.v1.PinR\x04pins\x12\x12\n" +
 	"\x04lost\x18\x04 \x03(\rR\x04lost\"\a\n" +
-	"\x05Hello\"w\n" +
+	"\x05Hello\"\x93\x01\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
 	"\x04node\x18\x02 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
 	"\x04join\x18\x03 \x03(\tR\x04join\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"q\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1a\n" +
+	"\bfounding\x18\x05 \x01(\bR\bfounding\"q\n" +
 	"\x04Init\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +

@@ -975,9 +975,11 @@ func (x *Control_Nudge) GetMeta() *Route {
 
 // Meet swaps addresses, and spreads word of lost nodes, without the meta range.
 type Control_Meet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Meta          *Route                 `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that have moved or gone and, in the answer, those above highest.
+	Nodes         []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meta          *Route  `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	Highest       uint32  `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the highest id that the sender knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,13 @@ func (x *Control_Meet) GetMeta() *Route {
 		return x.Meta
 	}
 	return nil
+}
+
+func (x *Control_Meet) GetHighest() uint32 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
 }
 
 // Survey asks a node for the full report that it would send.
@@ -1188,7 +1197,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xcb\x03\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xe5\x03\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1197,10 +1206,11 @@ const file_control_proto_rawDesc = "" +
 	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1a>\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
-	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1aM\n" +
+	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1ag\n" +
 	"\x04Meet\x12\"\n" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
-	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1a\b\n" +
+	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x18\n" +
+	"\ahighest\x18\x03 \x01(\rR\ahighest\x1a\b\n" +
 	"\x06Survey\x1a\t\n" +
 	"\aPublish\x1a\x1f\n" +
 	"\aReserve\x12\x14\n" +
