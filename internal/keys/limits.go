@@ -43,7 +43,7 @@ func Check(req *pb.Request) error {
 	case *pb.Request_Page:
 		return checkPage(op.Page)
 	case *pb.Request_Instant:
-		return checkSet(op.Instant.GetSpans())
+		return CheckSpans(op.Instant.GetSpans())
 	case *pb.Request_Split:
 		return CheckKey(op.Split.GetKey())
 	case *pb.Request_StartRewind:
@@ -119,7 +119,8 @@ func checkSpan(start, end []byte) error {
 	return nil
 }
 
-func checkSet(spans []*pb.Span) error {
+// CheckSpans is Check for the set of spans that a request covers.
+func CheckSpans(spans []*pb.Span) error {
 	if len(spans) == 0 {
 		return invalid("no spans are given")
 	}
@@ -137,22 +138,37 @@ func checkSet(spans []*pb.Span) error {
 	return nil
 }
 
-func checkGet(g *pb.Get) error {
-	if len(g.GetKeys()) == 0 {
+// CheckRead is Check for a get whose keys are not yet in order.
+func CheckRead(keys [][]byte, at int64) error {
+	if len(keys) == 0 {
 		return invalid("no keys are given")
 	}
-	if g.Claim != nil && g.At != 0 {
-		return invalid("only a current read can claim keys")
-	}
-	for i, key := range g.Keys {
+	for _, key := range keys {
 		if err := CheckKey(key); err != nil {
 			return err
 		}
-		if i > 0 && bytes.Compare(g.Keys[i-1], key) >= 0 {
+	}
+	return first(within("the get", len(keys), "keys", MaxTxnOps), checkTime(at))
+}
+
+func checkGet(g *pb.Get) error {
+	if g.GetClaim() != nil && g.At != 0 {
+		return invalid("only a current read can claim keys")
+	}
+	for i := 1; i < len(g.GetKeys()); i++ {
+		if bytes.Compare(g.Keys[i-1], g.Keys[i]) >= 0 {
 			return invalid("keys must be sorted and distinct")
 		}
 	}
-	return first(within("the get", len(g.Keys), "keys", MaxTxnOps), checkTime(g.At))
+	return CheckRead(g.GetKeys(), g.GetAt())
+}
+
+// CheckTag refuses a tag that a client may not write with.
+func CheckTag(tag string) error {
+	if strings.HasPrefix(tag, pb.RewindTagPrefix) {
+		return invalid("tags that start with %q are reserved for rewinds", pb.RewindTagPrefix)
+	}
+	return checkText("the tag", tag, MaxTag)
 }
 
 // CheckTxn is Check for a transaction.
@@ -161,13 +177,10 @@ func CheckTxn(t *pb.Txn) error {
 	if ops+len(t.GetConditions()) == 0 {
 		return invalid("the transaction is empty")
 	}
-	if strings.HasPrefix(t.Tag, pb.RewindTagPrefix) {
-		return invalid("tags that start with %q are reserved for rewinds", pb.RewindTagPrefix)
-	}
 	err := first(
 		within("the transaction", ops, "operations", MaxTxnOps),
 		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
-		checkText("the tag", t.Tag, MaxTag),
+		CheckTag(t.Tag),
 		checkTime(min(t.Start, t.Sent)),
 	)
 	if err != nil {
@@ -179,7 +192,7 @@ func CheckTxn(t *pb.Txn) error {
 		}
 	}
 	if len(t.Reads) > 0 {
-		err = checkSet(t.Reads)
+		err = CheckSpans(t.Reads)
 	}
 	return first(err, checkBranch(t.Then), checkBranch(t.Otherwise), within("the transaction", txnBytes(t), "bytes", MaxTxnBytes))
 }
@@ -257,7 +270,7 @@ func IsPoint(s *pb.Span) bool {
 }
 
 func checkPage(p *pb.Page) error {
-	if err := first(checkSet(p.GetSpans()), checkTime(p.GetAt())); err != nil {
+	if err := first(CheckSpans(p.GetSpans()), checkTime(p.GetAt())); err != nil {
 		return err
 	}
 	switch {
@@ -288,7 +301,7 @@ func checkRewind(r *pb.StartRewind) error {
 		return err
 	}
 	if r.GetUndoes() == 0 {
-		return first(checkSet(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
+		return first(CheckSpans(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
 	}
 	if len(r.Spans) > 0 || r.To != 0 || r.OnlyTag != "" {
 		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
@@ -304,5 +317,5 @@ func checkPin(p *pb.PutPin) error {
 	if p.Ttl < 0 {
 		return invalid("a pin's lifetime is negative")
 	}
-	return first(checkText("the pin's name", pin.Name, MaxPinName), checkSet(pin.Spans), checkTime(pin.At))
+	return first(checkText("the pin's name", pin.Name, MaxPinName), CheckSpans(pin.Spans), checkTime(pin.At))
 }

@@ -59,8 +59,8 @@ type call struct {
 	// doubts counts the tries that may have had an effect.
 	doubts uint32
 
-	tries, timeouts, backoffs, stales int
-	causes                            []cause
+	timeouts, backoffs, stales int
+	causes                     []cause
 }
 
 // cause is the latest reason why a target did not serve the call.
@@ -173,12 +173,11 @@ var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
 // try sends the request once and waits for the response.
 func (c *call) try(to target, timeout time.Duration) *pb.Response {
 	r := c.r
-	c.tries++
 	local := r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0
-	known := r.dir.peer(to.node)
-	if known != nil {
-		to.address = known.node.Address
-	} else if !local && to.address == "" {
+	if to.node != 0 {
+		to.address = r.dir.Address(to.node)
+	}
+	if !local && to.address == "" {
 		return pb.Failure(pb.Errorf(pb.Code_UNREACHABLE, "its address is not known"))
 	}
 	p := r.replies.Get().(*reply)
@@ -196,9 +195,6 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 	// Another cluster's time must not enter this one's.
 	if resp.Error.GetCode() != pb.Code_WRONG_NODE {
 		r.clock.Forward(resp.Clock)
-	}
-	if suspect := misaddressed(resp.Error); known != nil && known.suspect.Load() != suspect {
-		known.suspect.Store(suspect)
 	}
 	return resp
 }

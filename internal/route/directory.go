@@ -26,7 +26,7 @@ type Directory struct {
 	draft   *btree.BTreeG[slot]
 	tree    atomic.Pointer[btree.BTreeG[slot]]
 	meta    atomic.Pointer[segment]
-	peers   atomic.Pointer[map[uint32]*peer]
+	nodes   atomic.Pointer[map[uint32]*pb.Node]
 	cluster atomic.Uint64
 }
 
@@ -35,16 +35,10 @@ type slot struct {
 	seg   *segment
 }
 
-// peer is a node's entry in the registry, and whether its address has failed since it last worked.
-type peer struct {
-	node    *pb.Node
-	suspect atomic.Bool
-}
-
 func newDirectory() *Directory {
 	d := &Directory{draft: btree.NewG(16, func(a, b slot) bool { return bytes.Compare(a.start, b.start) < 0 })}
 	d.tree.Store(d.draft.Clone())
-	d.peers.Store(&map[uint32]*peer{})
+	d.nodes.Store(&map[uint32]*pb.Node{})
 	return d
 }
 
@@ -198,48 +192,42 @@ func (d *Directory) Cluster() uint64 { return d.cluster.Load() }
 // SetNodes adds nodes or replaces their entries. Nodes that it does not name are kept.
 func (d *Directory) SetNodes(nodes []*pb.Node) { d.mergeNodes(nodes, true) }
 
-// mergeNodes records nodes. Entries have no version, and another node's copy may be older than ours,
-// so hearsay never replaces an address that works.
+// mergeNodes records nodes. Another node's copy of the registry may be older than ours, so hearsay
+// counts only if it has a later revision, or says that a node has gone for good.
 func (d *Directory) mergeNodes(nodes []*pb.Node, authoritative bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	known := *d.peers.Load()
-	var next map[uint32]*peer
+	known := *d.nodes.Load()
+	var next map[uint32]*pb.Node
 	for _, n := range nodes {
-		if old := known[n.GetId()]; n.GetId() == 0 || old != nil && !old.replacedBy(n, authoritative) {
+		if old := known[n.GetId()]; n.GetId() == 0 || old != nil && !replaces(n, old, authoritative) {
 			continue
 		}
 		if next == nil {
 			next = maps.Clone(known)
 		}
-		next[n.Id] = &peer{node: n}
+		next[n.Id] = n
 	}
 	if next != nil {
-		d.peers.Store(&next)
+		d.nodes.Store(&next)
 	}
 }
 
-func (p *peer) replacedBy(n *pb.Node, authoritative bool) bool {
-	changed := p.node.Address != n.Address || p.node.State != n.State || p.node.Zone != n.Zone || p.node.Token != n.Token
-	return changed && (authoritative || p.suspect.Load())
+func replaces(n, old *pb.Node, authoritative bool) bool {
+	if authoritative {
+		return n != old
+	}
+	return n.Revision > old.Revision || n.Revision == old.Revision && gone(n) && !gone(old)
 }
 
-func (d *Directory) peer(id uint32) *peer { return (*d.peers.Load())[id] }
+func gone(n *pb.Node) bool { return n.State == pb.Node_REMOVED || n.State == pb.Node_LOST }
+
+func (d *Directory) node(id uint32) *pb.Node { return (*d.nodes.Load())[id] }
 
 // Nodes returns the known nodes in order of id.
 func (d *Directory) Nodes() []*pb.Node {
-	var nodes []*pb.Node
-	for _, p := range *d.peers.Load() {
-		nodes = append(nodes, p.node)
-	}
-	slices.SortFunc(nodes, func(a, b *pb.Node) int { return cmp.Compare(a.Id, b.Id) })
-	return nodes
+	return slices.SortedFunc(maps.Values(*d.nodes.Load()), func(a, b *pb.Node) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // Address returns a node's address, or "" if it is not known.
-func (d *Directory) Address(id uint32) string {
-	if p := d.peer(id); p != nil {
-		return p.node.Address
-	}
-	return ""
-}
+func (d *Directory) Address(id uint32) string { return d.node(id).GetAddress() }

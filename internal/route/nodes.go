@@ -97,7 +97,7 @@ func (r *Router) shuffled(others bool) []target {
 		switch {
 		case others && n.Id == r.cfg.Self:
 			self = append(self, target{node: n.Id})
-		case n.State != pb.Node_REMOVED && n.State != pb.Node_LOST:
+		case !gone(n):
 			nodes = append(nodes, target{node: n.Id})
 		}
 	}
@@ -122,7 +122,7 @@ func (r *Router) draw(targets []target) []target {
 
 // Node sends a request to one node, once. Its error may be UNREACHABLE or INTERRUPTED.
 func (r *Router) Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error) {
-	if id != r.cfg.Self && r.dir.peer(id) == nil {
+	if id != r.cfg.Self && r.dir.node(id) == nil {
 		if _, _, err := r.Survey(ctx); err != nil {
 			return nil, err
 		}

@@ -100,7 +100,7 @@ func (st *stream) size() {
 		if adds {
 			limit = totalsWidth
 		}
-		st.maxWidth = min(max(orderedWidth, nodeWidth*len(*st.r.dir.peers.Load())), limit)
+		st.maxWidth = min(max(orderedWidth, nodeWidth*len(*st.r.dir.nodes.Load())), limit)
 	}
 	if st.width = st.maxWidth; st.left > 0 {
 		st.width = 1

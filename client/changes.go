@@ -1,0 +1,239 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
+	"github.com/ebbkv/ebb/internal/rows"
+)
+
+// Change is one key of a diff or of a rewind. In a rewind, Before is what the key holds until then,
+// and After is what it gets.
+type Change struct {
+	Key           []byte
+	Before, After Version
+	// Conflict marks a key that a filtered rewind leaves alone, because someone else wrote over the
+	// damage. After is then what the key held before the damage.
+	Conflict bool
+	// Discarded holds the versions that a rewind discards, newest first, if they were asked for.
+	// Past 4 MiB of them, the older ones are only counted in Omitted; History has them.
+	Discarded []Version
+	Omitted   uint64
+}
+
+// ChangeKind says what happens to a key.
+type ChangeKind int
+
+// The kinds of change. In a rewind, a key that is Changed is restored and one that is Created is revived.
+const (
+	Changed ChangeKind = iota
+	Created
+	Deleted
+	Conflicted
+)
+
+func (k ChangeKind) String() string { return name(k, "changed", "created", "deleted", "conflict") }
+
+// name returns the name of one of a few constants that count from 0.
+func name[T ~int](constant T, names ...string) string {
+	if constant < 0 || int(constant) >= len(names) {
+		return "unknown"
+	}
+	return names[constant]
+}
+
+// Kind classifies the change as a Summary counts it.
+func (c Change) Kind() ChangeKind {
+	switch {
+	case c.Conflict:
+		return Conflicted
+	case c.Before.Exists == c.After.Exists:
+		return Changed
+	case c.After.Exists:
+		return Created
+	}
+	return Deleted
+}
+
+func changeOf(c *pb.Change) Change {
+	return Change{
+		Key: c.GetKey(), Before: versionOf(c.GetBefore()), After: versionOf(c.GetAfter()),
+		Conflict: c.GetConflict(), Discarded: each(c.GetDiscarded(), versionOf), Omitted: c.GetOmitted(),
+	}
+}
+
+func listChanges(pages iter.Seq2[*pb.PageResult, error]) *Listing[Change] {
+	return &Listing[Change]{unpack: unpackList((*pb.PageResult).GetChanges, changeOf), pages: pages}
+}
+
+// Counts totals changes by kind.
+type Counts struct {
+	Changed, Created, Deleted, Conflicts uint64
+	// Discarded counts the versions that a rewind discards, which may be several for one key.
+	Discarded uint64
+	// FirstWrite and LastWrite bound the times of the versions counted.
+	FirstWrite, LastWrite Timestamp
+}
+
+// Keys returns the number of keys that change. Conflicts do not.
+func (c Counts) Keys() uint64 { return c.Changed + c.Created + c.Deleted }
+
+func (c *Counts) add(more Counts) {
+	c.Changed += more.Changed
+	c.Created += more.Created
+	c.Deleted += more.Deleted
+	c.Conflicts += more.Conflicts
+	c.Discarded += more.Discarded
+	c.FirstWrite = Timestamp(rows.Earlier(int64(c.FirstWrite), int64(more.FirstWrite)))
+	c.LastWrite = max(c.LastWrite, more.LastWrite)
+}
+
+// TagCounts counts the keys whose newest version has one tag, and that tag's discarded versions.
+type TagCounts struct {
+	Tag string
+	Counts
+}
+
+// Summary totals a diff or a rewind.
+type Summary struct {
+	// At is the timestamp that it was computed at.
+	At    Timestamp
+	Total Counts
+	// Tags is sorted by tag.
+	Tags []TagCounts
+	// Samples holds the first few changes, with long values cut short.
+	Samples []Change
+}
+
+// summarize adds up a query's pages. cut reports whether the versions counted are only part of some transaction's.
+func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, cut bool, err error) {
+	sum := new(pb.Summary)
+	if s.At, err = total(pages, func(page *pb.PageResult) { rows.AddSummary(sum, page.Summary) }); err != nil {
+		return Summary{}, false, err
+	}
+	for _, t := range sum.Tags {
+		counts := Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}
+		s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
+		s.Total.add(counts)
+	}
+	s.Samples = each(sum.Samples, changeOf)
+	return s, sum.Shares != 0, nil
+}
+
+// deferred returns the pages of a query that takes a request to work out.
+func (c *Client) deferred(ctx context.Context, prepare func() (query, error)) iter.Seq2[*pb.PageResult, error] {
+	return func(yield func(*pb.PageResult, error) bool) {
+		if q, err := prepare(); err != nil {
+			yield(nil, err)
+		} else {
+			c.pages(ctx, q)(yield)
+		}
+	}
+}
+
+// DiffOptions says which two states to compare.
+type DiffOptions struct {
+	// From is required. A To of 0 means AsOfNow.
+	From, To Timestamp
+	// Limit and Unordered are as in ScanOptions.
+	Limit     int
+	Unordered bool
+}
+
+// Diff lists the keys in spans whose value or existence differs between two timestamps.
+func (c *Client) Diff(ctx context.Context, spans []Span, opts DiffOptions) *Listing[Change] {
+	return listChanges(c.diff(ctx, spans, opts, false))
+}
+
+// DiffSummary totals Diff on the nodes.
+func (c *Client) DiffSummary(ctx context.Context, spans []Span, from, to Timestamp) (Summary, error) {
+	s, _, err := summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, true))
+	return s, err
+}
+
+func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
+	return c.deferred(ctx, func() (query, error) {
+		to, err := c.instant(ctx, spans, opts.To, opts.From)
+		return query{
+			spans: spans, at: to, limit: opts.Limit, opts: route.ReadOptions{Unordered: opts.Unordered},
+			kind: &pb.Page{Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: int64(opts.From), Summary: summary}}},
+		}, err
+	})
+}
+
+// defaultBuckets is the length of an activity chart whose width is not given.
+const defaultBuckets = 60
+
+// ActivityOptions says which time an activity chart covers.
+type ActivityOptions struct {
+	// From is required. A To of 0 means AsOfNow.
+	From, To Timestamp
+	// Width is the time that a bucket covers. 0 gives about 60 buckets.
+	Width time.Duration
+}
+
+// Activity is writes over time, by tag. Bucket i covers the writes after From+i*Width, up to and
+// including From+(i+1)*Width.
+type Activity struct {
+	From, To Timestamp
+	Width    time.Duration
+	Buckets  int
+	// Tags has the busiest first.
+	Tags []TagActivity
+}
+
+// TagActivity is one tag's line in an activity chart.
+type TagActivity struct {
+	Tag string
+	// Writes has a count for each bucket.
+	Writes                []uint64
+	Total                 uint64
+	FirstWrite, LastWrite Timestamp
+}
+
+// Activity counts the writes to spans over time, on the nodes. A bad deploy's FirstWrite is where
+// its damage starts.
+func (c *Client) Activity(ctx context.Context, spans []Span, opts ActivityOptions) (Activity, error) {
+	to, err := c.instant(ctx, spans, opts.To, opts.From)
+	if err != nil {
+		return Activity{}, err
+	}
+	length, width := int64(to-opts.From), opts.Width.Microseconds()
+	if opts.Width == 0 {
+		width = max((length+defaultBuckets-1)/defaultBuckets, 1)
+	}
+	var buckets []*pb.Bucket
+	q := query{spans: spans, at: to, kind: &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(opts.From), Width: width}}}}
+	if _, err := total(c.pages(ctx, q), func(page *pb.PageResult) { buckets = rows.AddBuckets(buckets, page.Buckets) }); err != nil {
+		return Activity{}, err
+	}
+	a := Activity{From: opts.From, To: to, Width: micros(width), Buckets: int((length + width - 1) / width)}
+	return a, a.fill(buckets)
+}
+
+func (a *Activity) fill(buckets []*pb.Bucket) error {
+	lines := map[string]int{}
+	for _, b := range buckets {
+		if int(b.Index) >= a.Buckets {
+			return errorf(nil, "a node counted writes in bucket %d of %d", b.Index, a.Buckets)
+		}
+		i, seen := lines[b.Tag]
+		if !seen {
+			i = len(a.Tags)
+			lines[b.Tag] = i
+			// Buckets come in order of time, so a tag's first has its first write.
+			a.Tags = append(a.Tags, TagActivity{Tag: b.Tag, Writes: make([]uint64, a.Buckets), FirstWrite: Timestamp(b.FirstWrite)})
+		}
+		line := &a.Tags[i]
+		line.Writes[b.Index] = b.Writes
+		line.Total += b.Writes
+		line.LastWrite = Timestamp(b.LastWrite)
+	}
+	slices.SortFunc(a.Tags, func(x, y TagActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.Tag, y.Tag)) })
+	return nil
+}

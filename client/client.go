@@ -1,0 +1,163 @@
+// Package client is the Go client of Ebb, a replicated key-value database that can be read as of a
+// past time and rewound to one.
+//
+// A Client sends each request straight to a replica that can answer it, and rides out failovers,
+// splits and moves by itself. A write that it retries is applied at most once.
+//
+// # Time
+//
+// Every write has a commit [Timestamp], and every read has one that it reads at. [Current] reads are
+// linearizable. A read at any other timestamp gives the same answer every time, until that timestamp
+// leaves the retention window.
+//
+// # Errors
+//
+// Test errors with [errors.Is]. After [ErrUnknownOutcome] a write may or may not have been applied.
+// After [ErrUnavailable], [ErrInvalid] or [ErrConditionFailed] it was not.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
+	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// The defaults of Options.
+const (
+	DefaultEndpoint = "127.0.0.1:7100"
+	DefaultTimeout  = 10 * time.Second
+)
+
+// Limits. A request past one is refused with ErrLimit, and nothing is written. Sizes are in bytes.
+const (
+	MaxKey   = keys.MaxKey
+	MaxValue = keys.MaxValue
+	MaxTag   = keys.MaxTag
+	// MaxTxnOps bounds a transaction's writes and reads, its conditions, and the keys of one GetMany.
+	MaxTxnOps = keys.MaxTxnOps
+	// MaxTxnBytes bounds the sum of a transaction's keys and values.
+	MaxTxnBytes = keys.MaxTxnBytes
+	// MaxRewindSpans bounds the spans of any one request, after those that overlap have been merged.
+	MaxRewindSpans = keys.MaxRewindSpans
+	// MaxCurrentRanges bounds the ranges of a Current read. AsOfNow has no such limit.
+	MaxCurrentRanges = keys.MaxCurrentRanges
+)
+
+// Options says how to reach a cluster.
+type Options struct {
+	// Endpoints are the host:port addresses of some of its nodes. The client learns the rest.
+	Endpoints []string
+	// Timeout bounds each call whose context has no deadline. In a listing it bounds each page, so
+	// that a scan may take as long as it keeps moving.
+	Timeout time.Duration
+	// Tag labels every write, for example with the deploy that makes it, so that a rewind can undo
+	// just those writes.
+	Tag string
+	// TLS, if set, secures every connection.
+	TLS *tls.Config
+	// Token is the user's secret. It needs TLS.
+	Token string
+}
+
+// Client is safe for concurrent use. Share one: requests that are queued together travel together.
+type Client struct {
+	rt        sched.Runtime
+	router    *route.Router
+	endpoints []string
+	timeout   time.Duration
+	tag       string
+	close     func()
+}
+
+// Open returns a client. It connects when it is first used.
+func Open(opts Options) (*Client, error) {
+	for _, endpoint := range opts.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return nil, errorf(ErrInvalid, "the endpoint %q is not of the form host:port", endpoint)
+		}
+	}
+	if opts.Timeout < 0 {
+		return nil, errorf(ErrInvalid, "the timeout is negative")
+	}
+	if opts.Token != "" && opts.TLS == nil {
+		return nil, errorf(ErrInvalid, "a token is sent only over TLS, and TLS is not set up")
+	}
+	if err := keys.CheckTag(opts.Tag); err != nil {
+		return nil, failure(context.Background(), err)
+	}
+	pool := transport.NewPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
+	network := &closable{Network: pool}
+	c := Over(sched.Real, network, opts)
+	c.close = func() {
+		if !network.closed.Swap(true) {
+			pool.Close()
+		}
+	}
+	return c, nil
+}
+
+// Over returns a client on another runtime or network, ignoring the TLS and Token options. It is for
+// Ebb's own console and simulator: other programs cannot name its arguments.
+func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
+	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, close: func() {}}
+	if len(c.endpoints) == 0 {
+		c.endpoints = []string{DefaultEndpoint}
+	}
+	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout})
+	return c
+}
+
+// Close drops the client's connections. Calls in progress fail, and so do later ones.
+func (c *Client) Close() error {
+	c.close()
+	return nil
+}
+
+// WithTag returns a client whose writes carry another tag. It is cheap, and shares everything else
+// with c: closing either closes both.
+func (c *Client) WithTag(tag string) *Client {
+	tagged := *c
+	tagged.tag = tag
+	return &tagged
+}
+
+// closable refuses requests once it is closed, with an error that the router does not retry.
+type closable struct {
+	route.Network
+	closed atomic.Bool
+}
+
+func (n *closable) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	if n.closed.Load() {
+		done(pb.Failure(pb.Errorf(pb.Code_INVALID, "the client is closed")))
+		return
+	}
+	n.Network.Send(address, req, done)
+}
+
+// bounded applies the client's timeout to a call that makes several requests.
+func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.rt.Remaining(ctx) != sched.Forever {
+		return ctx, func() {}
+	}
+	return c.rt.WithTimeout(ctx, c.timeout)
+}
+
+// ask checks a request that any node serves, and sends it.
+func (c *Client) ask(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	if err := keys.Check(req); err != nil {
+		return nil, failure(ctx, err)
+	}
+	resp, err := c.router.Any(ctx, req)
+	return resp, failure(ctx, err)
+}

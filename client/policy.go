@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// Pin keeps Spans readable from At onward, even after that has left the retention window.
+type Pin struct {
+	Name  string
+	Spans []Span
+	At    Timestamp
+	Owner string
+	// Expires is 0 for a pin that lasts until it is released.
+	Expires Timestamp
+}
+
+func pinOf(p *pb.Pin) Pin {
+	return Pin{Name: p.GetName(), Spans: each(p.GetSpans(), spanOf), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires())}
+}
+
+// Pin adds a pin, or replaces the one of that name. An at of 0 means the earliest readable time, and
+// AsOfNow the present. A ttl of 0 means until Unpin.
+func (c *Client) Pin(ctx context.Context, name string, spans []Span, at Timestamp, ttl time.Duration) (Pin, error) {
+	set, err := wireSpans(spans)
+	if err == nil && at == AsOfNow {
+		at, err = c.Clock(ctx)
+	}
+	if err != nil {
+		return Pin{}, err
+	}
+	put := &pb.PutPin{Pin: &pb.Pin{Name: name, Spans: set, At: int64(at)}, Ttl: wireDuration(ttl)}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PutPin{PutPin: put}})
+	return pinOf(resp.GetPin()), err
+}
+
+// wireDuration returns d in microseconds, and 0 only if d is, since that has a meaning of its own.
+func wireDuration(d time.Duration) int64 {
+	if d > 0 {
+		return max(d.Microseconds(), 1)
+	}
+	return min(d.Microseconds(), int64(max(d, -1)))
+}
+
+// Unpin releases a pin.
+func (c *Client) Unpin(ctx context.Context, name string) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: name}}})
+	return err
+}
+
+// Settings apply to the whole cluster.
+type Settings struct {
+	// Retention is how far back reads and rewinds can go.
+	Retention time.Duration
+	// RangeBytes is the size at which a range splits.
+	RangeBytes uint64
+	// RepairAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
+	RepairAfter time.Duration
+}
+
+func (s Settings) wire() *pb.Settings {
+	return &pb.Settings{Retention: wireDuration(s.Retention), RangeBytes: s.RangeBytes, RepairAfter: wireDuration(s.RepairAfter)}
+}
+
+// Policy is the settings, and what keeps history.
+type Policy struct {
+	Settings
+	// Horizon is the timestamp below which history may have been collected, pins aside. It never falls.
+	Horizon Timestamp
+	Pins    []Pin
+}
+
+func policyOf(p *pb.Policy) Policy {
+	s := p.GetSettings()
+	return Policy{
+		Settings: Settings{Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter())},
+		Horizon:  Timestamp(p.GetHorizon()),
+		Pins:     each(p.GetPins(), pinOf),
+	}
+}
+
+// Policy returns the cluster's settings and pins.
+func (c *Client) Policy(ctx context.Context) (Policy, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	return policyOf(resp.GetPolicy()), err
+}
+
+// Configure changes the settings that are not zero, while the cluster runs. Raising the retention
+// does not bring back history that has been collected.
+func (c *Client) Configure(ctx context.Context, s Settings) (Policy, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{Settings: s.wire()}}})
+	return policyOf(resp.GetPolicy()), err
+}

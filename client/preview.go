@@ -1,0 +1,179 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
+)
+
+const (
+	// recentWrite is how lately a tag must have written to be taken as still writing.
+	recentWrite = 5 * time.Second
+	// namedTags bounds the tags that one warning names.
+	namedTags = 5
+)
+
+// Preview is what a rewind would do if it committed at Summary.At. It pins the history that the
+// rewind needs until it is closed, so a person can take their time.
+type Preview struct {
+	// Plan is the plan as it was given, ready for Client.Rewind.
+	Plan RewindPlan
+	// Spans, To and OnlyTag are the plan's, or for an undo those that it stands for.
+	Spans   []Span
+	To      Timestamp
+	OnlyTag string
+	Summary
+	Warnings []Warning
+
+	client *Client
+	pin    *route.Pin
+}
+
+// Warning is a reason to think twice before a rewind.
+type Warning struct {
+	Kind WarningKind
+	// Message is one sentence, in which tags are quoted.
+	Message string
+}
+
+// WarningKind says what a warning is about.
+type WarningKind int
+
+const (
+	// DiscardsOtherTags is a rewind without a filter that would discard the writes of several tags.
+	DiscardsOtherTags WarningKind = iota
+	// StillWriting is a tag that would be rewound and wrote in the last few seconds.
+	StillWriting
+	// CutsTransactions is a rewind that would undo only part of some transaction.
+	CutsTransactions
+)
+
+func (k WarningKind) String() string {
+	return name(k, "discards_other_tags", "still_writing", "cuts_transactions")
+}
+
+// ChangeOptions selects among a rewind's changes.
+type ChangeOptions struct {
+	ConflictsOnly bool
+	// Discarded fills in Change.Discarded.
+	Discarded bool
+	// Limit and Unordered are as in ScanOptions.
+	Limit     int
+	Unordered bool
+}
+
+// planQuery asks what a rewind that commits just after at changes.
+func planQuery(plan RewindPlan, at Timestamp, opts ChangeOptions, summary bool) query {
+	return query{
+		spans: plan.Spans, at: at, limit: opts.Limit, opts: route.ReadOptions{Unordered: opts.Unordered},
+		kind: &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
+			To: int64(plan.To), OnlyTag: plan.OnlyTag, Summary: summary, ConflictsOnly: opts.ConflictsOnly, Discarded: opts.Discarded,
+		}}},
+	}
+}
+
+// Preview works out, on the nodes, what a rewind would change. It changes nothing. Close the preview
+// once the rewind has started, or has been decided against.
+func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
+	start, err := plan.wire()
+	if err == nil {
+		err = keys.Check(start)
+	}
+	if err != nil {
+		return nil, failure(ctx, err)
+	}
+	p := &Preview{Plan: plan, Spans: plan.Spans, To: plan.To, OnlyTag: plan.OnlyTag, client: c}
+	if plan.Undo != 0 {
+		r, err := c.committedRewind(ctx, plan.Undo)
+		if err != nil {
+			return nil, err
+		}
+		p.Spans, p.To, p.OnlyTag = r.Spans, r.At-1, r.Tag()
+	}
+	if err := p.compute(ctx); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Preview) compute(ctx context.Context) error {
+	c := p.client
+	set, err := wireSpans(p.Spans)
+	if err != nil {
+		return err
+	}
+	// If the pin is refused, the ranges decide whether the history can be read.
+	p.pin, _ = c.router.Hold(ctx, "preview", set, int64(p.To))
+	if p.At, err = c.instant(ctx, p.Spans, AsOfNow, p.To); err != nil {
+		return err
+	}
+	summary, cut, err := summarize(c.pages(ctx, p.query(ChangeOptions{}, true)))
+	if err != nil {
+		return err
+	}
+	p.Summary = summary
+	p.warn(cut)
+	return nil
+}
+
+func (p *Preview) query(opts ChangeOptions, summary bool) query {
+	q := planQuery(RewindPlan{Spans: p.Spans, To: p.To, OnlyTag: p.OnlyTag}, p.At, opts, summary)
+	q.opts.Pinned = p.pin.Held()
+	return q
+}
+
+// Changes lists the changes that the preview has totalled, and the conflicts.
+func (p *Preview) Changes(ctx context.Context, opts ChangeOptions) *Listing[Change] {
+	return listChanges(p.client.pages(ctx, p.query(opts, false)))
+}
+
+// Close releases the history that the preview pins.
+func (p *Preview) Close() { p.pin.Release() }
+
+func (p *Preview) warn(cut bool) {
+	add := func(kind WarningKind, format string, args ...any) {
+		p.Warnings = append(p.Warnings, Warning{kind, fmt.Sprintf(format, args...)})
+	}
+	discarded := slices.DeleteFunc(slices.Clone(p.Tags), func(t TagCounts) bool { return t.Discarded == 0 })
+	slices.SortStableFunc(discarded, func(a, b TagCounts) int { return cmp.Compare(b.Discarded, a.Discarded) })
+	if len(discarded) > 1 {
+		add(DiscardsOtherTags, "writes under %d tags would be discarded, good ones among them unless all are bad: %s",
+			len(discarded), listTags(discarded, func(t TagCounts) string { return fmt.Sprint(t.Discarded) }))
+	}
+	writing := slices.DeleteFunc(discarded, func(t TagCounts) bool {
+		return t.LastWrite < p.At.Add(-recentWrite) || strings.HasPrefix(t.Tag, pb.RewindTagPrefix)
+	})
+	if len(writing) > 0 {
+		ago := func(t TagCounts) string {
+			return micros(int64(p.At-t.LastWrite)).Round(time.Millisecond).String() + " ago"
+		}
+		add(StillWriting, "%s may still be writing: writes before the rewind commits are discarded too, and later ones stay", listTags(writing, ago))
+	}
+	if cut {
+		add(CutsTransactions, "some transactions would be undone only in part: their other keys are outside the spans, or are conflicts")
+	}
+}
+
+// listTags names the first few tags, each with a detail.
+func listTags(tags []TagCounts, detail func(TagCounts) string) string {
+	var names []string
+	for _, t := range tags[:min(len(tags), namedTags)] {
+		label := "untagged clients"
+		if t.Tag != "" {
+			label = fmt.Sprintf("%q", t.Tag)
+		}
+		names = append(names, fmt.Sprintf("%s (%s)", label, detail(t)))
+	}
+	if more := len(tags) - namedTags; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,242 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/sched"
+)
+
+const (
+	// rewindPoll is the longest that a node holds a request for a rewind's outcome.
+	rewindPoll = time.Second
+	// rewindPause keeps a wait from spinning on a node that answers at once.
+	rewindPause = 10 * time.Millisecond
+	rewindsPage = 100
+)
+
+// RewindPlan says what to rewind.
+//
+// A rewind gives each key in Spans that was written after To a new version, holding what it held at
+// To. All become visible together, at one new timestamp, and history below that does not change.
+type RewindPlan struct {
+	Spans []Span
+	To    Timestamp
+	// OnlyTag, if set, undoes only that tag's writes. A key that someone else has written since is
+	// left alone, and listed as a conflict.
+	OnlyTag string
+	// Undo, given instead of the three fields above, is the id of a rewind whose changes to put back.
+	Undo uint64
+	// Reason is kept in the rewind's record.
+	Reason string
+}
+
+func (p RewindPlan) wire() (*pb.Request, error) {
+	set, err := wireSpans(p.Spans)
+	start := &pb.StartRewind{Spans: set, To: int64(p.To), OnlyTag: p.OnlyTag, Undoes: p.Undo, Reason: p.Reason}
+	return &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}, err
+}
+
+// Phase is how far a rewind has got.
+type Phase int
+
+// The phases of a rewind.
+const (
+	// Arming waits until every range is ready, and blocks nobody.
+	Arming = Phase(pb.Job_ARMING)
+	// Fencing holds back traffic in the spans for a moment.
+	Fencing = Phase(pb.Job_FENCING)
+	// Resolving is committed and visible to every read, while the last ranges are told.
+	Resolving = Phase(pb.Job_RESOLVING)
+	Done      = Phase(pb.Job_DONE)
+	Cancelled = Phase(pb.Job_CANCELLED)
+	Failed    = Phase(pb.Job_FAILED)
+)
+
+func (p Phase) String() string { return strings.ToLower(pb.Job_Phase(p).String()) }
+
+// Rewind is the record of a rewind. The cluster keeps it for ever.
+type Rewind struct {
+	ID uint64
+	// Spans holds all SpanCount spans if the record is from GetRewind, and otherwise the first few.
+	Spans     []Span
+	SpanCount int
+	To        Timestamp
+	OnlyTag   string
+	// Undoes is the rewind that this one undoes, or 0.
+	Undoes       uint64
+	User, Reason string
+	Requested    Timestamp
+	// At is the commit timestamp, or 0 until there is one.
+	At     Timestamp
+	Phase  Phase
+	Ranges int
+	// WaitingForRange and Detail say what holds the rewind up, or why it failed.
+	WaitingForRange uint64
+	Detail          string
+	// Coordinator is the node that runs it.
+	Coordinator uint32
+	Attempt     uint64
+}
+
+// Committed reports whether the rewind is visible to every read.
+func (r Rewind) Committed() bool { return r.At != 0 }
+
+// Ended reports whether the record will change no more.
+func (r Rewind) Ended() bool { return r.Phase == Done || r.Phase == Cancelled || r.Phase == Failed }
+
+// Tag returns the tag of the versions that the rewind makes.
+func (r Rewind) Tag() string { return pb.RewindTag(r.ID) }
+
+func rewindOf(j *pb.Job) Rewind {
+	if j == nil {
+		return Rewind{}
+	}
+	return Rewind{
+		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), To: Timestamp(j.To), OnlyTag: j.OnlyTag,
+		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
+		Phase: Phase(j.Phase), Ranges: int(j.Ranges), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
+		Coordinator: j.Coordinator, Attempt: j.Attempt,
+	}
+}
+
+func (c *Client) askRewind(ctx context.Context, req *pb.Request) (Rewind, error) {
+	resp, err := c.ask(ctx, req)
+	return rewindOf(resp.GetJob()), err
+}
+
+// Rewind starts a rewind and waits for it, as StartRewind and WaitRewind do.
+func (c *Client) Rewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
+	r, err := c.StartRewind(ctx, plan)
+	if err != nil {
+		return r, err
+	}
+	return c.await(ctx, r, nil)
+}
+
+// Undo puts back what a rewind changed, except for keys that have been written since. It is itself
+// a rewind, whose conflicts are those keys, and it can be undone in turn.
+func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, error) {
+	if id == 0 {
+		return Rewind{}, errorf(ErrNotFound, "there is no rewind 0")
+	}
+	return c.Rewind(ctx, RewindPlan{Undo: id, Reason: reason})
+}
+
+// StartRewind has the cluster record a rewind and carry it out, whatever becomes of this client.
+// After ErrUnknownOutcome, Rewinds shows whether it was recorded.
+func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
+	req, err := plan.wire()
+	if err != nil {
+		return Rewind{}, err
+	}
+	// The token lets any node recognize a retry.
+	req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
+	return c.askRewind(ctx, req)
+}
+
+// WaitRewind waits until a rewind has committed, and always returns the last state that it saw.
+// progress, if not nil, is given each state, about once a second.
+//
+// The error is ErrRewindCancelled or ErrRewindFailed if the rewind ended without changing anything,
+// and ErrUnknownOutcome if the wait ended first. The rewind then carries on unless it is cancelled.
+func (c *Client) WaitRewind(ctx context.Context, id uint64, progress func(Rewind)) (Rewind, error) {
+	return c.await(ctx, Rewind{ID: id}, progress)
+}
+
+func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	req := &pb.Request{TimeoutMs: uint32(rewindPoll.Milliseconds()), Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: last.ID, Wait: true}}}
+	for polls := 0; !last.Committed() && !last.Ended(); polls++ {
+		if polls > 0 {
+			sched.Sleep(ctx, c.rt, rewindPause)
+		}
+		r, err := c.askRewind(ctx, req)
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) && last.Requested == 0 {
+			return last, err
+		}
+		if err != nil {
+			why := err.Error()
+			if last.Detail != "" {
+				why = last.Detail
+			}
+			e := errorf(ErrUnknownOutcome, "rewind %d was not seen to commit, and carries on unless it is cancelled: %s", last.ID, why)
+			e.ended = ctx.Err()
+			return last, e
+		}
+		if last = r; progress != nil {
+			progress(r)
+		}
+	}
+	switch {
+	case last.Committed():
+		return last, nil
+	case last.Phase == Cancelled:
+		return last, errorf(ErrRewindCancelled, "rewind %d was cancelled, and changed nothing", last.ID)
+	}
+	return last, errorf(ErrRewindFailed, "rewind %d failed, and changed nothing: %s", last.ID, last.Detail)
+}
+
+// GetRewind returns a rewind's record, with all its spans.
+func (c *Client) GetRewind(ctx context.Context, id uint64) (Rewind, error) {
+	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
+}
+
+// CancelRewind stops a rewind so that it changes nothing. Once it has committed, the error is ErrConflict.
+func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
+	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_CancelRewind{CancelRewind: &pb.CancelRewind{Id: id}}})
+}
+
+// Rewinds lists every rewind there has been, newest first.
+func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
+	return func(yield func(Rewind, error) bool) {
+		// Ids start at 1, so nothing comes before it.
+		for before := uint64(0); before != 1; {
+			resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: rewindsPage}}})
+			if err != nil {
+				yield(Rewind{}, err)
+				return
+			}
+			before = 1
+			for _, job := range resp.GetJobs().GetJobs() {
+				if before = job.GetId(); !yield(rewindOf(job), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// committedRewind returns a rewind's record, provided that it has changed anything.
+func (c *Client) committedRewind(ctx context.Context, id uint64) (Rewind, error) {
+	r, err := c.GetRewind(ctx, id)
+	if err == nil && !r.Committed() {
+		err = errorf(ErrConflict, "rewind %d has not committed: it is %v", id, r.Phase)
+	}
+	return r, err
+}
+
+// RewindChanges lists exactly what a committed rewind changed, and the conflicts that it left. It
+// needs the history from the rewind's To onward, so it works while that is in the window or pinned.
+func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOptions) *Listing[Change] {
+	return listChanges(c.rewindPages(ctx, id, opts, false))
+}
+
+// RewindSummary totals RewindChanges on the nodes.
+func (c *Client) RewindSummary(ctx context.Context, id uint64) (Summary, error) {
+	s, _, err := summarize(c.rewindPages(ctx, id, ChangeOptions{}, true))
+	return s, err
+}
+
+func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
+	return c.deferred(ctx, func() (query, error) {
+		r, err := c.committedRewind(ctx, id)
+		return planQuery(RewindPlan{Spans: r.Spans, To: r.To, OnlyTag: r.OnlyTag}, r.At-1, opts, summary), err
+	})
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// Status is the state of the whole cluster.
+type Status struct {
+	// Problems has the worst first, and a bounded number of each kind.
+	Problems []Problem
+	Nodes    []NodeStatus
+	Policy   Policy
+	// Earliest is the start of the window that is really available.
+	Now, Earliest                        Timestamp
+	Ranges, Unavailable, UnderReplicated int
+}
+
+// Problem is something wrong with the cluster.
+type Problem struct {
+	// Kind is range_unavailable, node_down, disk_full, under_replicated, rewind_stuck, closed_lag,
+	// clock_offset or collection_held.
+	Kind    string
+	Message string
+	// Range and Node are 0 unless the problem is with one.
+	Range uint64
+	Node  uint32
+}
+
+// NodeStatus is what a node last said of itself. Counters run from the start of its process.
+type NodeStatus struct {
+	Node
+	Live bool
+	// Stopping is set while it hands its leaderships over to shut down.
+	Stopping   bool
+	Version    string
+	CPUSeconds float64
+	PeakMemory uint64
+
+	Replicas, Leaders, Neighbours int
+	// Load is in operations a second.
+	Load int
+	// Leaderless and CollectionBacklog count replicas. The rest count what its replicas hold of rewinds
+	// not yet settled, of prepared transactions, and of decisions not yet delivered.
+	Leaderless, CollectionBacklog, Markers, Locks, Decisions int
+	// Bytes is the size of its replicas' versions, and DiskBytes what they take on disk.
+	Bytes, DiskBytes, DiskFree uint64
+
+	// ClockOffset is its wall clock minus the cluster's time.
+	ClockOffset time.Duration
+	// ClosedLag is the worst lag of a closed timestamp among its replicas.
+	ClosedLag      time.Duration
+	ClosedLagRange uint64
+	ClosedLagCause string
+	// Earliest is the earliest timestamp that it serves without a pin.
+	Earliest Timestamp
+	Problems []Problem
+
+	Reads, Writes, Elections, PacketsSent, LogSyncs, Refused, Snapshots, CollectedBytes uint64
+}
+
+func problemOf(p *pb.Problem) Problem {
+	return Problem{Kind: strings.ToLower(p.GetKind().String()), Message: p.GetMessage(), Range: p.GetRange(), Node: p.GetNode()}
+}
+
+func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
+	s := cmp.Or(n.GetStore(), &pb.StoreState{})
+	return NodeStatus{
+		Node: nodeOf(n.GetNode()), Live: n.GetLive(), Stopping: n.GetStopping(), Version: n.GetVersion(),
+		CPUSeconds: n.GetCpuSeconds(), PeakMemory: n.GetPeakMemory(),
+		Replicas: int(s.Replicas), Leaders: int(s.Leaders), Neighbours: int(s.Neighbours), Load: int(s.Load),
+		Leaderless: int(s.Leaderless), CollectionBacklog: int(s.CollectionBacklog),
+		Markers: int(s.Markers), Locks: int(s.Locks), Decisions: int(s.Decisions),
+		Bytes: s.Bytes, DiskBytes: s.DiskBytes, DiskFree: s.DiskFree,
+		ClockOffset: micros(s.ClockOffset), ClosedLag: micros(s.ClosedLag), ClosedLagRange: s.ClosedLagRange, ClosedLagCause: s.ClosedLagCause,
+		Earliest: Timestamp(s.Earliest), Problems: each(s.Problems, problemOf),
+		Reads: s.Reads, Writes: s.Writes, Elections: s.Elections, PacketsSent: s.PacketsSent, LogSyncs: s.LogSyncs,
+		Refused: s.Refused, Snapshots: s.Snapshots, CollectedBytes: s.CollectedBytes,
+	}
+}
+
+// Status returns the state of the cluster, from the reports that nodes make every moment or so.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
+	s := resp.GetStatus()
+	return Status{
+		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
+		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
+		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
+	}, err
+}
+
+// NodeStatus asks one node for its status as of now, once.
+func (c *Client) NodeStatus(ctx context.Context, id uint32) (NodeStatus, error) {
+	resp, err := c.router.Node(ctx, id, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}})
+	return nodeStatusOf(resp.GetNodeStatus()), failure(ctx, err)
+}

@@ -1,0 +1,192 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
+)
+
+// Txn is a strictly serializable transaction over any keys. If all of If hold, Then is applied, and
+// otherwise Else. A branch may write each key once.
+type Txn struct {
+	If         []Condition
+	Then, Else []Write
+	// Reads are read in the state that the conditions saw, before the transaction's own writes.
+	Reads []Span
+	// Tag, if set, replaces the client's.
+	Tag string
+}
+
+// TxnResult is what a transaction did.
+type TxnResult struct {
+	// Succeeded reports whether the conditions held.
+	Succeeded bool
+	// At is the commit timestamp, or ReadAt if the branch taken has no writes.
+	At Timestamp
+	// ReadAt is the timestamp of the state that the conditions saw.
+	ReadAt Timestamp
+	// Reads lists the rows in Txn.Reads, if there were any spans. They are fetched as of ReadAt when
+	// it is ranged over, so an error from it says nothing about the transaction.
+	Reads *Listing[Row]
+}
+
+// Comparison is how what is stored must compare with what a condition names.
+type Comparison int
+
+// The comparisons. Values compare as bytes.
+const (
+	Equal    = Comparison(pb.Condition_EQUAL)
+	NotEqual = Comparison(pb.Condition_NOT_EQUAL)
+	Less     = Comparison(pb.Condition_LESS)
+	Greater  = Comparison(pb.Condition_GREATER)
+)
+
+// Condition is something that a transaction requires.
+type Condition struct {
+	wire *pb.Condition
+	err  error
+}
+
+// Exists holds if the key has a value.
+func Exists(key []byte) Condition { return CompareWrittenAt(key, NotEqual, 0) }
+
+// Absent holds if the key has no value.
+func Absent(key []byte) Condition { return WrittenAt(key, 0) }
+
+// ValueIs holds if the key has this value.
+func ValueIs(key, value []byte) Condition { return CompareValue(key, Equal, value) }
+
+// WrittenAt holds if the key's value was written at this timestamp. 0 stands for an absent key.
+func WrittenAt(key []byte, at Timestamp) Condition { return CompareWrittenAt(key, Equal, at) }
+
+// CompareValue compares the key's value with value. It never holds if the key is absent.
+func CompareValue(key []byte, how Comparison, value []byte) Condition {
+	return Condition{wire: &pb.Condition{Target: pb.Condition_VALUE, Comparison: pb.Condition_Comparison(how), Key: key, Value: value}}
+}
+
+// CompareWrittenAt compares when the key's value was written, or 0 if it is absent, with at.
+func CompareWrittenAt(key []byte, how Comparison, at Timestamp) Condition {
+	return Condition{wire: &pb.Condition{Target: pb.Condition_WRITTEN_AT, Comparison: pb.Condition_Comparison(how), Key: key, At: int64(at)}}
+}
+
+// Unchanged holds if no key in span has been written, deleted or rewound after since.
+func Unchanged(span Span, since Timestamp) Condition {
+	s, err := span.wire()
+	return Condition{&pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: s.GetStart(), End: s.GetEnd(), At: int64(since)}, err}
+}
+
+// Write is one change that a transaction makes.
+type Write struct {
+	kind            pb.Write_Kind
+	key, end, value []byte
+	err             error
+}
+
+// Put sets a key's value.
+func Put(key, value []byte) Write { return Write{kind: pb.Write_PUT, key: key, value: value} }
+
+// Delete deletes a key.
+func Delete(key []byte) Write { return Write{kind: pb.Write_DELETE, key: key} }
+
+// DeleteSpan deletes every key in span that the same branch does not write.
+func DeleteSpan(span Span) Write {
+	s, err := span.wire()
+	return Write{kind: pb.Write_DELETE_SPAN, key: s.GetStart(), end: s.GetEnd(), err: err}
+}
+
+func (t Txn) wire() (*pb.Txn, error) {
+	var bad error
+	write := func(w Write) *pb.Write {
+		bad = cmp.Or(bad, w.err)
+		return &pb.Write{Kind: w.kind, Key: w.key, End: w.end, Value: w.value}
+	}
+	condition := func(c Condition) *pb.Condition {
+		bad = cmp.Or(bad, c.err)
+		return c.wire
+	}
+	wire := &pb.Txn{Conditions: each(t.If, condition), Then: each(t.Then, write), Otherwise: each(t.Else, write), Tag: t.Tag}
+	reads, err := wireSpans(t.Reads)
+	wire.Reads = reads
+	return wire, cmp.Or(bad, err)
+}
+
+// Txn runs a transaction. If its conditions fail and it has no Else, the error is ErrConditionFailed
+// and the result is still filled in.
+func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
+	t.Tag = cmp.Or(t.Tag, c.tag)
+	wire, err := t.wire()
+	if err != nil {
+		return TxnResult{}, err
+	}
+	done, err := c.commit(ctx, wire)
+	if err != nil {
+		return TxnResult{}, err
+	}
+	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt)}
+	if len(t.Reads) > 0 {
+		result.Reads = c.Scan(ctx, t.Reads, ScanOptions{At: result.ReadAt})
+	}
+	if !result.Succeeded && len(t.Else) == 0 {
+		return result, errorf(ErrConditionFailed, "the transaction's conditions did not hold at %v", result.ReadAt)
+	}
+	return result, nil
+}
+
+// Update reads keys, passes their versions to f in the same order, and commits the writes that f
+// returns provided that none of the keys has changed. If one has, it runs f again. It returns the
+// commit timestamp, or f's error.
+//
+// Only the last run of f counts, so f should have no other effects. An earlier run may see versions
+// that were never current together; even an error from f is returned only once they are known to be.
+//
+// Update is optimistic until it first loses a race. From then on it queues for the keys, oldest
+// first, so that no caller starves however hot they are.
+func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
+	at, committed, err := c.attempt(ctx, keys, nil, f)
+	if committed || err != nil {
+		return at, err
+	}
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	claim := &pb.Claim{Owner: c.rt.Uint64() | 1, Age: int64(at)}
+	for !committed && err == nil {
+		at, committed, err = c.attempt(ctx, keys, claim, f)
+	}
+	return at, err
+}
+
+// attempt runs f once. If the keys changed under it, at is when they were read.
+func (c *Client) attempt(ctx context.Context, keys [][]byte, claim *pb.Claim, f func([]Version) ([]Write, error)) (at Timestamp, committed bool, err error) {
+	read, err := c.get(ctx, keys, Current, route.ReadOptions{Separately: true, Claim: claim})
+	if err != nil {
+		return 0, false, err
+	}
+	t := Txn{If: make([]Condition, len(keys)), Tag: c.tag}
+	for i, v := range read.Versions {
+		if t.If[i] = Absent(keys[i]); v.GetExists() {
+			t.If[i].wire.At = v.At
+		}
+	}
+	writes, verdict := f(each(read.Versions, versionOf))
+	if verdict == nil {
+		t.Then = writes
+	}
+	wire, err := t.wire()
+	if err != nil {
+		return 0, false, err
+	}
+	// With nothing to write, the transaction still confirms what f saw, and frees the claim.
+	wire.Claim = claim.GetOwner()
+	result, err := c.commit(ctx, wire)
+	switch {
+	case err != nil:
+		return 0, false, err
+	case !result.Succeeded:
+		return Timestamp(read.At), false, nil
+	case verdict != nil:
+		return 0, false, verdict
+	}
+	return Timestamp(result.At), true, nil
+}
