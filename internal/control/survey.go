@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/meta"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/turn"
+)
+
+// A survey is reused for a time that grows with its cost.
+const (
+	surveyGoodFor     = 250 * time.Millisecond
+	surveyGoodForNode = 5 * time.Millisecond
+)
+
+// A survey's reports are all entered at time 0 and read at surveyAge, when they have settled and are still live.
+const surveyAge = (settleTime + liveFor) / 2
+
+// survey stands in for the leader's picture while the meta range is down.
+type survey struct {
+	turn    turn.Turn // taken to use the fields below
+	picture *picture
+	expires time.Duration
+}
+
+// SurveyStatus is the cluster's status as nodes tell it when asked directly.
+func (c *Controller) SurveyStatus(ctx context.Context, f Facts) (*pb.Status, error) {
+	return turn.Take(ctx, c.survey.turn, func() (*pb.Status, error) {
+		f.metaDown = true
+		return c.surveyed(f.Nodes).status(surveyAge, f), nil
+	})
+}
+
+// SurveyRanges is part of the directory as nodes tell it when asked directly.
+func (c *Controller) SurveyRanges(ctx context.Context, nodes []*pb.Node, span *pb.Span, limit uint32) ([]*pb.RangeState, error) {
+	return turn.Take(ctx, c.survey.turn, func() ([]*pb.RangeState, error) {
+		states, _ := c.surveyed(nodes).ranges(surveyAge, span, limit)
+		return states, nil
+	})
+}
+
+// surveyed returns a recent picture. It is shared, so it is not drawn under any one caller's deadline.
+func (c *Controller) surveyed(nodes []*pb.Node) *picture {
+	rt := c.cfg.Runtime
+	if rt.Mono() < c.survey.expires {
+		return c.survey.picture
+	}
+	answers := c.AskAll(c.ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}})
+	p := newPicture()
+	for _, answer := range answers {
+		if answer.GetSurvey() != nil {
+			p.take(0, answer.Survey)
+		}
+	}
+	c.survey.picture, c.survey.expires = p, rt.Mono()+surveyGoodFor+time.Duration(len(nodes))*surveyGoodForNode
+	return p
+}
+
+// AskAll sends one request to each node that has not gone, once and with a short deadline.
+// The answer of a node that gives none is nil.
+func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.ControlResult {
+	return c.cfg.askAll(ctx, nodes, op)
+}
+
+func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.ControlResult {
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	answers := make([]*pb.ControlResult, len(nodes))
+	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {
+		if !meta.Gone(nodes[i]) {
+			resp, _ := cfg.Call(ctx, nodes[i].Id, &pb.Request{Op: &pb.Request_Control{Control: op}})
+			answers[i] = resp.GetControl()
+		}
+	})
+	return answers
+}
