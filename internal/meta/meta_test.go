@@ -185,7 +185,7 @@ func TestWidePinStillCoversItsSpans(t *testing.T) {
 	for i := range 10_000 {
 		spans = append(spans, keys.Point(fmt.Appendf(nil, "%05d", i)))
 	}
-	_, err := db.PutPin(t.Context(), &pb.Pin{Name: "wide", Spans: spans, At: time.Now().UnixMicro()}, 0)
+	_, err := db.PutPin(t.Context(), &pb.Pin{Name: "wide", Spans: spans}, 0)
 	must(t, err)
 	stored := snapshot(t, db).Policy.Pins[0].Spans
 	if len(stored) > 256 || len(keys.Subtract(spans, stored)) > 0 {

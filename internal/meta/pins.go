@@ -29,7 +29,8 @@ func (tx *Tx) PutPin(pin *pb.Pin) error {
 // DropPin removes a pin, if there is one.
 func (tx *Tx) DropPin(name string) { tx.Delete(pinPrefix + name) }
 
-// PutPin adds or renews a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns it.
+// PutPin adds or renews a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns
+// it. A pin with no timestamp holds all that is still readable.
 func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (stored *pb.Pin, err error) {
 	if ttl < 0 || ttl > longestSetting {
 		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
@@ -40,6 +41,9 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (store
 			return err
 		}
 		stored = &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner}
+		if stored.At == 0 {
+			stored.At = w.earliest()
+		}
 		if ttl > 0 {
 			stored.Expires = w.now + ttl.Microseconds()
 		}
