@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -34,27 +38,35 @@ func exitf(code int, format string, args ...any) error {
 // usagef reports bad usage or input. The message should say what to type instead.
 func usagef(format string, args ...any) error { return exitf(exitUsage, format, args...) }
 
+// exitCodes is in order of precedence: an unknown outcome must never pass for "nothing was written".
+var exitCodes = []struct {
+	exit int
+	kind error
+	wire []pb.Code // for commands that run a node's own packages
+}{
+	{exitUnknown, client.ErrUnknownOutcome, []pb.Code{pb.Code_UNKNOWN_OUTCOME}},
+	{exitUsage, client.ErrInvalid, []pb.Code{pb.Code_INVALID, pb.Code_LIMIT}},
+	{exitNotFound, client.ErrNotFound, []pb.Code{pb.Code_NOT_FOUND}},
+	{exitTooOld, client.ErrTooOld, []pb.Code{pb.Code_TOO_OLD}},
+	{exitCondition, client.ErrConditionFailed, nil},
+	{exitFailure, context.Canceled, nil},
+	{exitUnavailable, client.ErrUnavailable, []pb.Code{pb.Code_UNAVAILABLE}},
+	{exitUnavailable, context.DeadlineExceeded, nil},
+}
+
 func exitCode(err error) int {
 	if e, ok := errors.AsType[exitError](err); ok {
 		return e.code
 	}
-	switch pb.AsError(err).Code {
-	case pb.Code_INVALID, pb.Code_LIMIT:
+	if _, ok := errors.AsType[*bulk.InputError](err); ok {
 		return exitUsage
-	case pb.Code_NOT_FOUND:
-		return exitNotFound
-	case pb.Code_TOO_OLD:
-		return exitTooOld
-	case pb.Code_FUTURE, pb.Code_UNAVAILABLE, pb.Code_OVERLOADED, pb.Code_UNREACHABLE:
-		return exitUnavailable
-	case pb.Code_UNKNOWN_OUTCOME, pb.Code_INTERRUPTED:
-		return exitUnknown
-	default:
-		if errors.Is(err, context.DeadlineExceeded) {
-			return exitUnavailable
-		}
-		return exitFailure
 	}
+	for _, c := range exitCodes {
+		if errors.Is(err, c.kind) || slices.Contains(c.wire, pb.AsError(err).Code) {
+			return c.exit
+		}
+	}
+	return exitFailure
 }
 
 // report prints the error that ended a command, and returns the exit code.
@@ -62,6 +74,9 @@ func (a *app) report(err error) int {
 	if err == nil {
 		return 0
 	}
-	a.notef("ebb: %v", err)
+	a.notef("ebb: %s", strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1))
+	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
+		a.notef("The earliest readable time is %s. `ebb pin add` keeps history from expiring.", a.describe(e.Earliest))
+	}
 	return exitCode(err)
 }

@@ -1,7 +1,17 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/when"
 )
 
 // sizeFlag is a flag such as --range-size 512MiB.
@@ -20,4 +30,118 @@ func (s *sizeFlag) Set(arg string) error {
 	n, err := text.ParseBytes(arg)
 	*s = sizeFlag(n)
 	return err
+}
+
+// durationFlag is a positive length of time, which may be in days.
+type durationFlag time.Duration
+
+func (d *durationFlag) Type() string { return "duration" }
+
+func (d *durationFlag) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return when.Duration(time.Duration(*d))
+}
+
+func (d *durationFlag) Set(arg string) error {
+	parsed, err := when.ParseDuration(arg)
+	if err == nil && parsed < time.Microsecond {
+		err = errors.New("it must be more than zero")
+	}
+	*d = durationFlag(parsed)
+	return err
+}
+
+// countFlag is a positive number, or 0 if the flag was not given.
+type countFlag int
+
+func (c *countFlag) Type() string   { return "N" }
+func (c *countFlag) String() string { return strconv.Itoa(int(*c)) }
+
+func (c *countFlag) Set(arg string) error {
+	n, err := strconv.ParseInt(arg, 10, 32)
+	if err != nil || n < 1 {
+		return errors.New("type a whole number from 1 up")
+	}
+	*c = countFlag(n)
+	return nil
+}
+
+// nameFlag is a string that cannot be given empty. An unset shell variable in --only-tag "$TAG"
+// must not turn a filtered rewind into a plain one.
+type nameFlag string
+
+func (n *nameFlag) Type() string   { return "string" }
+func (n *nameFlag) String() string { return string(*n) }
+
+func (n *nameFlag) Set(arg string) error {
+	if arg == "" {
+		return errors.New("it is empty")
+	}
+	*n = nameFlag(arg)
+	return nil
+}
+
+func (a *app) addTagFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&a.tag, "tag", "", "label the writes, for example with the deploy that makes them (default $EBB_TAG)")
+}
+
+// fileFlag adds a flag whose value the shell completes as a file name.
+func fileFlag(cmd *cobra.Command, path *string, name, usage string) {
+	cmd.Flags().Var((*nameFlag)(path), name, usage)
+	_ = cmd.MarkFlagFilename(name)
+}
+
+// arguments accepts from least to most arguments, or any more if most is negative.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		usage := strings.TrimSuffix(cmd.UseLine(), " [flags]")
+		switch {
+		case len(args) < least:
+			return fmt.Errorf("too few arguments; type %s", usage)
+		case most < 0 || len(args) <= most:
+			return nil
+		case cmd.HasSubCommands():
+			var names []string
+			for _, sub := range cmd.Commands() {
+				names = append(names, sub.Name())
+			}
+			return fmt.Errorf("unexpected argument %q; type %s, or follow it with one of: %s", args[most], usage, strings.Join(names, ", "))
+		case cmd.Flags().Lookup("prefix") != nil:
+			return fmt.Errorf("unexpected argument %q; for the keys that start with it, type %s", args[most], text.Command("--prefix", args[most]))
+		default:
+			return fmt.Errorf("unexpected argument %q; type %s, with quotes around anything that has spaces", args[most], usage)
+		}
+	}
+}
+
+func explainFlagError(_ *cobra.Command, err error) error {
+	if e, ok := errors.AsType[*pflag.NotExistError](err); ok && e.GetSpecifiedShortnames() != "" {
+		return fmt.Errorf("%w; if -%s is a key or a value, put -- before the arguments", err, e.GetSpecifiedShortnames())
+	}
+	return err
+}
+
+// bytesOf returns the key or value that an argument names.
+func (a *app) bytesOf(arg string) ([]byte, error) {
+	if !a.quoted {
+		return []byte(arg), nil
+	}
+	b, err := text.Unquote(arg)
+	if err != nil {
+		return nil, usagef("%w", err)
+	}
+	return b, nil
+}
+
+func (a *app) bytesOfAll(args []string) ([][]byte, error) {
+	all := make([][]byte, len(args))
+	for i, arg := range args {
+		var err error
+		if all[i], err = a.bytesOf(arg); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
 }

@@ -53,3 +53,24 @@ func (t table) row(cells ...any) {
 }
 
 func (t table) flush() { _ = t.w.Flush() }
+
+// object is a JSON object to print.
+type object = map[string]any
+
+// printAll prints items as a table, or as one object a line.
+func printAll[T any](a *app, items []T, asJSON func(T) object, header []any, asRow func(T) []any) error {
+	if a.json {
+		for _, item := range items {
+			if err := a.printJSON(asJSON(item)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	t := a.table(header...)
+	for _, item := range items {
+		t.row(asRow(item)...)
+	}
+	t.flush()
+	return nil
+}

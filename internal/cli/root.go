@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
 )
 
 const defaultEndpoint = "127.0.0.1:7100"
@@ -38,6 +40,14 @@ type app struct {
 	endpointList string
 	timeout      time.Duration
 	json         bool
+	quoted       bool
+	zone         zoneFlag
+	caFile       string
+	tokenFile    string
+	tag          string // of the commands that write
+
+	client *client.Client // set by connected
+	skew   time.Duration  // the cluster's clock minus this machine's, once syncClock has asked
 }
 
 type registration struct {
@@ -105,6 +115,14 @@ func (a *app) root() *cobra.Command {
 	flags.StringVar(&a.endpointList, "endpoints", "", "`addresses` of any nodes, with commas (default $EBB_ENDPOINTS or "+defaultEndpoint+")")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
 	flags.BoolVar(&a.json, "json", false, "print JSON, one object a line")
+	flags.BoolVar(&a.quoted, "quoted", false, `read keys and values in double quotes as Ebb prints them, such as '"a\x00b"'`)
+	flags.Var(&a.zone, "tz", "time zone to read and show times in, such as Europe/Berlin (default local)")
+	flags.StringVar(&a.caFile, "ca", "", "`file` with the cluster's CA certificate, which turns TLS on (default $EBB_CA)")
+	flags.StringVar(&a.tokenFile, "token-file", "", "`file` with your token (default $EBB_TOKEN_FILE, or the token itself in $EBB_TOKEN)")
+	_ = root.MarkPersistentFlagFilename("ca")
+	_ = root.MarkPersistentFlagFilename("token-file")
+	root.CompletionOptions.SetDefaultShellCompDirective(cobra.ShellCompDirectiveNoFileComp)
+	root.SetFlagErrorFunc(explainFlagError)
 	for _, title := range []string{groupStart, groupData, groupRecover, groupCluster} {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 	}

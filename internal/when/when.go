@@ -171,6 +171,9 @@ func Format(at int64, loc *time.Location) string {
 	return format(at, loc, "2006-01-02 15:04:05.000000")
 }
 
+// FormatSecond is Format without the fraction.
+func FormatSecond(at int64, loc *time.Location) string { return format(at, loc, time.DateTime) }
+
 func format(at int64, loc *time.Location, layout string) string {
 	t := time.UnixMicro(at).In(loc)
 	if _, offset := t.Zone(); offset == 0 {

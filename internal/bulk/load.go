@@ -1,0 +1,192 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+const (
+	waveBytes   = 32 << 20
+	rowOverhead = 64
+	batchBytes  = 256 << 10 // small enough that other writers to the range barely notice one
+	flightBytes = 8 << 20
+	maxInFlight = 128
+)
+
+// Store is what a Loader needs of a client.
+type Store interface {
+	Locate(ctx context.Context, key []byte) (client.Span, error)
+	Txn(ctx context.Context, txn client.Txn) (client.TxnResult, error)
+}
+
+// Loader writes rows in waves. A wave is sorted, so that each transaction stays in one range and
+// needs no two-phase commit, whatever the order of the file. It keeps only the last row of each key,
+// so its transactions can run in any order. The next wave is read meanwhile but starts only afterwards,
+// so the last row of a key in the file always wins.
+type Loader struct {
+	Store Store
+	// Rows counts the rows done, with those that a later row replaced. It may be read during Load.
+	Rows atomic.Int64
+
+	// Set when Load returns.
+	Done, Tried int              // every row up to line Done is written, and none after line Tried
+	First, Last []byte           // the lowest and highest key tried
+	At          client.Timestamp // of the last commit
+
+	waveBytes int // 0 but in tests
+}
+
+// Load writes all the rows, or stops at the first failure.
+func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waves := make(chan wave)
+	go func() { // not waited for, since nothing can interrupt a read of standard input
+		defer close(waves)
+		for w := range gather(rows, cmp.Or(l.waveBytes, waveBytes)) {
+			select {
+			case waves <- w:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case w, more := <-waves:
+			if !more {
+				return ctx.Err()
+			}
+			if w.err != nil {
+				return w.err
+			}
+			if err := l.write(ctx, w); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+type wave struct {
+	rows     []Row // sorted, each key once
+	replaced int
+	lastLine int
+	err      error
+}
+
+func gather(rows iter.Seq2[Row, error], limit int) iter.Seq[wave] {
+	return func(yield func(wave) bool) {
+		var held []Row
+		size := 0
+		for row, err := range rows {
+			if err != nil {
+				yield(wave{err: err})
+				return
+			}
+			held = append(held, row)
+			if size += row.size(); size >= limit {
+				if !yield(newWave(held)) {
+					return
+				}
+				held, size = make([]Row, 0, len(held)), 0
+			}
+		}
+		if len(held) > 0 {
+			yield(newWave(held))
+		}
+	}
+}
+
+func (r Row) size() int { return len(r.Key) + len(r.Value) + rowOverhead }
+
+func newWave(rows []Row) wave {
+	w := wave{lastLine: rows[len(rows)-1].Line}
+	slices.SortFunc(rows, func(a, b Row) int { return cmp.Or(bytes.Compare(a.Key, b.Key), b.Line-a.Line) })
+	w.rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) })
+	w.replaced = len(rows) - len(w.rows)
+	return w
+}
+
+type batch struct {
+	writes []client.Write
+	size   int
+	turn   int // how many batches of the wave go to the same range before it
+	at     client.Timestamp
+}
+
+// divide cuts a wave at range boundaries, and orders the batches so that ranges take turns.
+func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
+	var batches []*batch
+	var bounds client.Span
+	b := &batch{}
+	for i, row := range rows {
+		if i == 0 || !bounds.Contains(row.Key) {
+			var err error
+			if bounds, err = l.Store.Locate(ctx, row.Key); err != nil {
+				return nil, err
+			}
+			b = &batch{}
+		} else if b.size >= batchBytes {
+			b = &batch{turn: b.turn + 1}
+		}
+		if b.size == 0 {
+			batches = append(batches, b)
+		}
+		b.writes = append(b.writes, client.Put(row.Key, row.Value))
+		b.size += row.size()
+	}
+	slices.SortStableFunc(batches, func(a, b *batch) int { return a.turn - b.turn })
+	return batches, nil
+}
+
+func (l *Loader) write(ctx context.Context, w wave) error {
+	batches, err := l.divide(ctx, w.rows)
+	if err != nil {
+		return err
+	}
+	l.Tried = w.lastLine
+	if first := w.rows[0].Key; l.First == nil || bytes.Compare(first, l.First) < 0 {
+		l.First = first
+	}
+	if last := w.rows[len(w.rows)-1].Key; bytes.Compare(last, l.Last) > 0 {
+		l.Last = last
+	}
+	// A failure stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
+	g, admit := errgroup.WithContext(ctx)
+	flight := semaphore.NewWeighted(flightBytes)
+	for _, b := range batches {
+		weight := int64(max(b.size, flightBytes/maxInFlight))
+		if err = flight.Acquire(admit, weight); err != nil {
+			break
+		}
+		g.Go(func() error {
+			defer flight.Release(weight)
+			result, err := l.Store.Txn(context.WithoutCancel(ctx), client.Txn{Then: b.writes})
+			if err == nil {
+				b.at = result.At
+				l.Rows.Add(int64(len(b.writes)))
+			}
+			return err
+		})
+	}
+	if err = cmp.Or(g.Wait(), err); err != nil {
+		return err
+	}
+	for _, b := range batches {
+		l.At = max(l.At, b.at)
+	}
+	l.Rows.Add(int64(w.replaced))
+	l.Done = w.lastLine
+	return nil
+}

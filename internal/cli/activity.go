@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/when"
+)
+
+func init() { register(groupRecover, activityCommand) }
+
+const (
+	activityWindow = time.Hour
+	labelWidth     = 24
+)
+
+type activityFlags struct {
+	spans    spanFlags
+	from, to timeFlag
+	width    durationFlag
+	tags     countFlag
+}
+
+func activityCommand(a *app) *cobra.Command {
+	f := activityFlags{tags: shownTags}
+	cmd := &cobra.Command{
+		Use:   "activity [SPANS]",
+		Short: "Chart writes over time by tag, to find when a bad deploy began",
+		Long: `Chart writes over time, a line for each tag, and give the exact time of each tag's first write.
+By default it covers every key, and as much of the last hour as has writes.
+
+` + spansHelp + "\n" + timeHelp,
+		Example: `  ebb activity --prefix invoice/
+  ebb activity --from 13:55 --to 14:10 --json`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.activity(ctx, &f) }),
+	}
+	f.spans.add(cmd)
+	f.from.add(cmd, "from", "the time `T` to start at (default an hour before the end)")
+	f.to.add(cmd, "to", "the time `T` to end at (default now)")
+	cmd.Flags().Var(&f.width, "bucket", "the time that one column covers (default: to fit the screen)")
+	cmd.Flags().Var(&f.tags, "tags", "how many of the busiest tags to chart")
+	return cmd
+}
+
+func (a *app) activity(ctx context.Context, f *activityFlags) error {
+	spans, err := a.spansOrAll(&f.spans)
+	if err != nil {
+		return err
+	}
+	progress := a.busy("Counting writes")
+	activity, err := a.fetchActivity(ctx, spans, f)
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	if a.json {
+		tags := []object{}
+		for _, t := range activity.Tags {
+			tags = append(tags, object{"tag": t.Tag, "total": t.Total, "first_write": t.FirstWrite, "last_write": t.LastWrite, "writes": t.Writes})
+		}
+		return a.printJSON(object{"from": activity.From, "to": activity.To, "bucket_us": activity.Width.Microseconds(), "tags": tags})
+	}
+	a.printf("Writes to %s\n  from %s\n  to   %s\n", showSpans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
+	if len(activity.Tags) == 0 {
+		a.printf("There were none. To look further back, add --from -6h.")
+		return nil
+	}
+	hidden := max(len(activity.Tags)-int(f.tags), 0)
+	activity.Tags = activity.Tags[:len(activity.Tags)-hidden]
+	slices.SortStableFunc(activity.Tags, func(x, y client.TagActivity) int { return int(x.FirstWrite - y.FirstWrite) })
+	a.printChart(activity)
+	a.printOnsets(activity, spans, hidden)
+	return nil
+}
+
+func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activityFlags) (client.Activity, error) {
+	from, to, err := a.interval(ctx, f.from, f.to)
+	if err != nil {
+		return client.Activity{}, err
+	}
+	end := to
+	if end == 0 {
+		if end, err = a.syncClock(ctx); err != nil {
+			return client.Activity{}, err
+		}
+	}
+	fetch := func(from client.Timestamp) (client.Activity, error) {
+		width := time.Duration(f.width)
+		if width == 0 {
+			width = bucketWidth(end.Time().Sub(from.Time()), min(max(columns(a.rawStdout)-labelWidth-4, 20), 90))
+		}
+		return a.client.Activity(ctx, spans, client.ActivityOptions{From: from, To: to, Width: width})
+	}
+	if f.from.given() {
+		return fetch(from)
+	}
+	activity, err := fetch(client.TimestampOf(end.Time().Add(-activityWindow)))
+	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 && e.Earliest < end {
+		activity, err = fetch(e.Earliest + min((end-e.Earliest)/10, 2e6)) // the window's edge moves meanwhile
+	}
+	if err != nil || len(activity.Tags) == 0 {
+		return activity, err
+	}
+	first := slices.MinFunc(activity.Tags, func(x, y client.TagActivity) int { return int(x.FirstWrite - y.FirstWrite) }).FirstWrite
+	if first-activity.From > 3*(activity.To-first) { // most of the chart would be blank
+		return fetch(first - 1)
+	}
+	return activity, nil
+}
+
+// bucketWidth returns the narrowest round width that divides span into at most n buckets.
+func bucketWidth(span time.Duration, n int) time.Duration {
+	for _, unit := range []time.Duration{10 * time.Millisecond, time.Second, time.Minute} {
+		for _, multiple := range []time.Duration{1, 2, 5, 10, 20, 30} {
+			if width := unit * multiple; width*time.Duration(n) >= span {
+				return width
+			}
+		}
+	}
+	return (span/time.Duration(n) + time.Hour).Truncate(time.Hour)
+}
+
+// printChart draws all tags to one scale, so that a burst stands out. Any write at all leaves a mark.
+func (a *app) printChart(activity client.Activity) {
+	var peak uint64
+	indent := 0
+	label := func(t client.TagActivity) string { return text.Short([]byte(showTag(t.Tag)), labelWidth-1) }
+	for _, t := range activity.Tags {
+		peak, indent = max(peak, slices.Max(t.Writes)), max(indent, utf8.RuneCountInString(label(t)))
+	}
+	blocks := []rune(" ▁▂▃▄▅▆▇█")
+	for _, t := range activity.Tags {
+		line := make([]rune, len(t.Writes))
+		for i, n := range t.Writes {
+			line[i] = blocks[(n*8+peak-1)/peak]
+		}
+		a.printf("%-*s │%s│", indent, label(t), string(line))
+	}
+	layout := time.TimeOnly
+	if activity.Width < 100*time.Millisecond {
+		layout += ".0"
+	}
+	const tickEvery = 15
+	var axis strings.Builder
+	for i := 0; i < activity.Buckets; i += tickEvery {
+		fmt.Fprintf(&axis, "└%-*s", tickEvery-1, activity.From.Time().Add(time.Duration(i)*activity.Width).In(a.location()).Format(layout))
+	}
+	a.printf("%*s  %s", indent, "", strings.TrimSpace(axis.String()))
+	a.printf("%*s  A column is %s, and a full one is %s.\n", indent, "", when.Duration(activity.Width), text.Count(peak, "write"))
+}
+
+// printOnsets lists the tags, which are in order of first write, and says how to preview undoing the newest.
+func (a *app) printOnsets(activity client.Activity, spans []client.Span, hidden int) {
+	t := a.table("TAG", "WRITES", "FIRST WRITE", "AS A TIMESTAMP", "LAST WRITE")
+	var newest client.TagActivity
+	for _, tag := range activity.Tags {
+		t.row(showTag(tag.Tag), text.Number(tag.Total), a.showTime(tag.FirstWrite), tag.FirstWrite,
+			when.Rough(max(a.clock().Sub(tag.LastWrite.Time()), 0).Round(100*time.Millisecond))+" ago")
+		// A tag that writes in the first column may have begun before it.
+		if tag.Tag != "" && !strings.HasPrefix(tag.Tag, pb.RewindTagPrefix) && tag.Writes[0] == 0 {
+			newest = tag
+		}
+	}
+	t.flush()
+	if hidden > 0 {
+		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(hidden, "tag"), len(activity.Tags)+hidden)
+	}
+	if newest.Tag != "" && len(spans) <= 5 {
+		args := append(append([]string{"rewind"}, spanArgs(spans)...), "--only-tag", newest.Tag, "--to", (newest.FirstWrite - 1).String(), "--dry-run")
+		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:\n  %s", showTag(newest.Tag), a.command(args...))
+	}
+}

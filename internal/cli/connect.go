@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// clientOptions returns what the shared flags and the environment say about the cluster.
+func (a *app) clientOptions() (client.Options, error) {
+	opts := client.Options{
+		Endpoints: a.endpoints(), Timeout: a.timeout,
+		Tag: cmp.Or(a.tag, os.Getenv("EBB_TAG")), Token: os.Getenv("EBB_TOKEN"),
+	}
+	if a.timeout <= 0 {
+		return opts, usagef("--timeout must be more than zero, such as 30s")
+	}
+	if len(opts.Endpoints) == 0 {
+		return opts, usagef("--endpoints names no node; type addresses such as %s", defaultEndpoint)
+	}
+	if path := cmp.Or(a.caFile, os.Getenv("EBB_CA")); path != "" {
+		var err error
+		if opts.TLS, err = transport.ClientTLS(path); err != nil {
+			return opts, usagef("%w", err)
+		}
+	}
+	if path := cmp.Or(a.tokenFile, os.Getenv("EBB_TOKEN_FILE")); path != "" {
+		token, err := os.ReadFile(path)
+		if err != nil {
+			return opts, usagef("reading the token: %w", err)
+		}
+		opts.Token = strings.TrimSpace(string(token))
+	}
+	return opts, nil
+}
+
+// connect returns a client, which dials when it is first used.
+func (a *app) connect() (*client.Client, error) {
+	opts, err := a.clientOptions()
+	if err != nil {
+		return nil, err
+	}
+	return client.Open(opts)
+}
+
+// connected adapts a command that uses a.client.
+func (a *app) connected(run func(ctx context.Context, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) (err error) {
+		if a.client, err = a.connect(); err != nil {
+			return err
+		}
+		defer func() { _ = a.client.Close() }()
+		return run(cmd.Context(), args)
+	}
+}
+
+// command returns an ebb command line for the person to copy, aimed at the same cluster as this one.
+func (a *app) command(args ...string) string {
+	words := append([]string{"ebb"}, args...)
+	for _, flag := range [][]string{{"--endpoints", a.endpointList}, {"--ca", a.caFile}, {"--token-file", a.tokenFile}} {
+		if flag[1] != "" {
+			words = append(words, flag...)
+		}
+	}
+	return text.Command(words...)
+}

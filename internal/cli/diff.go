@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupRecover, diffCommand) }
+
+type diffFlags struct {
+	spans    spanFlags
+	from, to timeFlag
+	limit    countFlag
+	summary  bool
+}
+
+func diffCommand(a *app) *cobra.Command {
+	var f diffFlags
+	cmd := &cobra.Command{
+		Use:   "diff SPANS --from T",
+		Short: "List the keys changed, created and deleted between two times",
+		Long: `List the keys whose value differs between two times: key, kind of change, value before,
+value after, and the tag of the last write. With --summary, count them by tag instead.
+
+` + spansHelp + "\n" + timeHelp,
+		Example: `  ebb diff --prefix invoice/ --from 14:01 --summary
+  ebb diff --prefix invoice/ --from 14:01 --to 14:10 --json > damage.jsonl`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.diff(ctx, &f) }),
+	}
+	f.spans.add(cmd)
+	f.from.add(cmd, "from", "the earlier time `T`")
+	f.to.add(cmd, "to", "the later time `T` (default now)")
+	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
+	cmd.Flags().BoolVar(&f.summary, "summary", false, "count the changes by tag, with samples")
+	cmd.MarkFlagsMutuallyExclusive("limit", "summary")
+	return cmd
+}
+
+// interval returns the times that --from and --to name. If to is 0, it means now.
+func (a *app) interval(ctx context.Context, fromFlag, toFlag timeFlag) (from, to client.Timestamp, err error) {
+	if from, err = a.fixedInstant(ctx, fromFlag); err != nil {
+		return 0, 0, err
+	}
+	if to, err = a.instant(ctx, toFlag); err != nil {
+		return 0, 0, err
+	}
+	if to = max(to, 0); to > 0 && to < from {
+		return 0, 0, usagef("--from is %s, which is after --to, %s", a.describe(from), a.describe(to))
+	}
+	return from, to, nil
+}
+
+func (a *app) diff(ctx context.Context, f *diffFlags) error {
+	spans, err := a.spans(&f.spans)
+	if err != nil {
+		return err
+	}
+	if !f.from.given() {
+		return usagef("say since when, as in --from -10m or --from 14:01")
+	}
+	from, to, err := a.interval(ctx, f.from, f.to)
+	if err != nil {
+		return err
+	}
+	if f.summary {
+		return a.diffSummary(ctx, spans, from, to)
+	}
+	changes := a.client.Diff(ctx, spans, client.DiffOptions{From: from, To: to, Limit: int(f.limit)})
+	n, err := a.listChanges(changes.All(), changeStyle{})
+	if err == nil {
+		a.notef("%s between %s and %s", text.Count(n, "change"), a.describe(from), a.describe(changes.At()))
+	}
+	return err
+}
+
+func (a *app) diffSummary(ctx context.Context, spans []client.Span, from, to client.Timestamp) error {
+	progress := a.busy("Comparing")
+	summary, err := a.client.DiffSummary(ctx, spans, from, to)
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	if a.json {
+		return a.printJSON(changeStyle{}.addSummary(object{"from": from, "to": summary.At}, summary))
+	}
+	a.printf("Changes in %s\n  from %s\n  to   %s", showSpans(spans, len(spans)), a.describe(from), a.describe(summary.At))
+	if summary.Total.Keys() == 0 {
+		a.printf("\nNothing changed.")
+	}
+	a.printSummary(summary, changeStyle{})
+	return nil
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/when"
+)
+
+func init() { register(groupData, exportCommand) }
+
+// formatFlag is --format.
+type formatFlag bulk.Format
+
+func (f *formatFlag) Type() string   { return "jsonl|csv" }
+func (f *formatFlag) String() string { return string(*f) }
+
+func (f *formatFlag) Set(arg string) error {
+	if format := bulk.Format(arg); format != bulk.JSONLines && format != bulk.CSV {
+		return errors.New("type jsonl or csv")
+	}
+	*f = formatFlag(arg)
+	return nil
+}
+
+func (f *formatFlag) add(cmd *cobra.Command, usage string) {
+	cmd.Flags().Var(f, "format", usage)
+	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions([]string{"jsonl", "csv"}, cobra.ShellCompDirectiveNoFileComp))
+}
+
+type exportFlags struct {
+	spans  spanFlags
+	asOf   timeFlag
+	format formatFlag
+	output string
+}
+
+func exportCommand(a *app) *cobra.Command {
+	var f exportFlags
+	cmd := &cobra.Command{
+		Use:   "export SPANS",
+		Short: "Write a snapshot as JSON Lines or CSV",
+		Long: `Write one consistent snapshot, exact for any bytes. Its last line has a row count and a checksum,
+so that import refuses a file that was cut off. CSV is safe to open in a spreadsheet.
+
+` + spansHelp + "\n" + timeHelp,
+		Example: `  ebb export --prefix invoice/ --as-of 14:01 --output invoices.csv
+  ebb export --all | gzip > all.jsonl.gz`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.export(ctx, &f) }),
+	}
+	f.spans.add(cmd)
+	f.asOf.add(cmd, "as-of", "export as of time `T` (default now)")
+	f.format.add(cmd, "the format (default csv if --output ends in .csv, otherwise jsonl)")
+	cmd.Flags().StringVarP(&f.output, "output", "o", "-", "the `file` to write, which appears only once it is whole")
+	_ = cmd.MarkFlagFilename("output")
+	return cmd
+}
+
+func (a *app) export(ctx context.Context, f *exportFlags) error {
+	spans, err := a.spans(&f.spans)
+	if err != nil {
+		return err
+	}
+	at, err := a.instant(ctx, f.asOf)
+	if err != nil {
+		return err
+	}
+	why := ""
+	if !f.asOf.given() {
+		at, why = client.AsOfNow, asOfNowNote
+	}
+	rows := a.client.Scan(ctx, spans, client.ScanOptions{At: at})
+	var count atomic.Int64
+	write := func(w io.Writer) error {
+		if !isTerminal(w) {
+			defer a.startProgress(func(elapsed time.Duration) string { return "Exported " + showRate(count.Load(), elapsed) }).stop()
+		}
+		return writeExport(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), rows, &count)
+	}
+	start := time.Now()
+	if f.output == "-" {
+		err = write(a.rawStdout)
+	} else {
+		err = writeWhole(f.output, write)
+	}
+	if err != nil {
+		return fmt.Errorf("the export failed after %s: %w", text.Count(count.Load(), "row"), err)
+	}
+	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), why)
+	if a.json && f.output != "-" {
+		return a.printJSON(object{"count": count.Load(), "at": rows.At()})
+	}
+	return nil
+}
+
+func showRate(rows int64, elapsed time.Duration) string {
+	return fmt.Sprintf("%s, %s a second", text.Count(rows, "row"), text.Number(int64(float64(rows)/elapsed.Seconds())))
+}
+
+func writeExport(w io.Writer, format bulk.Format, rows *client.Listing[client.Row], count *atomic.Int64) error {
+	var out *bulk.Writer // the timestamp is known only once the scan has begun
+	for row, err := range rows.All() {
+		if err != nil {
+			return err
+		}
+		if out == nil {
+			out = bulk.NewWriter(w, format, int64(rows.At()))
+		}
+		if err := out.Write(row.Key, row.Value, int64(row.At)); err != nil {
+			return err
+		}
+		count.Add(1)
+	}
+	if out == nil {
+		out = bulk.NewWriter(w, format, int64(rows.At()))
+	}
+	return out.Finish()
+}
+
+// writeWhole replaces a file only once write has succeeded and its bytes are on disk.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe or device must not be renamed over
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return usagef("%w", err)
+		}
+		return errors.Join(write(f), f.Close())
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
+	if err != nil {
+		return usagef("%w", err)
+	}
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(f.Name())
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupRecover, historyCommand) }
+
+const historyScreenful = 30
+
+func historyCommand(a *app) *cobra.Command {
+	var asOf timeFlag
+	var limit countFlag
+	cmd := &cobra.Command{
+		Use:   "history KEY",
+		Short: "List a key's versions, newest first",
+		Long: `List a key's versions with their timestamp, time, tag and value, newest first, back to the
+earliest readable time. Deletions and rewinds are versions too.
+
+` + timeHelp,
+		Example: `  ebb history invoice/42
+  ebb history invoice/42 --as-of 14:05 --limit 10 --json`,
+		Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			key, err := a.bytesOf(args[0])
+			if err != nil {
+				return err
+			}
+			at, err := a.instant(ctx, asOf)
+			if err != nil {
+				return err
+			}
+			if limit == 0 && isTerminal(a.rawStdout) {
+				limit = historyScreenful
+			}
+			return a.history(ctx, key, client.HistoryOptions{At: at, Limit: int(limit)})
+		}),
+	}
+	asOf.add(cmd, "as-of", "start from time `T`")
+	cmd.Flags().Var(&limit, "limit", fmt.Sprintf("stop after this many versions (default %d on a terminal, otherwise all)", historyScreenful))
+	return cmd
+}
+
+func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOptions) error {
+	versions := a.client.History(ctx, key, opts)
+	var oldest client.Timestamp
+	n, err := list(a, versions.All(), func(dst []byte, v client.Version) []byte {
+		oldest = v.At
+		if a.json {
+			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
+		}
+		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-16s  ", v.At, a.showTime(v.At), showTag(v.Tag)), v)
+	})
+	switch {
+	case err != nil:
+		return err
+	case n == 0:
+		return exitf(exitNotFound, "%s has no history as of %s", text.Value(key), a.describe(versions.At()))
+	case n == opts.Limit:
+		a.notef("For older versions, add --as-of %s", oldest-1)
+	}
+	return nil
+}

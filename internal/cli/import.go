@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/when"
+)
+
+func init() { register(groupData, importCommand) }
+
+type importFlags struct {
+	read      bulk.ReadOptions
+	delimiter string
+	dryRun    bool
+}
+
+func importCommand(a *app) *cobra.Command {
+	var f importFlags
+	cmd := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Load keys from JSON Lines or CSV",
+		Long: `Load keys from a file or standard input: JSON Lines with "key" and "value", or CSV with those columns.
+Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row wins.
+
+A file is checked before anything is written; a pipe is written as it comes. An import is not atomic,
+but its writes share a tag, and it prints the rewind that takes them back.`,
+		Example: `  ebb import invoices.jsonl
+  ebb import customers.csv --key-column id --value-column email
+  gunzip < all.jsonl.gz | ebb import --tag restore-1`,
+		Args: arguments(0, 1),
+		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+			return nil, cobra.ShellCompDirectiveDefault
+		},
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if len(args) == 0 && isTerminal(a.stdin) {
+				return usagef("say what to import, as in ebb import invoices.jsonl")
+			}
+			if err := f.parseDelimiter(); err != nil {
+				return err
+			}
+			return a.importFile(ctx, append(args, "-")[0], f)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import:TIMESTAMP)")
+	(*formatFlag)(&f.read.Format).add(cmd, "the format (default jsonl if the file starts with a brace, otherwise csv)")
+	flags.StringVar(&f.read.KeyColumn, "key-column", "key", "the `name` of the column or member that holds the key")
+	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the one that holds the value")
+	flags.StringVar(&f.delimiter, "delimiter", "", "the `character` between CSV fields (default whichever of , ; tab | the header uses)")
+	flags.StringVar(&f.read.Encoding, "encoding", "", "the `name` of the encoding, such as windows-1252 (default UTF-8, or as a byte order mark says)")
+	flags.BoolVar(&f.read.NoVerify, "no-verify", false, "accept an export that was edited or cut off")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and write nothing")
+	return cmd
+}
+
+func (f *importFlags) parseDelimiter() error {
+	d := strings.NewReplacer(`\t`, "\t", "tab", "\t").Replace(f.delimiter)
+	if utf8.RuneCountInString(d) > 1 || strings.ContainsAny(d, "\"\r\n") {
+		return usagef("--delimiter is one character, such as ';', or tab")
+	}
+	if d != "" {
+		f.read.Delimiter, _ = utf8.DecodeRuneInString(d)
+	}
+	return nil
+}
+
+func (a *app) importFile(ctx context.Context, path string, f importFlags) error {
+	in := a.stdin
+	if path != "-" {
+		file, err := a.open(path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		in = file
+	}
+	rewindFile := rereader(in)
+	if !f.dryRun && rewindFile == nil {
+		return a.load(ctx, path, in, f.read, 0)
+	}
+	total, err := a.checkFile(ctx, in, f.read)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w\nNothing was written", fileName(path), err)
+	case f.dryRun && a.json:
+		return a.printJSON(object{"count": total, "dry_run": true})
+	case f.dryRun:
+		a.printf("%s can be imported. Nothing was written.", text.Count(total, "row"))
+		return nil
+	}
+	if err := rewindFile(); err != nil {
+		return err
+	}
+	return a.load(ctx, path, in, f.read, total)
+}
+
+// rereader returns a function that puts a regular file back where it is now, or nil for a pipe.
+func rereader(r io.Reader) func() error {
+	f, ok := r.(*os.File)
+	if !ok {
+		return nil
+	}
+	info, statErr := f.Stat()
+	start, seekErr := f.Seek(0, io.SeekCurrent)
+	if statErr != nil || seekErr != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	return func() error {
+		_, err := f.Seek(start, io.SeekStart)
+		return err
+	}
+}
+
+func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions) (int64, error) {
+	var rows atomic.Int64
+	progress := a.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
+	defer progress.stop()
+	opts.Note = progress.note
+	for _, err := range bulk.Read(in, opts) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return 0, err
+		}
+		rows.Add(1)
+	}
+	return rows.Load(), nil
+}
+
+// load writes the rows of in, of which there are total if it has been checked.
+func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, total int64) error {
+	before, err := a.syncClock(ctx) // a client's writes are stamped above every time it has seen
+	if err != nil {
+		return err
+	}
+	tag := cmp.Or(a.tag, os.Getenv("EBB_TAG"), "import:"+before.String())
+	loader := bulk.Loader{Store: a.client.WithTag(tag)}
+	progress := a.startProgress(func(elapsed time.Duration) string {
+		done := loader.Rows.Load()
+		if total == 0 {
+			return "Imported " + showRate(done, elapsed)
+		}
+		return fmt.Sprintf("Imported %d%%: %s", 100*done/total, showRate(done, elapsed))
+	})
+	if total == 0 {
+		opts.Note = progress.note
+	}
+	start := time.Now()
+	err = loader.Load(ctx, bulk.Read(in, opts))
+	progress.stop()
+	rewind := a.command(append(append([]string{"rewind"}, spanArgs([]client.Span{enclosing(loader.First, loader.Last)})...),
+		"--only-tag", tag, "--to", before.String())...)
+	switch rows := loader.Rows.Load(); {
+	case err != nil:
+		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), &loader, rewind)
+	case a.json:
+		return a.printJSON(object{"count": rows, "tag": tag, "before": before, "at": cmp.Or(loader.At, before), "rewind": rewind})
+	case rows == 0:
+		a.printf("The export has no rows. Nothing was written.")
+	default:
+		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), showTag(tag))
+		a.printf("To take them back: %s", rewind)
+	}
+	return nil
+}
+
+// importFailure says what a failed import has left behind.
+func importFailure(err error, l *bulk.Loader, rewind string) error {
+	if l.Tried == 0 || l.Rows.Load() == 0 && !errors.Is(err, client.ErrUnknownOutcome) {
+		return fmt.Errorf("%w\nNothing was written", err)
+	}
+	var written string
+	switch {
+	case l.Done == l.Tried:
+		written = fmt.Sprintf("The %s up to line %d were written, and no others.", text.Count(l.Rows.Load(), "row"), l.Done)
+	case l.Done == 0:
+		written = fmt.Sprintf("Some rows up to line %d may have been written, and no others.", l.Tried)
+	default:
+		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
+	}
+	err = fmt.Errorf("%w\n%s Importing again is safe. To take them back instead:\n  %s", err, written, rewind)
+	if errors.Is(err, client.ErrUnavailable) { // its exit code would say that nothing was written
+		return exitError{err, exitUnknown}
+	}
+	return err
+}
+
+// enclosing returns a span that is easy to read and holds first through last.
+func enclosing(first, last []byte) client.Span {
+	n := 0
+	for n < min(len(first), len(last)) && first[n] == last[n] {
+		n++
+	}
+	if n == 0 {
+		return client.All()
+	}
+	return client.Prefix(first[:n])
+}

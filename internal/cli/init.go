@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupCluster, initCommand) }
+
+func initCommand(a *app) *cobra.Command {
+	var f settingsFlags
+	var splitKeys []string
+	var splitsFrom string
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Start a new cluster on empty nodes, once",
+		Long: `Start a new cluster on the empty nodes at --endpoints, and those that the first was told to --join.
+Ranges split by themselves as they grow. Split keys only spread a large first load from the start.`,
+		Example: `  ebb init --endpoints 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
+  ebb init --split account/ --split invoice/ --retention 48h`,
+		Args: arguments(0, 0),
+		PreRun: func(cmd *cobra.Command, _ []string) {
+			if !cmd.Flags().Changed("timeout") {
+				a.timeout = time.Minute
+			}
+		},
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			keys, err := a.keysAndFile(splitKeys, splitsFrom)
+			if err != nil {
+				return err
+			}
+			progress := a.busy("Starting the cluster")
+			err = a.client.Init(ctx, client.InitOptions{SplitKeys: keys, Settings: f.settings()})
+			progress.stop()
+			if err != nil {
+				return err
+			}
+			nodes, err := a.client.Nodes(ctx)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(object{"nodes": len(nodes)})
+			}
+			a.printf("The cluster is ready, with %s.", text.Count(len(nodes), "node"))
+			return nil
+		}),
+	}
+	f.add(cmd)
+	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
+	fileFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
+	return cmd
+}

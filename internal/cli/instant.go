@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/when"
+)
+
+const timeHelp = `A time T is ` + when.Forms + `.
+Times without a zone are local, or in --tz.`
+
+// zoneFlag is --tz.
+type zoneFlag struct{ loc *time.Location }
+
+func (z *zoneFlag) Type() string { return "zone" }
+
+func (z *zoneFlag) String() string {
+	if z.loc == nil {
+		return ""
+	}
+	return z.loc.String()
+}
+
+func (z *zoneFlag) Set(name string) (err error) {
+	z.loc, err = when.Zone(name)
+	return err
+}
+
+func (a *app) location() *time.Location {
+	if a.zone.loc == nil {
+		return time.Local
+	}
+	return a.zone.loc
+}
+
+// timeFlag is a time as typed. Only the cluster's clock can give it a meaning.
+type timeFlag struct {
+	name  string
+	typed nameFlag
+}
+
+func (t *timeFlag) add(cmd *cobra.Command, name, usage string) {
+	t.name = "--" + name
+	cmd.Flags().Var(&t.typed, name, usage)
+}
+
+func (t *timeFlag) given() bool { return t.typed != "" }
+
+// instant returns the timestamp that a flag names: client.AsOfNow for "now", and 0 if it was not given.
+func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error) {
+	switch {
+	case !t.given():
+		return 0, nil
+	case when.IsNow(string(t.typed)):
+		return client.AsOfNow, nil
+	}
+	parse := func() (client.Timestamp, error) {
+		at, err := when.Parse(string(t.typed), a.clock())
+		if err != nil {
+			return 0, usagef("%s: %w", t.name, err)
+		}
+		return client.Timestamp(at), nil
+	}
+	if _, err := parse(); err != nil { // a typing mistake needs no cluster
+		return 0, err
+	}
+	if _, err := a.syncClock(ctx); err != nil {
+		return 0, err
+	}
+	return parse()
+}
+
+// fixedInstant is instant, with "now" turned into a timestamp too.
+func (a *app) fixedInstant(ctx context.Context, t timeFlag) (client.Timestamp, error) {
+	at, err := a.instant(ctx, t)
+	if at == client.AsOfNow {
+		return a.client.Now(ctx)
+	}
+	return at, err
+}
+
+// syncClock returns the cluster's time and sets clock by it, so that ages do not depend on this machine's.
+func (a *app) syncClock(ctx context.Context) (client.Timestamp, error) {
+	now, err := a.client.Clock(ctx)
+	if err == nil {
+		a.setClock(now)
+	}
+	return now, err
+}
+
+func (a *app) setClock(now client.Timestamp) { a.skew = time.Until(now.Time()) }
+
+func (a *app) clock() time.Time { return time.Now().Add(a.skew).In(a.location()) }
+
+// describe shows a timestamp in a sentence: as a time, exactly, and as an age.
+func (a *app) describe(at client.Timestamp) string {
+	if a.skew == 0 { // the age is unknown
+		return when.Describe(int64(at), at.Time().In(a.location()))
+	}
+	return when.Describe(int64(at), a.clock())
+}
+
+// showTime shows a timestamp in a column.
+func (a *app) showTime(at client.Timestamp) string {
+	if at == 0 {
+		return "-"
+	}
+	return when.Format(int64(at), a.location())
+}
+
+func (a *app) showSecond(at client.Timestamp) string {
+	return when.FormatSecond(int64(at), a.location())
+}

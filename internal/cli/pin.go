@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupRecover, pinCommand) }
+
+func pinCommand(a *app) *cobra.Command {
+	listPins := a.connected(func(ctx context.Context, _ []string) error { return a.listPins(ctx) })
+	cmd := &cobra.Command{
+		Use:   "pin",
+		Short: "Hold history past the retention window, or list the holds",
+		Example: `  ebb pin add INC-88 --prefix invoice/ --at 14:00 --for 3d
+  ebb pin
+  ebb pin release INC-88`,
+		Args: arguments(0, 0),
+		RunE: listPins,
+	}
+	cmd.AddCommand(pinAddCommand(a), &cobra.Command{
+		Use: "list", Short: "List the pins", Example: "  ebb pin list", Args: arguments(0, 0), RunE: listPins,
+	}, &cobra.Command{
+		Use: "release NAME", Short: "Let the history that a pin holds expire", Example: "  ebb pin release INC-88", Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if err := a.client.Unpin(ctx, args[0]); err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(object{"released": args[0]})
+			}
+			a.printf("Released %s.", text.Value(args[0]))
+			return nil
+		}),
+	})
+	return cmd
+}
+
+func pinAddCommand(a *app) *cobra.Command {
+	var selected spanFlags
+	var from timeFlag
+	ttl := durationFlag(7 * 24 * time.Hour)
+	cmd := &cobra.Command{
+		Use:   "add NAME [SPANS]",
+		Short: "Keep history readable from a time onward",
+		Long: `Keep the history of some spans, by default all, readable from time T onward, until the pin expires
+or is released. Adding the same name again replaces the pin. Pinned history takes disk space.
+
+` + spansHelp + "\n" + timeHelp,
+		Example: `  ebb pin add INC-88
+  ebb pin add INC-88 --prefix invoice/ --at 14:00 --for 3d`,
+		Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			spans, err := a.spansOrAll(&selected)
+			if err != nil {
+				return err
+			}
+			at, err := a.fixedInstant(ctx, from)
+			if err != nil {
+				return err
+			}
+			pin, err := a.client.Pin(ctx, args[0], spans, at, time.Duration(ttl))
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(pinJSON(pin))
+			}
+			a.printf("Pinned %s\n  from  %s\n  until %s", showSpans(spans, len(spans)), a.describe(pin.At), a.describe(pin.Expires))
+			a.printf("To release it: %s", a.command("pin", "release", pin.Name))
+			return nil
+		}),
+	}
+	selected.add(cmd)
+	from.add(cmd, "at", "the earliest time `T` to keep (default the earliest that is readable)")
+	cmd.Flags().Var(&ttl, "for", "how long the pin lasts")
+	return cmd
+}
+
+func pinJSON(p client.Pin) object {
+	return object{"name": p.Name, "at": p.At, "expires": p.Expires, "owner": p.Owner, "spans": spansJSON(p.Spans)}
+}
+
+func (a *app) listPins(ctx context.Context) error {
+	policy, err := a.client.Policy(ctx)
+	if err != nil {
+		return err
+	}
+	if len(policy.Pins) == 0 {
+		a.notef("There are no pins.")
+		return nil
+	}
+	return printAll(a, policy.Pins, pinJSON, []any{"NAME", "FROM", "EXPIRES", "OWNER", "SPANS"}, func(p client.Pin) []any {
+		expires := "never"
+		if p.Expires != 0 {
+			expires = a.showSecond(p.Expires)
+		}
+		return []any{text.Value(p.Name), a.showTime(p.At), expires, cmp.Or(p.Owner, "-"), showSpans(p.Spans, len(p.Spans))}
+	})
+}

@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupRecover, rewindsCommand) }
+
+func rewindsCommand(a *app) *cobra.Command {
+	var f changeFlags
+	var wait bool
+	var limit countFlag
+	cmd := &cobra.Command{
+		Use:   "rewinds [ID]",
+		Short: "List rewinds with who, when and why, or show one and what it changed",
+		Long: `List rewinds, newest first, or show one. The records are kept for ever. A rewind's changes and
+conflicts can be listed while the time it went back to is still readable.`,
+		Example: `  ebb rewinds
+  ebb rewinds 12
+  ebb rewinds 12 --changes --json > discarded.jsonl
+  ebb rewinds 12 --conflicts > conflicts.txt
+  ebb rewinds cancel 13`,
+		Args: arguments(0, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if len(args) == 0 {
+				if f.wanted() || wait {
+					return usagef("say which rewind, as in ebb rewinds 12 --changes")
+				}
+				return a.listRewinds(ctx, int(limit))
+			}
+			id, err := parseRewindID(args[0])
+			if err != nil {
+				return err
+			}
+			return a.showRewind(ctx, id, f, wait)
+		}),
+	}
+	f.add(cmd, "")
+	cmd.Flags().BoolVar(&wait, "wait", false, "first wait, for up to --timeout, until the rewind has committed")
+	cmd.Flags().Var(&limit, "limit", "list only the newest N")
+	cmd.AddCommand(cancelCommand(a))
+	return cmd
+}
+
+func cancelCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "cancel ID",
+		Short:   "Stop a rewind that has not committed",
+		Example: "  ebb rewinds cancel 13",
+		Args:    arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			id, err := parseRewindID(args[0])
+			if err != nil {
+				return err
+			}
+			job, err := a.client.CancelRewind(ctx, id)
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(addRewind(object{}, job))
+			}
+			a.printf("Rewind %d is %s. It changed nothing.", id, job.Phase)
+			return nil
+		}),
+	}
+}
+
+// parseRewindID accepts 12, and rewind:12 as it appears in tags.
+func parseRewindID(arg string) (uint64, error) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(arg, pb.RewindTagPrefix), 10, 64)
+	if err != nil || id == 0 {
+		return 0, usagef("%q is not the id of a rewind, which is a number; `ebb rewinds` lists them", arg)
+	}
+	return id, nil
+}
+
+func addRewind(o object, r client.Rewind) object {
+	o["id"], o["phase"], o["to"], o["requested"] = r.ID, r.Phase.String(), r.To, r.Requested
+	o["user"], o["reason"], o["only_tag"] = r.User, r.Reason, r.OnlyTag
+	o["spans"], o["span_count"], o["ranges"] = spansJSON(r.Spans), r.SpanCount, r.Ranges
+	if r.Committed() {
+		o["at"] = r.At
+	}
+	if r.Undoes != 0 {
+		o["undoes"] = r.Undoes
+	}
+	if r.WaitingForRange != 0 {
+		o["waiting_for_range"] = r.WaitingForRange
+	}
+	if r.Detail != "" {
+		o["detail"] = r.Detail
+	}
+	return o
+}
+
+func showPhase(r client.Rewind) string {
+	s := r.Phase.String()
+	if r.WaitingForRange != 0 && !r.Ended() {
+		s += fmt.Sprintf(", waiting for range %d", r.WaitingForRange)
+	}
+	if r.Detail != "" {
+		s += ": " + r.Detail
+	}
+	return s
+}
+
+func (a *app) listRewinds(ctx context.Context, limit int) error {
+	t := a.table()
+	defer t.flush()
+	n := 0
+	for r, err := range a.client.Rewinds(ctx) {
+		if err == nil && a.json {
+			err = a.printJSON(addRewind(object{}, r))
+		} else if err == nil {
+			if n == 0 {
+				t.row("ID", "REQUESTED", "BY", "STATE", "WHAT", "REASON")
+			}
+			t.row(r.ID, a.showSecond(r.Requested), cmp.Or(r.User, "-"), showPhase(client.Rewind{Phase: r.Phase, WaitingForRange: r.WaitingForRange}), a.showPlan(r), r.Reason)
+		}
+		if n++; err != nil || n == limit {
+			return err
+		}
+	}
+	if n == 0 {
+		a.notef("There have been no rewinds.")
+	}
+	return nil
+}
+
+func (a *app) showPlan(r client.Rewind) string {
+	if r.Undoes != 0 {
+		return fmt.Sprintf("undo of %d", r.Undoes)
+	}
+	s := showSpans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showSecond(r.To)
+	if r.OnlyTag != "" {
+		s += ", only " + showTag(r.OnlyTag)
+	}
+	return s
+}
+
+func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait bool) error {
+	job, err := a.client.GetRewind(ctx, id)
+	if err == nil && wait && !job.Committed() {
+		if _, err = a.follow(ctx, job); err == nil {
+			job, err = a.client.GetRewind(ctx, id)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if f.wanted() {
+		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
+			return a.client.RewindChanges(ctx, id, opts)
+		})
+	}
+	result := addRewind(object{}, job)
+	if !a.json {
+		_, _ = a.syncClock(ctx) // without it there are just no ages
+		a.printRewind(job)
+	}
+	if job.Committed() {
+		a.countRewound(ctx, job, result)
+	}
+	if a.json {
+		return a.printJSON(result)
+	}
+	return nil
+}
+
+// countRewound reports a committed job's counts if it can. Its record outlives the history that they come from.
+func (a *app) countRewound(ctx context.Context, job client.Rewind, result object) {
+	progress := a.busy("Counting what it changed; Ctrl-C skips this")
+	summary, err := a.client.RewindSummary(ctx, job.ID)
+	progress.stop()
+	switch {
+	case err != nil:
+		a.notef("Could not count its changes: %v", err)
+	case a.json:
+		rewindStyle.addSummary(result, summary)
+	default:
+		a.printOutcome(job, summary)
+	}
+}
+
+func (a *app) printRewind(r client.Rewind) {
+	t := a.table()
+	t.row("Rewind", r.ID)
+	t.row("State", showPhase(r))
+	t.row("Requested", a.describe(r.Requested))
+	t.row("By", cmp.Or(r.User, "-"))
+	t.row("Reason", cmp.Or(r.Reason, "-"))
+	if r.Undoes != 0 {
+		t.row("Undoes", r.Undoes)
+	}
+	t.row("Spans", showSpans(r.Spans, r.SpanCount)+", in "+text.Count(r.Ranges, "range"))
+	t.row("To", a.describe(r.To))
+	if r.OnlyTag != "" {
+		t.row("Only tag", showTag(r.OnlyTag))
+	}
+	if r.Committed() {
+		t.row("Committed", a.describe(r.At))
+	}
+	t.flush()
+}

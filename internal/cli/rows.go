@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"strconv"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+// Listings can have millions of lines, so this file appends them to the output buffer without fmt or reflection.
+// As text, a line's columns are separated by tabs, which never appear inside a column.
+
+const discardedPrefix = "\tdiscarded\t"
+
+// list prints each item on a line, and returns how many there were.
+func list[T any](a *app, items iter.Seq2[T, error], appendItem func([]byte, T) []byte) (n int, err error) {
+	var line []byte
+	for item, err := range items {
+		if err != nil && n > 0 {
+			err = fmt.Errorf("the output is incomplete, and stops after %s: %w", text.Count(n, "item"), err)
+		}
+		if err != nil {
+			return n, err
+		}
+		line = append(appendItem(line[:0], item), '\n')
+		if _, err := a.stdout.Write(line); err != nil {
+			return n, err
+		}
+		n++
+	}
+	return n, nil
+}
+
+// appendKey appends a first column, which readKeys must not take for JSON.
+func appendKey(dst, key []byte) []byte {
+	if len(key) > 0 && key[0] == '{' {
+		return strconv.AppendQuote(dst, string(key))
+	}
+	return text.AppendValue(dst, key)
+}
+
+func (a *app) appendRow(dst []byte, row client.Row) []byte {
+	if a.json {
+		return append(appendTagJSON(bulk.AppendJSON(dst, row.Key, row.Value, int64(row.At)), row.Tag), '}')
+	}
+	return text.AppendValue(append(appendKey(dst, row.Key), '\t'), row.Value)
+}
+
+func (a *app) appendRowKey(dst []byte, row client.Row) []byte {
+	if a.json {
+		return append(appendAtJSON(text.AppendJSONField(append(dst, '{'), "key", row.Key), row.At), '}')
+	}
+	return appendKey(dst, row.Key)
+}
+
+func appendAtJSON(dst []byte, at client.Timestamp) []byte {
+	return append(strconv.AppendInt(append(dst, `,"at":"`...), int64(at), 10), '"')
+}
+
+func appendTagJSON(dst []byte, tag string) []byte {
+	if tag == "" {
+		return dst
+	}
+	return text.AppendJSONField(append(dst, ','), "tag", []byte(tag))
+}
+
+// appendVersionJSON appends a version's members, and closes their object.
+func appendVersionJSON(dst []byte, v client.Version) []byte {
+	dst = strconv.AppendBool(append(dst, `"exists":`...), v.Exists)
+	if v.Exists {
+		dst = text.AppendJSONField(append(dst, ','), "value", v.Value)
+	}
+	return append(appendTagJSON(appendAtJSON(dst, v.At), v.Tag), '}')
+}
+
+func appendVersionValue(dst []byte, v client.Version) []byte {
+	const absent = "(absent)"
+	switch {
+	case !v.Exists:
+		return append(dst, absent...)
+	case string(v.Value) == absent:
+		return strconv.AppendQuote(dst, absent)
+	default:
+		return text.AppendValue(dst, v.Value)
+	}
+}
+
+func showTag(tag string) string {
+	if tag == "" {
+		return "(no tag)"
+	}
+	return text.Value(tag)
+}
+
+// changeStyle says how changes are shown: as a diff's, or as a rewind's.
+type changeStyle struct{ rewind bool }
+
+func (s changeStyle) kind(c client.Change) string {
+	switch kind := c.Kind(); {
+	case s.rewind && kind == client.Changed:
+		return "restored"
+	case s.rewind && kind == client.Created:
+		return "revived"
+	default:
+		return kind.String()
+	}
+}
+
+// tag returns the tag of the newest write, which a diff ends with and a rewind starts from.
+func (s changeStyle) tag(c client.Change) string {
+	if s.rewind {
+		return c.Before.Tag
+	}
+	return c.After.Tag
+}
+
+func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
+	dst = text.AppendJSONField(append(dst, '{'), "key", c.Key)
+	dst = append(append(dst, `,"change":"`...), s.kind(c)...)
+	dst = appendVersionJSON(append(dst, `","before":{`...), c.Before)
+	dst = appendVersionJSON(append(dst, `,"after":{`...), c.After)
+	separator := `,"discarded":[{`
+	for _, v := range c.Discarded {
+		dst, separator = appendVersionJSON(append(dst, separator...), v), ",{"
+	}
+	if len(c.Discarded) > 0 {
+		dst = append(dst, ']')
+	}
+	return append(dst, '}')
+}
+
+func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeStyle) (int, error) {
+	if a.json {
+		return list(a, changes, style.appendJSON)
+	}
+	return list(a, changes, func(dst []byte, c client.Change) []byte {
+		dst = append(append(appendKey(dst, c.Key), '\t'), style.kind(c)...)
+		dst = appendVersionValue(append(dst, '\t'), c.Before)
+		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)
+		dst = append(append(dst, '\t'), showTag(style.tag(c))...)
+		for _, v := range c.Discarded {
+			dst = appendVersionValue(append(dst, "\n"+discardedPrefix...), v)
+			dst = append(append(dst, '\t'), a.showTime(v.At)...)
+			dst = append(append(dst, '\t'), showTag(v.Tag)...)
+		}
+		return dst
+	})
+}
+
+func spansJSON(spans []client.Span) []json.RawMessage {
+	all := make([]json.RawMessage, len(spans))
+	for i, s := range spans {
+		if s.IsAll() {
+			s = client.Span{}
+		}
+		object := text.AppendJSONField([]byte("{"), "start", s.Start)
+		all[i] = append(text.AppendJSONField(append(object, ','), "end", s.End), '}')
+	}
+	return all
+}

@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+const spansHelp = `SPANS is any number of --prefix, --range, --key, --keys-from and --spans-from, or --all.`
+
+// spanFlags is SPANS.
+type spanFlags struct {
+	prefixes, ranges, keys []string
+	keysFrom, spansFrom    string
+	all                    bool
+}
+
+func (s *spanFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringArrayVar(&s.prefixes, "prefix", nil, "the keys that start with `P`")
+	flags.StringArrayVar(&s.ranges, "range", nil, "the keys in `START..END`, without END; START.. goes to the last key")
+	flags.StringArrayVar(&s.keys, "key", nil, "the one key `K`")
+	fileFlag(cmd, &s.keysFrom, "keys-from", "a `file` of keys, one a line, or any listing that Ebb printed; - is standard input")
+	fileFlag(cmd, &s.spansFrom, "spans-from", "a `file` with a line for each span: prefix P, range START..END or key K")
+	flags.BoolVar(&s.all, "all", false, "every key")
+}
+
+func (s *spanFlags) some() bool {
+	return len(s.prefixes)+len(s.ranges)+len(s.keys) > 0 || s.keysFrom != "" || s.spansFrom != ""
+}
+
+// spansOrAll is spans for the commands that look at every key unless told otherwise.
+func (a *app) spansOrAll(s *spanFlags) ([]client.Span, error) {
+	s.all = s.all || !s.some()
+	return a.spans(s)
+}
+
+func (a *app) spans(s *spanFlags) ([]client.Span, error) {
+	switch {
+	case s.all && s.some():
+		return nil, usagef("--all means every key; type either --all or the spans, not both")
+	case s.all:
+		return []client.Span{client.All()}, nil
+	case !s.some():
+		return nil, usagef("say which keys: --prefix P, --range START..END, --key K or --all")
+	}
+	var spans []client.Span
+	for i, args := range [][]string{s.prefixes, s.ranges, s.keys} {
+		for _, arg := range args {
+			kind := spanKinds[i]
+			span, err := parseSpan(kind, arg, a.quoted)
+			if err != nil {
+				return nil, usagef("--%s: %w", kind, err)
+			}
+			spans = append(spans, span)
+		}
+	}
+	keys, err := a.readKeys(s.keysFrom)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		spans = append(spans, client.Key(key))
+	}
+	err = a.readLines(s.spansFrom, func(line string) error {
+		span, err := parseSpanLine(line)
+		spans = append(spans, span)
+		return err
+	})
+	if err == nil && len(spans) == 0 {
+		err = usagef("the file names no keys")
+	}
+	return spans, err
+}
+
+var spanKinds = []string{"prefix", "range", "key"}
+
+// parseSpanLine reads what showSpan shows, and a bare START..END.
+func parseSpanLine(line string) (client.Span, error) {
+	if kind, arg, _ := strings.Cut(line, " "); slices.Contains(spanKinds, kind) {
+		return parseSpan(kind, arg, true)
+	}
+	if !strings.Contains(line, "..") {
+		return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
+	}
+	return parseSpan("range", line, true)
+}
+
+// parseSpan reads a prefix, range or key. If quoted is set, double quotes are as Ebb prints them.
+func parseSpan(kind, arg string, quoted bool) (client.Span, error) {
+	if kind == "range" {
+		return parseRange(arg, quoted)
+	}
+	b, err := unquoteIf(quoted, arg)
+	switch {
+	case err != nil:
+		return client.Span{}, err
+	case len(b) == 0:
+		return client.Span{}, fmt.Errorf("the %s is empty; to mean every key, type --all", kind)
+	case kind == "key":
+		return client.Key(b), nil
+	default:
+		return client.Prefix(b), nil
+	}
+}
+
+func unquoteIf(quoted bool, s string) ([]byte, error) {
+	if !quoted {
+		return []byte(s), nil
+	}
+	if strings.TrimSpace(s) != s {
+		return nil, fmt.Errorf("%q starts or ends with a space; remove it, or put the key in double quotes", s)
+	}
+	return text.Unquote(s)
+}
+
+func parseRange(arg string, quoted bool) (span client.Span, err error) {
+	cut := strings.Index(arg, "..")
+	if start, err := strconv.QuotedPrefix(arg); quoted && err == nil && arg[0] == '"' {
+		cut = len(start)
+	} else if cut != strings.LastIndex(arg, "..") && (!quoted || !strings.HasPrefix(arg[cut:], `.."`)) {
+		return span, fmt.Errorf(`%q can be divided in more than one way; type --quoted --range '"START".."END"'`, arg)
+	}
+	if cut < 0 || !strings.HasPrefix(arg[cut:], "..") {
+		return span, fmt.Errorf("%q has no two dots; type START..END, or START.. to go to the last key", arg)
+	}
+	if span.Start, err = unquoteIf(quoted, arg[:cut]); err != nil {
+		return span, err
+	}
+	if span.End, err = unquoteIf(quoted, arg[cut+2:]); err != nil {
+		return span, err
+	}
+	switch {
+	case len(span.Start)+len(span.End) == 0:
+		return span, errors.New("both ends are empty; to mean every key, type --all")
+	case len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0:
+		return span, fmt.Errorf("%q holds no key, since END is left out and must sort after START, byte by byte", arg)
+	}
+	return span, nil
+}
+
+// spanWords returns the shortest way to name a span: its kind, and its argument as Ebb prints it.
+func spanWords(s client.Span) (kind, arg string) {
+	switch {
+	case s.IsAll() || len(s.Start)+len(s.End) == 0:
+		return "all", ""
+	case len(s.Start) > 0 && bytes.Equal(s.End, client.Key(s.Start).End):
+		return "key", text.Value(s.Start)
+	case len(s.Start) > 0 && bytes.Equal(s.End, client.Prefix(s.Start).End):
+		return "prefix", text.Value(s.Start)
+	default:
+		return "range", showBound(s.Start) + ".." + showBound(s.End)
+	}
+}
+
+func showBound(key []byte) string {
+	switch {
+	case len(key) == 0:
+		return ""
+	case key[0] == '.' || key[len(key)-1] == '.' || bytes.Contains(key, []byte("..")):
+		return strconv.Quote(string(key))
+	default:
+		return text.Value(key)
+	}
+}
+
+func showSpan(s client.Span) string {
+	kind, arg := spanWords(s)
+	if kind == "all" {
+		return "all keys"
+	}
+	return kind + " " + arg
+}
+
+// showSpans names the first few of total spans.
+func showSpans(spans []client.Span, total int) string {
+	var shown []string
+	for _, s := range spans[:min(len(spans), 3)] {
+		shown = append(shown, showSpan(s))
+	}
+	if total > len(shown) {
+		return fmt.Sprintf("%s and %s more", strings.Join(shown, ", "), text.Number(total-len(shown)))
+	}
+	return strings.Join(shown, ", ")
+}
+
+// spanArgs returns the flags that name spans on a command line.
+func spanArgs(spans []client.Span) []string {
+	var args []string
+	for _, s := range spans {
+		kind, arg := spanWords(s)
+		if args = append(args, "--"+kind); arg != "" {
+			args = append(args, arg)
+		}
+	}
+	if slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, `"`) }) {
+		args = append(args, "--quoted")
+	}
+	return args
+}

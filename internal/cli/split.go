@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupCluster, splitCommand) }
+
+func splitCommand(a *app) *cobra.Command {
+	var from string
+	cmd := &cobra.Command{
+		Use:   "split KEY...",
+		Short: "Start a new range at a key",
+		Long:  "Start a new range at each key, unless one starts there. Ranges also split by themselves, and never merge.",
+		Example: `  ebb split invoice/
+  ebb split --keys-from tenants.txt`,
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			keys, err := a.keysAndFile(args, from)
+			if err != nil {
+				return err
+			}
+			if len(keys) == 0 {
+				return usagef("say where to split, as in ebb split invoice/")
+			}
+			for _, key := range keys {
+				if err := a.client.Split(ctx, key); err != nil {
+					return fmt.Errorf("splitting at %s: %w", text.Short(key, 100), err)
+				}
+			}
+			if a.json {
+				return a.printJSON(object{"count": len(keys)})
+			}
+			a.printf("Split at %s.", text.Count(len(keys), "key"))
+			return nil
+		}),
+	}
+	fileFlag(cmd, &from, "keys-from", "a `file` of keys, one a line")
+	return cmd
+}

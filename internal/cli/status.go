@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/when"
+)
+
+func init() { register(groupCluster, statusCommand) }
+
+// Whatever the size of the cluster, status fits on a screen or two.
+const (
+	shownProblems = 5 // of each kind
+	shownNodes    = 12
+)
+
+func statusCommand(a *app) *cobra.Command {
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show what is wrong with the cluster, then its size and its window",
+		Example: `  ebb status
+  ebb status --check --json || page-someone`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			status, err := a.client.Status(ctx)
+			if err != nil {
+				return a.withoutStatus(ctx, err)
+			}
+			if err = a.printStatus(status); err == nil && check && len(status.Problems) > 0 {
+				err = errors.New(text.Count(len(status.Problems), "problem"))
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
+	return cmd
+}
+
+func statusJSON(s client.Status) object {
+	problems, nodes := []object{}, []object{}
+	for _, p := range s.Problems {
+		problems = append(problems, object{"kind": p.Kind, "message": p.Message, "range": p.Range, "node": p.Node})
+	}
+	for _, n := range s.Nodes {
+		nodes = append(nodes, nodeJSON(n))
+	}
+	return addSettings(object{
+		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
+		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated,
+	}, s.Policy.Settings)
+}
+
+func (a *app) printStatus(s client.Status) error {
+	if a.json {
+		return a.printJSON(statusJSON(s))
+	}
+	a.setClock(s.Now)
+	a.printProblems(s.Problems)
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return isGone(n.Node) })
+	all := totalOf(s.Nodes)
+	t := a.table()
+	t.row("Nodes", fmt.Sprintf("%s of %s up", text.Number(all.live), text.Number(len(s.Nodes))))
+	t.row("Ranges", fmt.Sprintf("%s (%s unavailable, %s under-replicated)", text.Number(s.Ranges), text.Number(s.Unavailable), text.Number(s.UnderReplicated)))
+	t.row("Load", fmt.Sprintf("%s ops/s, %s on disk", text.Number(all.load), text.Bytes(all.disk)))
+	t.row("History", fmt.Sprintf("retention %s, readable from %s", when.Duration(s.Policy.Retention), a.describe(s.Earliest)))
+	if pins := s.Policy.Pins; len(pins) > 0 {
+		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
+		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(oldest.At)))
+	}
+	t.row("Closed lag", showLag(all.laggard))
+	if all.markers > 0 {
+		t.row("Settling", text.Count(all.markers, "rewind marker"))
+	}
+	t.flush()
+	a.printf("")
+	if len(s.Nodes) <= shownNodes {
+		return a.printNodes(s.Nodes)
+	}
+	a.printZones(s.Nodes)
+	return nil
+}
+
+func showLag(n client.NodeStatus) string {
+	s := when.Rough(n.ClosedLag) + " at worst"
+	if n.ClosedLagRange != 0 {
+		s += fmt.Sprintf(", in range %d on node %d", n.ClosedLagRange, n.ID)
+	}
+	if n.ClosedLagCause != "" {
+		s += ": " + n.ClosedLagCause
+	}
+	return s
+}
+
+// printProblems keeps the order given, which is worst first.
+func (a *app) printProblems(problems []client.Problem) {
+	if len(problems) == 0 {
+		a.printf("Healthy.\n")
+		return
+	}
+	total, seen := map[string]int{}, map[string]int{}
+	for _, p := range problems {
+		total[p.Kind]++
+	}
+	a.printf("PROBLEMS")
+	t := a.table()
+	for _, p := range problems {
+		label := "  " + strings.ReplaceAll(p.Kind, "_", " ")
+		if seen[p.Kind]++; seen[p.Kind] <= shownProblems {
+			t.row(label, p.Message)
+		} else if seen[p.Kind] == shownProblems+1 {
+			t.row(label, fmt.Sprintf("and %s more, which --json lists", text.Number(total[p.Kind]-shownProblems)))
+		}
+	}
+	t.flush()
+	a.printf("")
+}
+
+// nodeTotals sums the live ones among some nodes.
+type nodeTotals struct {
+	live, load, markers int
+	disk                uint64
+	replicas, leaders   []int
+	free                []uint64
+	laggard             client.NodeStatus
+}
+
+func totalOf(nodes []client.NodeStatus) (t nodeTotals) {
+	for _, n := range nodes {
+		if !n.Live {
+			continue
+		}
+		t.live, t.load, t.markers, t.disk = t.live+1, t.load+n.Load, t.markers+n.Markers, t.disk+n.DiskBytes
+		t.replicas, t.leaders, t.free = append(t.replicas, n.Replicas), append(t.leaders, n.Leaders), append(t.free, n.DiskFree)
+		if n.ClosedLag > t.laggard.ClosedLag {
+			t.laggard = n
+		}
+	}
+	return t
+}
+
+func (a *app) printZones(nodes []client.NodeStatus) {
+	zones := map[string][]client.NodeStatus{}
+	for _, n := range nodes {
+		zones[n.Zone] = append(zones[n.Zone], n)
+	}
+	spread := func(counts []int) string { return fmt.Sprintf("%d-%d", slices.Min(counts), slices.Max(counts)) }
+	t := a.table("ZONE", "NODES UP", "REPLICAS A NODE", "LEADERS A NODE", "DISK", "LEAST FREE", "OPS/S")
+	for _, name := range slices.Sorted(maps.Keys(zones))[:min(len(zones), shownNodes)] {
+		z := totalOf(zones[name])
+		row := []any{cmp.Or(name, "-"), fmt.Sprintf("%d of %d", z.live, len(zones[name])), "-", "-", "-", "-", "-"}
+		if z.live > 0 {
+			row = append(row[:2], spread(z.replicas), spread(z.leaders), text.Bytes(z.disk), text.Bytes(slices.Min(z.free)), text.Number(z.load))
+		}
+		t.row(row...)
+	}
+	t.flush()
+	a.printf("`ebb nodes` lists all %s in %s.", text.Count(len(nodes), "node"), text.Count(len(zones), "zone"))
+}
+
+// withoutStatus adds the nodes that do not answer to the error of a failed Status.
+// Status comes from the meta range, so it fails just when it is most wanted.
+func (a *app) withoutStatus(ctx context.Context, cause error) error {
+	if !errors.Is(cause, client.ErrUnavailable) {
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(a.timeout, 3*time.Second))
+	defer cancel()
+	nodes, err := a.client.Nodes(ctx)
+	if err != nil {
+		return cause
+	}
+	nodes = slices.DeleteFunc(nodes, isGone)
+	silent := make([]string, len(nodes))
+	var g errgroup.Group
+	for i, n := range nodes {
+		g.Go(func() error {
+			if who, err := a.client.Hello(ctx, n.Address); err != nil || who.Node.ID != n.ID {
+				silent[i] = fmt.Sprintf("node %d at %s", n.ID, n.Address)
+			}
+			return nil
+		})
+	}
+	_ = g.Wait()
+	silent = slices.DeleteFunc(silent, func(s string) bool { return s == "" })
+	return fmt.Errorf("%w\nThe cluster's records cannot be read. Ranges that have a majority keep serving.\n%d of %s do not answer:\n  %s",
+		cause, len(silent), text.Count(len(nodes), "node"), strings.Join(silent[:min(len(silent), 2*shownNodes)], "\n  "))
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+const (
+	shownTags    = 12
+	shownSamples = 5
+	sampleBytes  = 32
+)
+
+type namedCount struct {
+	name string
+	n    uint64
+}
+
+func (s changeStyle) counts(c client.Counts) []namedCount {
+	if s.rewind {
+		return []namedCount{{"restored", c.Changed}, {"deleted", c.Deleted}, {"revived", c.Created}, {"conflicts", c.Conflicts}, {"discarded", c.Discarded}}
+	}
+	return []namedCount{{"changed", c.Changed}, {"created", c.Created}, {"deleted", c.Deleted}}
+}
+
+// addSummary adds a summary's members to o, and returns it.
+func (s changeStyle) addSummary(o object, summary client.Summary) object {
+	add := func(o object, counts client.Counts) object {
+		for _, c := range s.counts(counts) {
+			o[c.name] = c.n
+		}
+		return o
+	}
+	tags, samples := []object{}, []json.RawMessage{}
+	for _, t := range summary.Tags {
+		tags = append(tags, add(object{"tag": t.Tag, "first_write": t.FirstWrite, "last_write": t.LastWrite}, t.Counts))
+	}
+	for _, c := range summary.Samples {
+		samples = append(samples, s.appendJSON(nil, c))
+	}
+	o["tags"], o["samples"] = tags, samples
+	return add(o, summary.Total)
+}
+
+func (a *app) printSummary(summary client.Summary, style changeStyle) {
+	a.printTags(summary, style)
+	a.printSamples(summary.Samples, style)
+}
+
+func (a *app) printTags(summary client.Summary, style changeStyle) {
+	if len(summary.Tags) == 0 {
+		return
+	}
+	header := []any{"TAG"}
+	for _, c := range style.counts(summary.Total) {
+		header = append(header, strings.ToUpper(c.name))
+	}
+	a.printf("")
+	t := a.table(append(header, "LAST WRITE")...)
+	row := func(label string, counts client.Counts) {
+		cells := []any{label}
+		for _, c := range style.counts(counts) {
+			cells = append(cells, text.Number(c.n))
+		}
+		t.row(append(cells, a.showTime(counts.LastWrite))...)
+	}
+	weight := func(c client.TagCounts) uint64 { return c.Keys() + c.Conflicts + c.Discarded }
+	tags := slices.SortedStableFunc(slices.Values(summary.Tags), func(x, y client.TagCounts) int { return cmp.Compare(weight(y), weight(x)) })
+	for _, tag := range tags[:min(len(tags), shownTags)] {
+		row(showTag(tag.Tag), tag.Counts)
+	}
+	if len(tags) > 1 {
+		row(fmt.Sprintf("(all %s tags)", text.Number(len(tags))), summary.Total)
+	}
+	t.flush()
+}
+
+func (a *app) printSamples(samples []client.Change, style changeStyle) {
+	if len(samples) == 0 {
+		return
+	}
+	a.printf("\nFor example:")
+	t := a.table()
+	for _, c := range samples[:min(len(samples), shownSamples)] {
+		before, after := showDifference(c.Before, c.After)
+		if c.Conflict {
+			t.row("  "+text.Short(c.Key, 60), style.kind(c), "stays "+before)
+		} else {
+			t.row("  "+text.Short(c.Key, 60), style.kind(c), before+" -> "+after)
+		}
+	}
+	t.flush()
+}
+
+// showDifference shortens two values to where they start to differ, since long documents mostly begin alike.
+func showDifference(before, after client.Version) (string, string) {
+	same := 0
+	for same < min(len(before.Value), len(after.Value)) && before.Value[same] == after.Value[same] {
+		same++
+	}
+	skip := 0
+	if same > sampleBytes*3/4 && same < max(len(before.Value), len(after.Value)) {
+		for skip = same - sampleBytes/2; skip > 0 && before.Value[skip]&0xc0 == 0x80; { // not inside a character
+			skip--
+		}
+	}
+	show := func(v client.Version) string {
+		switch {
+		case !v.Exists:
+			return "(absent)"
+		case skip > 0:
+			return "…" + text.Short(v.Value[skip:], sampleBytes)
+		default:
+			return text.Short(v.Value, sampleBytes)
+		}
+	}
+	return show(before), show(after)
+}
+
+// showEffect says in a few words what a rewind does.
+func showEffect(c client.Counts) string {
+	return fmt.Sprintf("%s (%s restored, %s deleted, %s revived)",
+		text.Count(c.Keys(), "key"), text.Number(c.Changed), text.Number(c.Deleted), text.Number(c.Created))
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+func init() { register(groupRecover, undoCommand) }
+
+func undoCommand(a *app) *cobra.Command {
+	var f planFlags
+	cmd := &cobra.Command{
+		Use:   "undo ID",
+		Short: "Put back what a rewind changed",
+		Long: `Put back what a rewind changed. Keys written since are kept, and listed as conflicts.
+An undo is itself a rewind, with an id of its own, so it can be undone too.
+A rewind can be undone for as long as the retention window reaches back to it.`,
+		Example: `  ebb rewinds
+  ebb undo 12 --dry-run
+  ebb undo 12 --reason "wrong prefix"`,
+		Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			id, err := parseRewindID(args[0])
+			if err != nil {
+				return err
+			}
+			if err := f.check(a); err != nil {
+				return err
+			}
+			if _, err := a.syncClock(ctx); err != nil {
+				return err
+			}
+			return a.rewind(ctx, client.RewindPlan{Undo: id}, f)
+		}),
+	}
+	f.add(cmd)
+	return cmd
+}
