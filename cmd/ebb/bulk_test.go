@@ -1,0 +1,107 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/bulk"
+)
+
+// writeRows writes an export of n rows in scattered order, with 32-byte keys and 256-byte values.
+// A tenth of the keys and half of the values are binary.
+func (s *shell) writeRows(name string, n int) {
+	s.t.Helper()
+	f, err := os.Create(filepath.Join(s.dir, name))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer f.Close()
+	w := bulk.NewWriter(f, bulk.FormatOf(name), 1)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 256)
+	for i := range n {
+		key := fmt.Appendf(nil, "invoice/%02d/%021d", random.Uint64()%100, i)
+		if i%10 == 0 {
+			key = append(key[:28], 0xff, byte(i>>16), byte(i>>8), byte(i))
+		}
+		_, _ = random.Read(value)
+		for j := 0; i%2 == 0 && j < len(value); j++ {
+			value[j] = ' ' + value[j]%95
+		}
+		_ = w.Write(key, value, 1)
+	}
+	if err := w.Finish(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// holds checks that the cluster has exactly the rows of an export, by their number and checksum.
+func (s *shell) holds(name string) {
+	s.t.Helper()
+	const seal = "tail -1 | grep -o 'end: .*checksum [0-9a-f]*'"
+	s.run("ebb export --all | %s", seal).prints(s.run("<%s %s", name, seal).stdout)
+}
+
+func TestImportAndExport(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "invoice/30", "invoice/60")
+	s.writeRows("in.jsonl", 5000)
+	imported := s.run("ebb import in.jsonl").says("5,000 rows")
+	s.holds("in.jsonl")
+	full := s.now()
+	s.run("%s --yes", imported.suggested("ebb rewind"))
+	s.run("ebb scan --all --count").prints("0\n")
+
+	s.run("ebb export --prefix invoice/ --as-of %s -o out.csv --json", full).has("count", "5000").has("at", full)
+	s.exits(2, "head -n 4000 out.csv > cut.csv; ebb import cut.csv").says("cut off", "Nothing was written")
+	s.exits(2, "sed '3000s/^[^,]*,[^,]*,[^,]*/,,/' out.csv | ebb import").says("line 3000", "Nothing was written")
+	s.run("ebb scan --all --count").prints("0\n")
+	s.run("cat out.csv | ebb import --tag again --json").has("count", "5000").has("tag", "again")
+	s.holds("in.jsonl")
+
+	s.write("sheet.csv", "\ufeffID;Name;Total\r\nk;Ada;1,5\r\nk;Ada;=2\r\n")
+	s.run("ebb import sheet.csv --key-column id --value-column total").says(`leaving out the column "name"`)
+	s.run("ebb get k").prints("=2\n")
+	s.run("ebb export --key k --format csv").says("\nk,'=2,")
+}
+
+func TestFailedImportSaysWhatItWrote(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put big/0 old")
+	var file strings.Builder
+	for i := range 40 {
+		fmt.Fprintf(&file, `{"key":"big/%d","value":%q}`+"\n", i, strings.Repeat("v", 1<<20))
+	}
+	s.write("in.jsonl", file.String()+"oops\n")
+	failed := s.exits(2, "cat in.jsonl | ebb import --timeout 1m").says("line 41", "The 32 rows up to line 32 were written")
+	s.run("ebb scan --all --count").prints("32\n")
+	s.run("%s --yes", failed.suggested("ebb rewind"))
+	s.run("ebb scan --all").prints("big/0\told\n")
+}
+
+// BenchmarkRoundTrip imports three million keys into a new three-node cluster, exports them, and
+// checks that they are the same. Run it with -benchtime 1x.
+func BenchmarkRoundTrip(b *testing.B) {
+	const rows = 3_000_000
+	for _, name := range []string{"rows.jsonl", "rows.csv"} {
+		b.Run(name, func(b *testing.B) {
+			s, _ := startCluster(b)
+			s.writeRows(name, rows)
+			measure := func(unit, line string) {
+				start := time.Now()
+				s.run("%s", line)
+				b.ReportMetric(rows/time.Since(start).Seconds(), unit)
+			}
+			measure("imported/s", "ebb import "+name)
+			measure("exported/s", "ebb export --all -o out-"+name)
+			measure("scanned/s", "ebb scan --all --json > /dev/null")
+			s.run("ebb import --dry-run out-%s", name).says("3,000,000 rows")
+			s.holds(name)
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/devcluster/devtest"
+)
+
+func TestRunningACluster(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{Nodes: 4})
+	s := newShell(t, cluster.Endpoints()...)
+	s.exits(1, "ebb init").says("already")
+	s.run("ebb split m; ebb split m t")
+	s.eventually("test $(ebb ranges --json | wc -l) = 3")
+	s.run("ebb ranges --key a --key z --json").has("span.start", " t")
+	s.eventually("ebb status --check")
+	s.run("ebb status").says("Healthy", "4 of 4 up", "retention 24h")
+
+	s.run("ebb retention 3d --json").has("retention", "72h")
+	s.onTerminal("ebb retention 1h").answer("for good?", "n\n").exits(1)
+	s.run("ebb settings --range-size 64MiB").says("72h", "64 MiB")
+	at := s.now()
+	s.run("ebb pin add hold --prefix a --at %s --for 1h", at)
+	s.run("ebb pin --json").has("name", "hold").has("at", at).has("spans.0.end", "b")
+	s.run("ebb pin release hold")
+	s.exits(3, "ebb pin release hold")
+
+	last := cluster.Endpoints()[3]
+	s.exits(3, "ebb nodes drain 99")
+	s.exits(2, "ebb nodes lost %s", last).says("--yes")
+	s.run("ebb nodes drain %s --wait", last).says("is draining")
+	s.run("ebb nodes --json | grep %s", last).has("leaders", "0").has("state", "draining")
+	s.run("ebb nodes resume %s", last).says("is active")
+	cluster.Kill(3)
+	s.eventually("ebb nodes | grep DOWN")
+	if out := s.exits(1, "ebb status --check").says(last).stdout; !strings.HasPrefix(out, "PROBLEMS") {
+		t.Errorf("status starts with %q", out)
+	}
+	s.run("ebb nodes lost %s --yes", last)
+	s.eventually("ebb status --check")
+	s.run("ebb nodes decommission 1").says("is decommissioning")
+}
+
+// nodeIndex maps the ids of a cluster's nodes to their numbers in it.
+func nodeIndex(s *shell, cluster *devcluster.Cluster) map[string]int {
+	nodes := s.run("ebb nodes --json")
+	index := map[string]int{}
+	for i, address := range strings.Fields(nodes.field("address")) {
+		index[strings.Fields(nodes.field("id"))[i]] = slices.Index(cluster.Endpoints(), address)
+	}
+	return index
+}
+
+// Five nodes keep the meta range up while two of one range's three replicas are stopped.
+func TestRangeWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{Nodes: 5, SplitKeys: [][]byte{[]byte("m")}})
+	s := newShell(t, cluster.Endpoints()...)
+	s.run("ebb txn put a old put z old")
+	before := s.now()
+	s.run("ebb txn put a new put z new; ebb export --all -o kept.jsonl")
+	var stopped struct{ ID, Voters json.RawMessage }
+	if err := json.Unmarshal([]byte(s.run("ebb ranges --key z --json").stdout), &stopped); err != nil {
+		t.Fatal(err)
+	}
+	voters, index := strings.Split(strings.Trim(string(stopped.Voters), "[]"), ","), nodeIndex(s, cluster)
+	cluster.Kill(index[voters[0]])
+	cluster.Kill(index[voters[1]])
+	s.eventually("ebb status | grep 'range unavailable'")
+
+	s.exits(5, "ebb scan --all --as-of -0s --timeout 1s")
+	s.exits(5, "ebb export --all --timeout 1s -o kept.jsonl")
+	s.run("ls; ebb import --dry-run --json kept.jsonl").prints("kept.jsonl\n" + `{"count":2,"dry_run":true}` + "\n")
+
+	waiting := s.onTerminal("ebb rewind --key z --to %s --yes --no-preview --timeout 1m", before).
+		answer(fmt.Sprintf("waiting for range %s", stopped.ID), "\x03").exits(7).says("rewind 1 carries on")
+	s.run("ebb rewinds --json").has("phase", "arming")
+	s.run("%s", waiting.suggested("ebb rewinds cancel")).says("changed nothing")
+	s.exits(1, "ebb rewinds 1 --wait")
+	for _, id := range voters[:2] {
+		if err := cluster.Restart(index[id]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.run("ebb scan --all --timeout 1m").prints("a\tnew\nz\tnew\n")
+}
+
+func TestStatusWithoutTheMetaRange(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	s.run("ebb status")
+	cluster.Kill(1)
+	cluster.Kill(2)
+	s.exits(5, "ebb status --timeout 2s").says("2 of 3 nodes do not answer", cluster.Endpoints()[1], cluster.Endpoints()[2])
+}
