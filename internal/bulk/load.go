@@ -22,10 +22,21 @@ const (
 	maxInFlight = 128
 )
 
-// Store is what a Loader needs of a client.
-type Store interface {
+// store is what a Loader needs of a cluster.
+type store interface {
 	Locate(ctx context.Context, key []byte) (client.Span, error)
-	Txn(ctx context.Context, txn client.Txn) (client.TxnResult, error)
+	put(ctx context.Context, rows []Row) (client.Timestamp, error)
+}
+
+type cluster struct{ *client.Client }
+
+func (c cluster) put(ctx context.Context, rows []Row) (client.Timestamp, error) {
+	writes := make([]client.Write, len(rows))
+	for i, row := range rows {
+		writes[i] = client.Put(row.Key, row.Value)
+	}
+	result, err := c.Txn(ctx, client.Txn{Then: writes})
+	return result.At, err
 }
 
 // Loader writes rows in waves. A wave is sorted, so that each transaction stays in one range and
@@ -33,7 +44,6 @@ type Store interface {
 // so its transactions can run in any order. The next wave is read meanwhile but starts only afterwards,
 // so the last row of a key in the file always wins.
 type Loader struct {
-	Store Store
 	// Rows counts the rows done, with those that a later row replaced. It may be read during Load.
 	Rows atomic.Int64
 
@@ -42,8 +52,12 @@ type Loader struct {
 	First, Last []byte           // the lowest and highest key tried
 	At          client.Timestamp // of the last commit
 
-	waveBytes int // 0 but in tests
+	store     store
+	waveBytes int
 }
+
+// NewLoader returns a Loader that writes through c, with its tag.
+func NewLoader(c *client.Client) *Loader { return &Loader{store: cluster{c}, waveBytes: waveBytes} }
 
 // Load writes all the rows, or stops at the first failure.
 func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
@@ -52,7 +66,7 @@ func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	waves := make(chan wave)
 	go func() { // not waited for, since nothing can interrupt a read of standard input
 		defer close(waves)
-		for w := range gather(rows, cmp.Or(l.waveBytes, waveBytes)) {
+		for w := range gather(rows, l.waveBytes) {
 			select {
 			case waves <- w:
 			case <-ctx.Done():
@@ -119,10 +133,10 @@ func newWave(rows []Row) wave {
 }
 
 type batch struct {
-	writes []client.Write
-	size   int
-	turn   int // how many batches of the wave go to the same range before it
-	at     client.Timestamp
+	rows []Row
+	size int
+	turn int // how many batches of the wave go to the same range before it
+	at   client.Timestamp
 }
 
 // divide cuts a wave at range boundaries, and orders the batches so that ranges take turns.
@@ -133,7 +147,7 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 	for i, row := range rows {
 		if i == 0 || !bounds.Contains(row.Key) {
 			var err error
-			if bounds, err = l.Store.Locate(ctx, row.Key); err != nil {
+			if bounds, err = l.store.Locate(ctx, row.Key); err != nil {
 				return nil, err
 			}
 			b = &batch{}
@@ -143,7 +157,7 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 		if b.size == 0 {
 			batches = append(batches, b)
 		}
-		b.writes = append(b.writes, client.Put(row.Key, row.Value))
+		b.rows = rows[i-len(b.rows) : i+1]
 		b.size += row.size()
 	}
 	slices.SortStableFunc(batches, func(a, b *batch) int { return a.turn - b.turn })
@@ -172,10 +186,10 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 		}
 		g.Go(func() error {
 			defer flight.Release(weight)
-			result, err := l.Store.Txn(context.WithoutCancel(ctx), client.Txn{Then: b.writes})
+			at, err := l.store.put(context.WithoutCancel(ctx), b.rows)
 			if err == nil {
-				b.at = result.At
-				l.Rows.Add(int64(len(b.writes)))
+				b.at = at
+				l.Rows.Add(int64(len(b.rows)))
 			}
 			return err
 		})

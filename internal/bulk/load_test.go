@@ -28,21 +28,21 @@ func (s *slowStore) Locate(_ context.Context, key []byte) (client.Span, error) {
 	return client.Prefix(key[:1]), nil
 }
 
-func (s *slowStore) Txn(_ context.Context, txn client.Txn) (client.TxnResult, error) {
+func (s *slowStore) put(_ context.Context, rows []Row) (client.Timestamp, error) {
 	time.Sleep(rand.N(2 * time.Millisecond))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	writes := map[string]string{}
-	for _, w := range txn.Then {
-		if _, twice := writes[string(w.Key)]; twice || w.Key[0] != txn.Then[0].Key[0] {
-			return client.TxnResult{}, fmt.Errorf("%s is repeated, or in another range", w.Key)
+	for _, w := range rows {
+		if _, twice := writes[string(w.Key)]; twice || w.Key[0] != rows[0].Key[0] {
+			return 0, fmt.Errorf("%s is repeated, or in another range", w.Key)
 		}
 		if writes[string(w.Key)] = string(w.Value); string(w.Value) == s.failAt {
-			return client.TxnResult{}, errRefused
+			return 0, errRefused
 		}
 	}
 	maps.Copy(s.data, writes)
-	return client.TxnResult{Succeeded: true, At: 1}, nil
+	return 1, nil
 }
 
 // numbered returns a file whose values are their line numbers.
@@ -61,7 +61,7 @@ func TestLastRowWins(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	file, want := numbered(5000, func(int) string { return fmt.Sprintf("%c%d", 'a'+random.IntN(8), random.IntN(20)) })
 	store := &slowStore{data: map[string]string{}}
-	l := Loader{Store: store, waveBytes: 5000}
+	l := Loader{store: store, waveBytes: 5000}
 	if err := l.Load(t.Context(), Read(strings.NewReader(file), ReadOptions{})); err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +74,7 @@ func TestFailureBoundsWhatWasWritten(t *testing.T) {
 	file, want := numbered(1000, func(line int) string { return fmt.Sprintf("%c%d", 'a'+line%8, line) })
 	for name, c := range map[string]struct{ file, failAt string }{"refused": {file, "700"}, "bad row": {file + "{", ""}} {
 		store := &slowStore{data: map[string]string{}, failAt: c.failAt}
-		l := Loader{Store: store, waveBytes: 5000}
+		l := Loader{store: store, waveBytes: 5000}
 		if err := l.Load(t.Context(), Read(strings.NewReader(c.file), ReadOptions{})); err == nil || l.Done < 600 {
 			t.Fatalf("%s: %v after line %d", name, err, l.Done)
 		}

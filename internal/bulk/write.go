@@ -77,7 +77,7 @@ const textMark = '\''
 // where spreadsheets in much of Europe start a new cell, so such text goes in base64. So do line
 // breaks, which no CSV reader returns exactly and which would make a row longer than a line.
 func cells(b []byte) (plain, binary string) {
-	safe := utf8.Valid(b) && !bytes.ContainsFunc(b, func(r rune) bool { return (r < ' ' || r > '~') && !strconv.IsPrint(r) })
+	safe := text.Printable(b)
 	for rest := b; safe && len(rest) > 0; {
 		_, rest, _ = bytes.Cut(rest, []byte(";"))
 		safe = !startsFormula(rest)

@@ -122,8 +122,8 @@ func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activit
 // bucketWidth returns the narrowest round width that divides span into at most n buckets.
 func bucketWidth(span time.Duration, n int) time.Duration {
 	for _, unit := range []time.Duration{10 * time.Millisecond, time.Second, time.Minute} {
-		for _, multiple := range []time.Duration{1, 2, 5, 10, 20, 30} {
-			if width := unit * multiple; width*time.Duration(n) >= span {
+		for _, multiple := range []int{1, 2, 5, 10, 20, 30} {
+			if width := unit * time.Duration(multiple); width*time.Duration(n) >= span {
 				return width
 			}
 		}

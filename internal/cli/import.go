@@ -146,7 +146,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 		return err
 	}
 	tag := cmp.Or(a.tag, os.Getenv("EBB_TAG"), "import:"+before.String())
-	loader := bulk.Loader{Store: a.client.WithTag(tag)}
+	loader := bulk.NewLoader(a.client.WithTag(tag))
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		done := loader.Rows.Load()
 		if total == 0 {
@@ -164,7 +164,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 		"--only-tag", tag, "--to", before.String())...)
 	switch rows := loader.Rows.Load(); {
 	case err != nil:
-		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), &loader, rewind)
+		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewind)
 	case a.json:
 		return a.printJSON(object{"count": rows, "tag": tag, "before": before, "at": cmp.Or(loader.At, before), "rewind": rewind})
 	case rows == 0:
@@ -182,10 +182,10 @@ func importFailure(err error, l *bulk.Loader, rewind string) error {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
 	var written string
-	switch {
-	case l.Done == l.Tried:
+	switch l.Done {
+	case l.Tried:
 		written = fmt.Sprintf("The %s up to line %d were written, and no others.", text.Count(l.Rows.Load(), "row"), l.Done)
-	case l.Done == 0:
+	case 0:
 		written = fmt.Sprintf("Some rows up to line %d may have been written, and no others.", l.Tried)
 	default:
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)

@@ -130,6 +130,9 @@ func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
 	if len(c.Discarded) > 0 {
 		dst = append(dst, ']')
 	}
+	if c.Omitted > 0 {
+		dst = fmt.Appendf(dst, `,"omitted":%d`, c.Omitted)
+	}
 	return append(dst, '}')
 }
 
@@ -146,6 +149,9 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 			dst = appendVersionValue(append(dst, "\n"+discardedPrefix...), v)
 			dst = append(append(dst, '\t'), a.showTime(v.At)...)
 			dst = append(append(dst, '\t'), showTag(v.Tag)...)
+		}
+		if c.Omitted > 0 {
+			dst = fmt.Appendf(dst, "\n%s(%d older, which ebb history lists)", discardedPrefix, c.Omitted)
 		}
 		return dst
 	})

@@ -34,9 +34,11 @@ func Short(b []byte, limit int) string {
 }
 
 func plain(b []byte) bool {
-	if len(b) == 0 || b[0] == '"' || b[0] == ' ' || b[len(b)-1] == ' ' {
-		return false
-	}
+	return len(b) > 0 && b[0] != '"' && b[0] != ' ' && b[len(b)-1] != ' ' && Printable(b)
+}
+
+// Printable reports whether b is UTF-8 with only visible characters and plain spaces.
+func Printable(b []byte) bool {
 	for i := 0; i < len(b); {
 		if c := b[i]; c >= ' ' && c <= '~' {
 			i++
