@@ -68,7 +68,7 @@ var rules = map[reflect.Type]rule{
 func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) error {
 	rule, ok := rules[reflect.TypeOf(req.Op)]
 	if !ok || req.Meta {
-		return nodesOnly(u, req)
+		return ErrNotANode
 	}
 	if err := rule.check(u, req); err != nil {
 		return err
@@ -97,9 +97,10 @@ func admin(u *User, _ *pb.Request) error { return u.Need(pb.Grant_ADMIN, everyth
 
 var everything = keys.All()
 
-func nodesOnly(*User, *pb.Request) error {
-	return pb.Errorf(pb.Code_DENIED, "only a node may make this request")
-}
+// ErrNotANode refuses a user what only nodes may do.
+var ErrNotANode = pb.Errorf(pb.Code_DENIED, "only a node may make this request")
+
+func nodesOnly(*User, *pb.Request) error { return ErrNotANode }
 
 // rightAt returns the right that reading as of a timestamp needs.
 func (u *User) rightAt(at int64, req *pb.Request) pb.Grant_Right {

@@ -19,8 +19,8 @@ import (
 
 const (
 	// greetTimeout is how long a new connection has to finish TLS and show its protocol.
-	greetTimeout = 10 * time.Second
-	maxConnections   = 8192
+	greetTimeout   = 10 * time.Second
+	maxConnections = 8192
 
 	tlsHandshakeRecord = 0x16
 	http2Preface       = "PRI"

@@ -37,7 +37,7 @@ func (a audience) admit(session auth.Session, login error) error {
 	case err != nil:
 		return err
 	case a == nodes && !session.IsNode():
-		return pb.Errorf(pb.Code_DENIED, "only a node may make this request")
+		return auth.ErrNotANode
 	case a == administrators:
 		return user.Need(pb.Grant_ADMIN, keys.All())
 	}

@@ -42,8 +42,10 @@ func (f *front) newWebServer() *http.Server {
 		mux.Handle(route.pattern, f.admitWeb(route))
 	}
 	return &http.Server{
-		Handler:           http.NewCrossOriginProtection().Handler(mux),
-		ConnContext:       func(ctx context.Context, conn net.Conn) context.Context { return context.WithValue(ctx, connKey{}, conn) },
+		Handler: http.NewCrossOriginProtection().Handler(mux),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		ReadHeaderTimeout: greetTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
