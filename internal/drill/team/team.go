@@ -87,7 +87,10 @@ func (t *Team) convene(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.Meet(ctx), t.sweep(ctx))
+	if err := retry(ctx, func() (bool, error) { return true, t.sweep(ctx) }); err != nil {
+		return err
+	}
+	return t.Meet(ctx)
 }
 
 // sweep deletes the keys of earlier runs.
