@@ -1,0 +1,105 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	nodes        = 3
+	coresPerNode = 2
+	maxCores     = 1024
+)
+
+// claimCores moves this process off the cores in list, and divides those among the nodes.
+func claimCores(list string) (nodeCores []string, err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var all []string
+	for core := range maxCores {
+		if allowed.IsSet(core) {
+			all = append(all, strconv.Itoa(core))
+		}
+	}
+	servers := all[:min(len(all), nodes*coresPerNode)]
+	if list != "" {
+		if servers, err = parseCores(list); err != nil {
+			return nil, err
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(all), func(core string) bool { return slices.Contains(servers, core) })
+	if len(servers) != nodes*coresPerNode || len(rest) != len(all)-len(servers) || len(rest) < 2 {
+		return nil, fmt.Errorf("the nodes need six different cores, and the generator two more, out of %s", strings.Join(all, ","))
+	}
+	if out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(rest, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("taskset: %w: %s", err, out)
+	}
+	runtime.GOMAXPROCS(len(rest))
+	for pair := range slices.Chunk(servers, coresPerNode) {
+		nodeCores = append(nodeCores, strings.Join(pair, ","))
+	}
+	return nodeCores, nil
+}
+
+// parseCores reads a list such as 0-3,8,9.
+func parseCores(list string) (cores []string, err error) {
+	for part := range strings.SplitSeq(list, ",") {
+		from, to, isRange := strings.Cut(part, "-")
+		if !isRange {
+			to = from
+		}
+		first, firstErr := strconv.Atoi(from)
+		last, lastErr := strconv.Atoi(to)
+		if firstErr != nil || lastErr != nil || last >= maxCores {
+			return nil, fmt.Errorf("%q is not a list of cores such as 0-3,8,9", list)
+		}
+		for core := first; core <= last; core++ {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return cores, nil
+}
+
+func (o *options) pinned(node int) []string {
+	return []string{"taskset", "--cpu-list", o.nodeCores[node]}
+}
+
+// cpuSeconds returns the CPU time of a cluster's processes, as the kernel counts it.
+func cpuSeconds(c processes) (total float64, err error) {
+	for node := range nodes {
+		process, err := procfs.NewProc(c.Pid(node))
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		total += stat.CPUTime()
+	}
+	return total, nil
+}
+
+// conditions says what the table's figures were measured on.
+func (o *options) conditions() string {
+	model := runtime.GOARCH
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if cpus, err := fs.CPUInfo(); err == nil && len(cpus) > 0 {
+			model = cpus[0].ModelName
+		}
+	}
+	return fmt.Sprintf("Median (lowest to highest) of %d runs at scale %g. %s; nodes on cores %s; generator on %d others.",
+		o.runs, o.scale, model, strings.Join(o.nodeCores, " / "), runtime.GOMAXPROCS(0))
+}

@@ -1,0 +1,103 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/drill"
+	"github.com/ebbkv/ebb/internal/drill/dataset"
+	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// ebbCluster is three Ebb nodes with default settings.
+type ebbCluster struct {
+	*devcluster.Cluster
+	client *client.Client
+}
+
+func (t *trial) ebbOptions(dir string) devcluster.Options {
+	return devcluster.Options{Binary: t.system.binary, Dir: dir, Nodes: nodes, Wrap: t.pinned}
+}
+
+func (t *trial) startEbb(ctx context.Context, dir string, retention time.Duration) (cluster, error) {
+	options := t.ebbOptions(dir)
+	options.Settings = &pb.Settings{Retention: retention.Microseconds()}
+	for _, k := range t.splits() {
+		options.SplitKeys = append(options.SplitKeys, t.data.Bytes(k))
+	}
+	processes, err := devcluster.Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.Open(client.Options{Endpoints: processes.Endpoints()})
+	if err != nil {
+		processes.Stop()
+		return nil, err
+	}
+	return &ebbCluster{processes, c}, nil
+}
+
+func (c *ebbCluster) Stop() {
+	_ = c.client.Close()
+	for i := range nodes {
+		c.Kill(i) // its data is about to be deleted
+	}
+	c.Cluster.Stop()
+}
+
+func (c *ebbCluster) store() traffic.Store { return drill.Store{Client: c.client} }
+
+// survey asks every node for its own status.
+func (c *ebbCluster) survey(ctx context.Context) (statuses []client.NodeStatus, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for id := range uint32(nodes) {
+		s, err := c.client.NodeStatus(ctx, id+1)
+		if err != nil {
+			return nil, err
+		}
+		statuses = append(statuses, s)
+	}
+	return statuses, nil
+}
+
+func (c *ebbCluster) healthy(ctx context.Context) error {
+	statuses, err := c.survey(ctx)
+	for _, s := range statuses {
+		if s.Leaderless > 0 || s.ClosedLag > time.Second {
+			err = errors.Join(err, fmt.Errorf("node %d has %d replicas without a leader, and lags by %v", s.ID, s.Leaderless, s.ClosedLag))
+		}
+	}
+	return err
+}
+
+// leader returns the node that leads the most ranges.
+func (c *ebbCluster) leader(ctx context.Context) (int, error) {
+	statuses, err := c.survey(ctx)
+	if err != nil {
+		return 0, err
+	}
+	most := slices.MaxFunc(statuses, func(a, b client.NodeStatus) int { return a.Leaders - b.Leaders })
+	return slices.Index(c.Endpoints(), most.Address), nil
+}
+
+func (c *ebbCluster) elections(ctx context.Context) (total uint64, err error) {
+	statuses, err := c.survey(ctx)
+	for _, s := range statuses {
+		total += s.Elections
+	}
+	return total, err
+}
+
+func (c *ebbCluster) scanAll(ctx context.Context, data *dataset.Set, at int64, f func(traffic.Row)) error {
+	_, err := c.store().Scan(ctx, data.Bytes(0), data.Bytes(data.Fixed().End), at, f)
+	return err
+}

@@ -1,0 +1,163 @@
+//go:build linux
+
+// Command bench runs Ebb and etcd in turn on the same cores, with the drill's generator and checks,
+// and prints a Markdown table. It is a module of its own so that Ebb does not depend on etcd's server.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	ebb, baseline, etcd, oldEtcd string
+	systems                      string
+	cores                        string
+	runs                         int
+	scale                        float64
+	step, soak                   time.Duration
+
+	dir       string   // for binaries and data
+	nodeCores []string // for each node, as taskset takes them
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	var o options
+	flag.StringVar(&o.ebb, "ebb", "", "the ebb `binary` (default: built from this checkout)")
+	flag.StringVar(&o.baseline, "baseline", "", "another ebb `binary`, such as an older commit's, for a column of its own")
+	flag.StringVar(&o.etcd, "etcd", "", "the etcd `binary` (default: built at the version in go.mod)")
+	flag.StringVar(&o.oldEtcd, "old-etcd", "", "an older etcd `binary`, for the scan only (default: etcd in PATH, if it is 3.4)")
+	flag.StringVar(&o.systems, "systems", "ebb,baseline,etcd,old-etcd", "which to run")
+	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
+	flag.IntVar(&o.runs, "runs", 3, "runs of each system")
+	flag.Float64Var(&o.scale, "scale", 1, "multiplies the amount of data; below 1 only to try things out")
+	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")
+	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
+	flag.Usage = usage
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := o.run(ctx, flag.Args())
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func usage() {
+	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but elections run.")
+	for _, s := range scenarios {
+		fmt.Fprintf(os.Stderr, "  %-12s %s\n", s.name, s.about)
+	}
+	fmt.Fprintln(os.Stderr)
+	flag.PrintDefaults()
+}
+
+func (o *options) run(ctx context.Context, names []string) (err error) {
+	chosen, err := choose(names)
+	if err != nil {
+		return err
+	}
+	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 {
+		return errors.New("-runs and -step must be positive, and -scale from 0.01 to 100")
+	}
+	if o.nodeCores, err = claimCores(o.cores); err != nil {
+		return err
+	}
+	if o.dir, err = os.MkdirTemp("", "ebb-bench-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(o.dir)) }()
+	systems, err := o.findSystems(ctx)
+	if err != nil {
+		return err
+	}
+	var results table
+	defer func() { fmt.Print(results.markdown(), "\n", o.conditions(), "\n") }() // what there is, even after a failure
+	for run := 1; run <= o.runs; run++ {
+		for _, s := range systems {
+			log.Printf("run %d of %d: %s", run, o.runs, s.name)
+			if err := (&trial{options: o, system: s, results: &results}).run(ctx, chosen); err != nil {
+				return fmt.Errorf("%s: %w", s.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// system is one column of the table.
+type system struct {
+	name, binary string
+	isEbb        bool
+	scanOnly     bool
+	// lastPeak lets a later run's ladder start near the answer.
+	lastPeak map[string]float64
+}
+
+func (o *options) findSystems(ctx context.Context) (systems []*system, err error) {
+	for name := range strings.SplitSeq(o.systems, ",") {
+		s := &system{name: name, lastPeak: map[string]float64{}}
+		switch name {
+		case "ebb":
+			s.name, s.isEbb = "Ebb", true
+			s.binary, err = o.build(ctx, o.ebb, "..", "./cmd/ebb")
+		case "baseline":
+			s.binary, s.isEbb = o.baseline, true
+		case "etcd":
+			s.binary, err = o.build(ctx, o.etcd, ".", "go.etcd.io/etcd/server/v3")
+			s.name = "etcd " + etcdVersion(ctx, s.binary)
+		case "old-etcd":
+			if s.binary = o.oldEtcd; s.binary == "" && strings.HasPrefix(etcdVersion(ctx, "etcd"), "3.4.") {
+				s.binary = "etcd"
+			}
+			s.name, s.scanOnly = "etcd "+etcdVersion(ctx, s.binary), true
+		default:
+			err = fmt.Errorf("there is no system %q", name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if s.binary != "" {
+			systems = append(systems, s)
+		}
+	}
+	return systems, nil
+}
+
+// build returns the given binary, or else builds a package of the module in dir.
+func (o *options) build(ctx context.Context, given, dir, pkg string) (string, error) {
+	if given != "" {
+		return given, nil
+	}
+	log.Printf("building %s", pkg)
+	binary := filepath.Join(o.dir, filepath.Base(pkg))
+	if out, err := exec.CommandContext(ctx, "go", "build", "-C", dir, "-o", binary, pkg).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s (run this from the bench folder, or name a binary): %w\n%s", pkg, err, out)
+	}
+	return binary, nil
+}
+
+func choose(names []string) ([]scenario, error) {
+	for _, name := range names {
+		if !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
+			return nil, fmt.Errorf("there is no scenario %q: -help lists them, and flags come first", name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
+		if len(names) == 0 {
+			return s.name == "elections"
+		}
+		return !slices.Contains(names, s.name)
+	}), nil
+}

@@ -1,0 +1,196 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/drill/dataset"
+	"github.com/ebbkv/ebb/internal/drill/record"
+	"github.com/ebbkv/ebb/internal/drill/traffic"
+)
+
+const (
+	ranges         = 30
+	requestTimeout = 5 * time.Second
+)
+
+// processes is the part of devcluster.Cluster that the benchmark uses.
+type processes interface {
+	Pid(node int) int
+	Kill(node int)
+	Restart(node int) error
+	Pause(node int)
+	Resume(node int)
+	Stop()
+}
+
+// cluster is what differs between the systems.
+type cluster interface {
+	processes
+	store() traffic.Store
+	healthy(context.Context) error
+	leader(context.Context) (node int, err error)
+	elections(context.Context) (uint64, error)
+	// scanAll delivers every loaded key as of a timestamp, in order, as fast as the system can.
+	scanAll(ctx context.Context, data *dataset.Set, at int64, f func(traffic.Row)) error
+}
+
+// trial is one run of one system. Scenarios that can share a loaded cluster do, which saves most of the time.
+type trial struct {
+	*options
+	system  *system
+	results *table
+
+	cluster cluster // nil until a scenario needs it
+	data    *dataset.Set
+	checked *traffic.Client
+	peak    traffic.Step // of the plain mix; zero until a scenario needs it
+}
+
+func (t *trial) run(ctx context.Context, chosen []scenario) error {
+	for _, s := range chosen {
+		if s.ebbOnly && !t.system.isEbb || t.system.scanOnly && s.name != "scan" {
+			continue
+		}
+		var err error
+		switch {
+		case !s.shares:
+			err = t.stop()
+		case t.cluster == nil:
+			err = t.start(ctx, 0)
+		}
+		if err == nil {
+			err = s.run(t, ctx)
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("%s: %w", s.name, err), t.stop())
+		}
+	}
+	return t.stop()
+}
+
+func (t *trial) report(measure string, figure float64) {
+	log.Printf("  %s: %s", measure, number(figure))
+	t.results.add(measure, t.system.name, figure)
+}
+
+func (t *trial) scaled(n int) int { return int(float64(n) * t.scale) }
+
+func (t *trial) dataDir() string { return filepath.Join(t.dir, "data") }
+
+func (t *trial) splits() []dataset.Key { return t.data.Splits(ranges, 0) }
+
+// start starts a cluster and loads a million fresh invoices. Only Ebb has a retention; 0 is its default.
+func (t *trial) start(ctx context.Context, retention time.Duration) (err error) {
+	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Spans: 1, ValueSize: 256, Workers: 1}
+	if t.data, err = dataset.New(shape, 0); err != nil {
+		return err
+	}
+	if t.system.isEbb {
+		t.cluster, err = t.startEbb(ctx, t.dataDir(), retention)
+	} else {
+		t.cluster, err = t.startEtcd(ctx, t.dataDir())
+	}
+	if err != nil {
+		return err
+	}
+	t.checked = &traffic.Client{Store: t.cluster.store(), Data: t.data, Record: record.New(t.data)}
+	return t.load(ctx)
+}
+
+// load writes every key, and waits until the nodes have finished the work that it leaves them.
+func (t *trial) load(ctx context.Context) error {
+	if err := t.checked.Load(ctx, traffic.Bulk{Splits: t.splits(), Width: 32, Progress: func(int) {}}); err != nil {
+		return fmt.Errorf("loading: %w", err)
+	}
+	return t.quiet(ctx)
+}
+
+// quiet waits, for a while at most, until the nodes use under half a core between them.
+func (t *trial) quiet(ctx context.Context) error {
+	const window = 250 * time.Millisecond
+	for range 60 {
+		cpu, err := t.cpuDuring(ctx, window)
+		if err != nil || cpu < window.Seconds()/2 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) cpuDuring(ctx context.Context, d time.Duration) (float64, error) {
+	before, beforeErr := cpuSeconds(t.cluster)
+	sleepErr := traffic.Sleep(ctx, d)
+	after, afterErr := cpuSeconds(t.cluster)
+	return after - before, errors.Join(beforeErr, sleepErr, afterErr)
+}
+
+// stop ends the cluster, if there is one. A wrong answer fails the whole benchmark.
+func (t *trial) stop() error {
+	if t.cluster != nil {
+		t.cluster.Stop()
+	}
+	err := os.RemoveAll(t.dataDir())
+	if t.checked != nil {
+		v := t.checked.Record.Verdict()
+		if log.Printf("  %d answers checked, %d wrong", v.Checked, v.Wrong); v.Wrong > 0 {
+			err = fmt.Errorf("wrong answers: %q", v.Examples)
+		}
+	}
+	t.cluster, t.checked = nil, nil
+	return err
+}
+
+func offered(mix traffic.Mix, rate float64) traffic.Load {
+	return traffic.Load{Mix: mix, Rate: rate, Timeout: requestTimeout}
+}
+
+// climb finds the peak of a mix through a client.
+func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix traffic.Mix) (traffic.Step, error) {
+	_, peak, err := traffic.Climb(max(5000, 0.8*t.system.lastPeak[name]), func(rate float64) (traffic.Step, error) {
+		run := c.Start(ctx, offered(mix, rate), "warmup")
+		_ = traffic.Sleep(ctx, t.step/4)
+		run.SetPhase("measured")
+		start := time.Now()
+		cpu, err := t.cpuDuring(ctx, t.step)
+		took := time.Since(start)
+		step := traffic.NewStep(rate, run.Stop().Phase("measured"), took, cpu)
+		log.Printf("    %s at %.0f/s: p50 %.2f ms, p99 %.1f ms, %d failed, %.0f per CPU-second", name, rate, step.P50, step.P99, step.Failed, step.OpsPerCPU)
+		if err == nil && !step.Good() {
+			err = t.quiet(ctx)
+		}
+		return step, err
+	})
+	if err == nil && peak.Offered == 0 {
+		err = errors.New("no rate was served within the limit")
+	}
+	t.system.lastPeak[name] = peak.Offered
+	return peak, err
+}
+
+// plainPeak returns the peak of the plain mix, which several scenarios need.
+func (t *trial) plainPeak(ctx context.Context) (_ traffic.Step, err error) {
+	if t.peak.Offered == 0 {
+		t.peak, err = t.climb(ctx, "plain", t.checked, traffic.Plain)
+	}
+	return t.peak, err
+}
+
+// await calls check until it succeeds, for a minute at most.
+func await(ctx context.Context, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		if err := check(ctx); err == nil || traffic.Sleep(ctx, 100*time.Millisecond) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/term"
+
+	"github.com/ebbkv/ebb/internal/drill"
+	"github.com/ebbkv/ebb/internal/drill/report"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupStart, drillCommand) }
+
+// drillFlags holds the flags that are not fields of the configuration as they stand.
+type drillFlags struct {
+	drill.Config
+	worker, plot                    string
+	noIncident, ladder, printSplits bool
+	step, retention                 time.Duration
+	valueSize, memory               sizeFlag
+}
+
+func drillCommand(a *app) *cobra.Command {
+	f := &drillFlags{Config: drill.Default()}
+	cmd := &cobra.Command{
+		Use:   "drill",
+		Short: "Rehearse recovering from a bad deploy, and check every answer",
+		Long: `Starts a cluster, loads invoices and runs billing traffic. A bad deploy then damages invoices. The drill
+reads them as they were, rewinds, undoes the rewind and rewinds again, while the traffic goes on. It checks
+every answer against its own record, and exits with 1 if any is wrong.
+
+With --endpoints it uses that cluster instead, and writes only under --prefix. It ignores EBB_ENDPOINTS.`,
+		Example: `  ebb drill
+  ebb drill --filtered                     # undo only the bad deploy's writes
+  ebb drill --nodes 5 --invoices 6000000 --corrupt 3000000 --kill
+  ebb drill --no-incident --mix plain --invoices 1000000 --ranges 30 --ladder
+  ebb drill --endpoints db1:7100 --seed 7 --worker 0/30 --rate 1250000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.resolve(cmd.Flags(), a.endpointList != ""); err != nil {
+				return err
+			}
+			if f.printSplits {
+				return a.printSplits(f.Config)
+			}
+			return a.drill(cmd.Context(), f)
+		},
+	}
+	f.define(cmd.Flags())
+	return cmd
+}
+
+func (f *drillFlags) define(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	f.valueSize = sizeFlag(f.ValueSize)
+	flags.IntVar(&f.Invoices, "invoices", f.Invoices, "invoices to load, ten to an account")
+	flags.IntVar(&f.Corrupt, "corrupt", 0, "invoices that the bad deploy damages (default half of them)")
+	flags.IntVar(&f.Ranges, "ranges", f.Ranges, "ranges that hold the damage, or all the data if there is no incident")
+	flags.IntVar(&f.OtherRanges, "other-ranges", 0, "ranges for the rest of the data (default as many as make all ranges alike)")
+	flags.IntVar(&f.Spans, "spans", f.Spans, "separate spans that hold the damage")
+	flags.Var(&f.valueSize, "value-size", "size of each value")
+	flags.Uint64Var(&f.Seed, "seed", 0, "determines the data and the requests (default random)")
+
+	flags.StringVar(&f.Mix, "mix", f.Mix, "billing or plain")
+	flags.Float64Var(&f.Rate, "rate", f.Rate, "operations offered a second, by all workers together")
+	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
+	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
+	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate with p99 <= 20 ms, starting from --rate")
+	flags.DurationVar(&f.step, "step", 3*time.Second, "how long the ladder measures each rate")
+	flags.Float64Var(&f.OfPeak, "of-peak", f.OfPeak, "after the ladder, run at this share of the peak")
+
+	flags.BoolVar(&f.noIncident, "no-incident", false, "run only checked traffic, for --duration or until interrupted")
+	flags.Float64Var(&f.DeployRate, "deploy-rate", f.DeployRate, "invoices damaged a second; 0 for no limit")
+	flags.BoolVar(&f.Filtered, "filtered", false, "find the bad deploy by its tag, and undo only its writes")
+	flags.BoolVar(&f.Kill, "kill", false, "kill a node during the as-of read, and the coordinator during the rewind")
+	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
+
+	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
+	flags.Var(&f.memory, "node-memory", "the --memory of each node")
+	flags.DurationVar(&f.retention, "retention", 0, "the retention window of the cluster that the drill starts")
+	flags.StringVar(&f.Cluster.Dir, "dir", "", "keep the nodes' data and logs in this `folder`")
+
+	flags.StringVar(&f.Prefix, "prefix", f.Prefix, "start of every key that the drill writes")
+	flags.StringVar(&f.worker, "worker", "0/1", "run as load machine `I/N`, counting from 0; all need the same --seed")
+	flags.StringVar(&f.RecordFile, "record", "", "save the drill's record in this `file`; if it exists, carry on from it instead of loading")
+	flags.BoolVar(&f.printSplits, "print-splits", false, "print the keys at which to split a new cluster, and do nothing else")
+	flags.StringVar(&f.plot, "plot", "", "write an SVG plot of throughput and p99 to this `file`")
+}
+
+// resolve completes the configuration, and refuses flags that would have no effect.
+func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
+	worker, workers, _ := strings.Cut(f.worker, "/")
+	var workerErr, workersErr error
+	f.Worker, workerErr = strconv.Atoi(worker)
+	if f.Workers, workersErr = strconv.Atoi(workers); workerErr != nil || workersErr != nil {
+		return usagef("--worker takes I/N, such as 0/30")
+	}
+	for _, name := range []string{"nodes", "node-memory", "retention", "dir"} {
+		if running && flags.Changed(name) {
+			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
+		}
+	}
+	switch {
+	case f.noIncident && f.Corrupt > 0:
+		return usagef("--no-incident damages nothing: leave out it or --corrupt")
+	case !f.ladder && (flags.Changed("step") || flags.Changed("of-peak")):
+		return usagef("--step and --of-peak need --ladder")
+	case f.step <= 0 || f.retention < 0:
+		return usagef("--step and --retention must be positive")
+	case !flags.Changed("seed") && !f.printSplits && (f.Workers > 1 || f.RecordFile != ""):
+		return usagef("--worker and --record need a --seed, the same every time")
+	case !flags.Changed("seed"):
+		f.Seed = rand.Uint64N(1_000_000_000)
+	}
+	if !f.noIncident && !flags.Changed("corrupt") {
+		f.Corrupt = f.Invoices / 2
+	}
+	if f.ladder {
+		f.LadderStep = f.step
+	}
+	f.ValueSize = int(min(f.valueSize, 1<<30))
+	f.Cluster.Settings = &pb.Settings{Retention: f.retention.Microseconds()}
+	if f.memory > 0 {
+		f.Cluster.NodeArgs = func(int) []string { return []string{"--memory", fmt.Sprint(uint64(f.memory))} }
+	}
+	return nil
+}
+
+func (a *app) printSplits(config drill.Config) error {
+	keys, err := config.SplitKeys()
+	if err != nil {
+		return usagef("%w", err)
+	}
+	for _, key := range keys {
+		a.printf("%s", text.Value(key))
+	}
+	return nil
+}
+
+func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
+	if a.endpointList != "" {
+		if f.Client, err = a.connect(); err != nil {
+			return err
+		}
+		defer func() { _ = f.Client.Close() }()
+	}
+	f.Timeout = a.timeout
+	if err := f.Check(); err != nil {
+		return usagef("%w", err)
+	}
+	story := newStory(a)
+	f.Tell, f.Progress = story.tell, story.progress
+	result, err := drill.Run(ctx, f.Config)
+	story.progress("")
+	if err != nil {
+		return err
+	}
+	return a.printDrill(result, f.plot)
+}
+
+func (a *app) printDrill(result *report.Report, plot string) error {
+	if !a.json {
+		a.notef("")
+		a.printf("%s", result)
+	} else if err := a.printJSON(result); err != nil {
+		return err
+	}
+	if plot != "" {
+		if err := os.WriteFile(plot, result.SVG(), 0o644); err != nil {
+			return err
+		}
+	}
+	if result.Wrong > 0 {
+		return fmt.Errorf("the drill got %s", text.Count(result.Wrong, "wrong answer"))
+	}
+	return nil
+}
+
+// story prints the drill's lines to standard error. On a terminal, a line of progress stays below them.
+type story struct {
+	*app
+	mu       sync.Mutex
+	terminal bool
+}
+
+func newStory(a *app) *story {
+	file, ok := a.stderr.(*os.File)
+	return &story{app: a, terminal: ok && term.IsTerminal(int(file.Fd()))}
+}
+
+func (s *story) tell(line string) {
+	s.progress("")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notef("%s", line)
+}
+
+func (s *story) progress(line string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.terminal {
+		_, _ = fmt.Fprintf(s.stderr, "\r\x1b[K%s\r", line)
+	}
+}

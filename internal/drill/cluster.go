@@ -1,0 +1,55 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+// onOwnCluster starts a cluster, runs the drill on it and stops it. A node that exits by itself fails
+// the drill. The cluster's folder is removed unless the caller named it, or it holds evidence of a bug.
+func (d *drill) onOwnCluster(ctx context.Context) (err error) {
+	options := d.Cluster
+	if options.SplitKeys, err = d.SplitKeys(); err != nil {
+		return err
+	}
+	var crash error
+	if options.Dir == "" {
+		if options.Dir, err = os.MkdirTemp("", "ebb-drill-"); err != nil {
+			return err
+		}
+		defer func() {
+			if crash != nil || d.record != nil && d.record.Verdict().Wrong > 0 {
+				d.tell("The nodes' data and logs are kept in %s.", options.Dir)
+			} else {
+				err = errors.Join(err, os.RemoveAll(options.Dir))
+			}
+		}()
+	}
+	d.tell("Starting %s with %s.", text.Count(options.Nodes, "node"), text.Count(len(options.SplitKeys)+1, "range"))
+	if d.cluster, err = devcluster.Start(ctx, options); err != nil {
+		return err
+	}
+	defer d.cluster.Stop()
+	if d.Client, err = client.Open(client.Options{Endpoints: d.cluster.Endpoints(), Timeout: d.Timeout}); err != nil {
+		return err
+	}
+	defer func() { _ = d.Client.Close() }()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- d.join(ctx) }()
+	select {
+	case err = <-done:
+		return err
+	case crash = <-d.cluster.Crashes():
+		cancel()
+		<-done
+		return crash
+	}
+}

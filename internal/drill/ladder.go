@@ -1,0 +1,52 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/drill/report"
+	"github.com/ebbkv/ebb/internal/drill/team"
+	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+// climb finds the peak rate, and sets the rate for the rest of the drill from it.
+func (d *drill) climb(ctx context.Context) error {
+	d.tell("Looking for the highest rate with p99 <= %v.", traffic.LatencyLimit)
+	steps, peak, err := traffic.Climb(d.Rate, func(rate float64) (traffic.Step, error) { return d.step(ctx, rate) })
+	if err != nil {
+		return err
+	}
+	if peak.Offered == 0 {
+		return errors.New("no rate was served within the limit")
+	}
+	d.report.Ladder, d.report.Peak = steps, peak.Served
+	d.Rate = math.Ceil(peak.Offered * d.OfPeak)
+	return nil
+}
+
+func (d *drill) step(ctx context.Context, rate float64) (traffic.Step, error) {
+	var cpu float64
+	var took time.Duration
+	m, err := d.offer(ctx, rate, func() error {
+		_ = traffic.Sleep(ctx, d.LadderStep/4)
+		before, start := d.usage.sample(ctx), time.Now()
+		d.traffic.SetPhase(report.Calm)
+		err := traffic.Sleep(ctx, d.LadderStep)
+		d.traffic.SetPhase(report.Warmup)
+		took = time.Since(start)
+		cpu = d.usage.sample(ctx).CPUSeconds - before.CPUSeconds
+		return err
+	})
+	if err != nil {
+		return traffic.Step{}, err
+	}
+	step, err := team.Lead(ctx, d.team, func() (traffic.Step, error) {
+		return traffic.NewStep(rate, m.Log.Phase(report.Calm), took, cpu), nil
+	})
+	d.tell("%11s a second: p50 %s, p99 %s, %s failed, %s a server CPU-second.",
+		report.Rate(rate), report.Millis(step.P50), report.Millis(step.P99), text.Number(step.Failed), report.Rate(step.OpsPerCPU))
+	return step, err
+}
