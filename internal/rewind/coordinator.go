@@ -25,8 +25,10 @@ type coordinator struct {
 	spans    []*pb.Span
 	orphaned uint64 // an attempt whose fences an earlier coordinator may have left
 
-	left     []*pb.Span // what the last sweep missed
-	ranges   int        // as of the last round that reached them all
+	// What the last sweep of each kind missed.
+	unarmed, unresolved []*pb.Span
+
+	ranges   int // as of the last round that reached them all
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
 }
@@ -84,8 +86,8 @@ func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 // arm reports whether every range has just said that it can be fenced. It blocks nobody.
 // While some cannot, it asks only those.
 func (c *coordinator) arm() bool {
-	whole := len(c.left) == 0
-	r := c.sweep(func(part []*pb.Span) *pb.Request {
+	whole := len(c.unarmed) == 0
+	r := c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
 		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To}}}
 	})
 	if whole {
@@ -107,9 +109,13 @@ func (c *coordinator) attempt() {
 	r := c.fence(attempt)
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
+		held := c.rt.Mono() - began
 		c.unfence(attempt)
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
+		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time
+			sched.Sleep(c.ctx, c.rt, held)
+		}
 		return
 	}
 	at := c.cfg.Clock.Stamp() // above every fence's stamp
@@ -149,7 +155,7 @@ func (c *coordinator) withdraw(attempt uint64, why string) {
 
 // finish tells the ranges of the commit, and ends the job once they have all heard.
 func (c *coordinator) finish() {
-	if r := c.sweep(c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
+	if r := c.sweep(&c.unresolved, c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
 		c.setback(r.trouble)
 		return
 	}

@@ -88,6 +88,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if undone.At == 0 {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has not committed, so there is nothing to undo", undone.Id)
 	}
+	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
 	return &pb.Job{Spans: spans, To: undone.At - 1, OnlyTag: pb.RewindTag(undone.Id), Undoes: undone.Id, Reason: req.Reason}, err
 }

@@ -117,13 +117,13 @@ func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Sp
 }
 
 // sweep asks the ranges that the last sweep missed, or all of them if it missed none.
-func (c *coordinator) sweep(request func(part []*pb.Span) *pb.Request) *round {
-	spans := c.left
+func (c *coordinator) sweep(missed *[]*pb.Span, request func(part []*pb.Span) *pb.Request) *round {
+	spans := *missed
 	if len(spans) == 0 {
 		spans = c.spans
 	}
 	r := c.ask(spans, request)
-	c.left = keys.Normalize(r.missed)
+	*missed = keys.Normalize(r.missed)
 	return r
 }
 
