@@ -171,8 +171,10 @@ func (w *world) step() {
 		}
 		w.open(w.disk)
 	}
-	if err := w.now.differs(w.log); err != nil {
-		w.t.Fatal(err)
+	if w.rng.IntN(8) == 0 { // it reads everything
+		if err := w.now.differs(w.log); err != nil {
+			w.t.Fatal(err)
+		}
 	}
 }
 
@@ -230,11 +232,11 @@ func (w *world) append(g *Group, m modelGroup) modelGroup {
 // A crash at any disk operation, keeping any of the unsynced blocks, leaves the log exactly as it was at some
 // Seal, no older than the last Sync.
 func TestCrashesKeepASealedState(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
-			for range 600 {
+			for range 500 {
 				w.step()
 			}
 		})

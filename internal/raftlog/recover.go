@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -111,6 +112,9 @@ func (r *recovery) group(d *decoder) {
 		g.truncate(prev.index)
 	} else {
 		g.restart(prev)
+	}
+	if g.last() > math.MaxInt64 { // no log gets this long, and the next index must not wrap
+		d.fail()
 	}
 	for n := d.field(); n > 0 && !d.failed; n-- {
 		term, size := d.field(), d.field()
