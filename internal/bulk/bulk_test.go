@@ -21,7 +21,7 @@ var formats = []Format{JSONLines, CSV}
 
 var awkward = rapid.Custom(func(t *rapid.T) string {
 	piece := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{
-		"=", "+", "-", "@", "'", `"`, ",", ";", " ", "\t", "\r\n", "\n", "\x00", "\xff", "\ufeff", "\ufffd", "key", "value", `\.`, sealName,
+		"=", "+", "-", "@", "'", `"`, ",", ";", " ", "\t", "\r\n", "\n", "\x00", "\xff", "\xf8", "\ufeff", "\ufffd", "key", "value", `\.`, sealName,
 	}))
 	return strings.Join(rapid.SliceOfN(piece, 0, 5).Draw(t, "pieces"), "")
 })

@@ -159,21 +159,25 @@ func (p *csvParser) parse(record []string) (row Row, isRow bool, err error) {
 }
 
 func (p *csvParser) field(record []string, c column) ([]byte, error) {
-	var plain string
-	if c.text >= 0 {
-		plain = record[c.text]
-	}
-	if c.binary >= 0 && record[c.binary] != "" {
-		if plain != "" {
-			return nil, fmt.Errorf("both %s and %s_base64 are filled in", c.name, c.name)
-		}
-		return decodeBase64(c.name, []byte(record[c.binary]))
-	}
-	if !utf8.ValidString(plain) {
+	switch plain, binary := p.cell(record, c.text), p.cell(record, c.binary); {
+	case plain != "" && binary != "":
+		return nil, fmt.Errorf("both %s and %s_base64 are filled in", c.name, c.name)
+	case binary != "":
+		return decodeBase64(c.name, []byte(binary))
+	case !utf8.ValidString(plain):
 		return nil, errNotUTF8
+	default:
+		return []byte(plain), nil
 	}
-	if p.seal >= 0 {
-		plain = strings.TrimPrefix(plain, string(textMark))
+}
+
+func (p *csvParser) cell(record []string, i int) string {
+	switch {
+	case i < 0:
+		return ""
+	case p.seal >= 0:
+		return strings.TrimPrefix(record[i], string(textMark))
+	default:
+		return record[i]
 	}
-	return []byte(plain), nil
 }

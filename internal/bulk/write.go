@@ -82,14 +82,17 @@ func cells(b []byte) (plain, binary string) {
 		_, rest, _ = bytes.Cut(rest, []byte(";"))
 		safe = !startsFormula(rest)
 	}
-	switch {
-	case !safe:
-		return "", base64.StdEncoding.EncodeToString(b)
-	case startsFormula(b) || len(b) > 0 && b[0] == textMark:
-		return string(textMark) + string(b), ""
-	default:
-		return string(b), ""
+	if !safe {
+		return "", marked(base64.StdEncoding.AppendEncode(nil, b)) // base64 can start with a plus
 	}
+	return marked(b), ""
+}
+
+func marked(b []byte) string {
+	if startsFormula(b) || len(b) > 0 && b[0] == textMark {
+		return string(textMark) + string(b)
+	}
+	return string(b)
 }
 
 func startsFormula(b []byte) bool {

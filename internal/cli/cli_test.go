@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+	"pgregory.net/rapid"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
+)
+
+// The commands are tested through the real program, in cmd/ebb. Here is what a small cluster cannot show.
+
+func printed(print func(a *app)) string {
+	var out bytes.Buffer
+	a := &app{stdout: bufio.NewWriter(&out), rawStdout: &out, stderr: &out, zone: zoneFlag{time.UTC}}
+	print(a)
+	_ = a.stdout.Flush()
+	return out.String()
+}
+
+func TestShownKeysAndSpansReadBack(t *testing.T) {
+	key := rapid.Custom(func(t *rapid.T) []byte {
+		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", "{", `\`, "\x00", "\xff", "é"})
+		return []byte(strings.Join(rapid.SliceOfN(piece, 1, 4).Draw(t, "pieces"), ""))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		x, y := key.Draw(t, "x"), key.Draw(t, "y")
+		if got, err := parseKeyLine(string(appendKey(nil, x)) + "\tvalue"); err != nil || !bytes.Equal(got, x) {
+			t.Fatalf("%s read back as %q, %v", appendKey(nil, x), got, err)
+		}
+		for _, span := range []client.Span{client.Key(x), client.Prefix(x), {Start: x}, {End: x}, {Start: x, End: y}} {
+			if span.IsAll() || len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
+				continue
+			}
+			got, err := parseSpanLine(showSpan(span))
+			if err != nil || !bytes.Equal(got.Start, span.Start) || !bytes.Equal(got.End, span.End) {
+				t.Fatalf("%s read back as %q, %v", showSpan(span), got, err)
+			}
+		}
+	})
+}
+
+func TestStatusOfAThousandNodesFitsAScreen(t *testing.T) {
+	s := client.Status{Ranges: 80_000, Unavailable: 50, Now: client.TimestampOf(time.Now())}
+	for i := range 1000 {
+		s.Nodes = append(s.Nodes, client.NodeStatus{Node: client.Node{ID: uint32(i + 1), Zone: fmt.Sprint("z", i%3)}, Live: i%3 > 0, Replicas: 200 + i%50})
+	}
+	for _, kind := range []string{"range_unavailable", "node_down", "under_replicated"} {
+		s.Problems = append(s.Problems, slices.Repeat([]client.Problem{{Kind: kind, Message: "message"}}, 50)...)
+	}
+	out := printed(func(a *app) { _ = a.printStatus(s) })
+	if strings.Count(out, "\n") > 35 || !strings.HasPrefix(out, "PROBLEMS\n  range unavailable") ||
+		!strings.Contains(out, "666 of 1,000 up") || !strings.Contains(out, "0 of 334") || !strings.Contains(out, "and 45 more") {
+		t.Error(out)
+	}
+}
+
+func TestChartShowsABurstAndATrickle(t *testing.T) {
+	out := printed(func(a *app) {
+		a.printChart(client.Activity{From: 1799157600000000, Width: time.Minute, Buckets: 5, Tags: []client.TagActivity{
+			{Tag: "web", Writes: []uint64{1, 1, 0, 1, 1}}, {Tag: "deploy", Writes: []uint64{0, 0, 1_000_000, 500_000, 0}},
+		}})
+	})
+	if want := "web    │▁▁ ▁▁│\ndeploy │  █▄ │\n        └14:00:00\n"; !strings.HasPrefix(out, want) {
+		t.Errorf("got\n%swant\n%s", out, want)
+	}
+}
+
+func TestUnknownOutcomeOutranksItsCause(t *testing.T) {
+	if got := exitCode(errors.Join(context.DeadlineExceeded, client.ErrUnavailable, client.ErrUnknownOutcome)); got != exitUnknown {
+		t.Errorf("exit code %d", got)
+	}
+	partial := &bulk.Loader{Done: 10, Tried: 20}
+	partial.Rows.Store(12)
+	if err := importFailure(client.ErrUnavailable, partial, "ebb rewind"); exitCode(err) != exitUnknown || !strings.Contains(err.Error(), "up to line 10") {
+		t.Errorf("exit code %d for %v", exitCode(err), err)
+	}
+}
+
+func TestEveryCommandIsDocumented(t *testing.T) {
+	reference, err := os.ReadFile("../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, cmd := range new(app).root().Commands() {
+		if !bytes.Contains(reference, []byte("`"+cmd.Name())) {
+			t.Errorf("docs/commands.md does not have %s", cmd.Name())
+		}
+		checkExamples(t, cmd)
+	}
+}
+
+// checkExamples checks that the flags in a command's examples exist.
+func checkExamples(t *testing.T, cmd *cobra.Command) {
+	for line := range strings.Lines(cmd.Example) {
+		words := strings.Fields(line)
+		if len(words) == 0 || words[0] != "ebb" {
+			continue
+		}
+		target, _, err := cmd.Root().Find(words[1:])
+		for _, word := range words {
+			if name, isFlag := strings.CutPrefix(word, "--"); err != nil || isFlag && name != "" && target.Flag(strings.Split(name, "=")[0]) == nil {
+				t.Errorf("%s: no %s (%v)", strings.TrimSpace(line), word, err)
+			}
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		checkExamples(t, sub)
+	}
+}
