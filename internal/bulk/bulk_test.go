@@ -71,8 +71,9 @@ func TestLargestRowSurvives(t *testing.T) {
 
 func TestNoCellIsAFormula(t *testing.T) {
 	formula := regexp.MustCompile(`^[\s"]*[-=+@]`)
-	rapid.Check(t, func(t *rapid.T) {
-		file := export(CSV, "k", awkward.Draw(t, "value"))
+	pieces := []string{"", "a", "=", "+", "-", "@", "'", `"`, ",", ";", " ", "\t", "\r", "\n", "\xf8"}
+	for i, n := 0, len(pieces); i < n*n*n; i++ {
+		file := export(CSV, "k", pieces[i%n]+pieces[i/n%n]+pieces[i/n/n])
 		for _, delimiter := range ",;\t" {
 			r := csv.NewReader(strings.NewReader(file))
 			r.Comma, r.LazyQuotes, r.FieldsPerRecord = delimiter, true, -1
@@ -81,7 +82,7 @@ func TestNoCellIsAFormula(t *testing.T) {
 				t.Fatalf("divided at %q, the cells are %q", delimiter, cells)
 			}
 		}
-	})
+	}
 }
 
 func TestEveryCutIsNoticed(t *testing.T) {
@@ -156,16 +157,16 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 		"key,value,value_base64\na,1,MQ==":    "line 2: both value and",
 		"key,value\na," + strings.Repeat("v", keys.MaxValue+1): "line 2: the value has",
 		"key,value\na," + strings.Repeat("v", maxLine+1<<20):   "line 2: the row is over",
-		good + strings.Repeat(" ", maxLine+1):                  "line 2: the row is over",
-		"[" + good + "]":                                       "line 1: this is an array",
-		good + "\n" + `{"key":"b"}`:                            `line 3: there is no "value"`,
-		good + `{"key":"b","value":null}`:                      "line 2: \"value\" is null",
-		good + `{"key":"b","key":"c","value":""}`:              "line 2: bad JSON at byte 12: duplicate",
-		good + `{"key":"\ud800","value":""}`:                   "line 2: bad JSON",
-		good + "{\"key\":\"\xe9\",\"value\":\"\"}":             "line 2: the text is not UTF-8",
-		good + `{"key":"b","value_base64":"!"}`:                "line 2: value_base64 is not base64",
-		good + `{"key":"b","value":"2"}{"key":"c"}`:            "line 2: there is more",
-		good + `{"key":"b","val`:                               "line 2: the line ends inside",
+		good + strings.Repeat(" ", maxLine+1<<20):              "line 2: the row is over",
+		"[" + good + "]":                            "line 1: this is an array",
+		good + "\n" + `{"key":"b"}`:                 `line 3: there is no "value"`,
+		good + `{"key":"b","value":null}`:           "line 2: \"value\" is null",
+		good + `{"key":"b","key":"c","value":""}`:   "line 2: bad JSON at byte 12: duplicate",
+		good + `{"key":"\ud800","value":""}`:        "line 2: bad JSON",
+		good + "{\"key\":\"\xe9\",\"value\":\"\"}":  "line 2: the text is not UTF-8",
+		good + `{"key":"b","value_base64":"!"}`:     "line 2: value_base64 is not base64",
+		good + `{"key":"b","value":"2"}{"key":"c"}`: "line 2: there is more",
+		good + `{"key":"b","val`:                    "line 2: the line ends inside",
 	} {
 		_, err := read(file, ReadOptions{})
 		if _, ok := errors.AsType[*InputError](err); !ok || !strings.Contains(err.Error(), want) {

@@ -14,7 +14,8 @@ import (
 // jsonParser uses jsontext because encoding/json would accept a repeated member, and would
 // replace bad UTF-8 and lone surrogates without a word.
 type jsonParser struct {
-	lines   *bufio.Scanner
+	in      *bufio.Reader
+	text    []byte
 	line    int
 	buf     bytes.Buffer
 	dec     jsontext.Decoder
@@ -24,17 +25,17 @@ type jsonParser struct {
 	ignored map[string]bool
 }
 
-func newJSONParser(in io.Reader, opts ReadOptions, a *audit) *jsonParser {
-	p := &jsonParser{lines: bufio.NewScanner(in), opts: opts, audit: a, ignored: map[string]bool{"at": true, "as_of": true}}
-	p.lines.Buffer(make([]byte, 1<<20), maxLine)
-	return p
+func newJSONParser(in *bufio.Reader, opts ReadOptions, a *audit) *jsonParser {
+	return &jsonParser{in: in, opts: opts, audit: a, ignored: map[string]bool{"at": true, "as_of": true}}
 }
 
 func (p *jsonParser) next() (Row, error) {
-	for p.lines.Scan() && p.lines.Err() == nil {
-		p.line++
-		line := bytes.TrimSpace(p.lines.Bytes())
-		if len(line) == 0 {
+	for {
+		line, err := p.readLine()
+		if err != nil {
+			return Row{}, err
+		}
+		if line = bytes.TrimSpace(line); len(line) == 0 {
 			continue
 		}
 		row, isRow, err := p.parse(line)
@@ -45,14 +46,23 @@ func (p *jsonParser) next() (Row, error) {
 			return row, nil
 		}
 	}
-	switch err := p.lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return Row{}, &InputError{p.line + 1, errLongLine}
-	case err != nil:
-		return Row{}, err
-	default:
-		return Row{}, io.EOF
+}
+
+// readLine does not use bufio.Scanner, which searches a long line from its start after every small read.
+func (p *jsonParser) readLine() ([]byte, error) {
+	p.line++
+	p.text = p.text[:0]
+	for len(p.text) <= maxLine {
+		part, err := p.in.ReadSlice('\n')
+		p.text = append(p.text, part...)
+		if errors.Is(err, io.EOF) && len(p.text) > 0 {
+			return p.text, nil
+		}
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return p.text, err
+		}
 	}
+	return nil, &InputError{p.line, errLongLine}
 }
 
 func (p *jsonParser) explain(line []byte, err error) error {

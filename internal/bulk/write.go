@@ -32,7 +32,7 @@ type Writer struct {
 
 // NewWriter starts the export of a snapshot as of at.
 func NewWriter(w io.Writer, format Format, at int64) *Writer {
-	e := &Writer{out: bufio.NewWriterSize(w, 1<<20), at: at}
+	e := &Writer{out: bufio.NewWriterSize(w, 256<<10), at: at}
 	if format == CSV {
 		_, _ = e.out.WriteString("\ufeff") // without it, Excel does not read UTF-8
 		e.csv = csv.NewWriter(e.out)
