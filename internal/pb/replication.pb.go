@@ -30,9 +30,9 @@ const (
 	// A restarted replica asks what it may have forgotten, and is told.
 	RangeMessage_RECALL  RangeMessage_Kind = 1
 	RangeMessage_WITNESS RangeMessage_Kind = 2
-	// The addressee has no such replica.
+	// The sender has no such replica.
 	RangeMessage_MISSING RangeMessage_Kind = 3
-	// The addressee is not a member of descriptor.
+	// The addressee is not a member of descriptors[0].
 	RangeMessage_REMOVED RangeMessage_Kind = 4
 	// A follower asks whether the leader that it supports still leads, and may be told that it does not.
 	RangeMessage_POKE     RangeMessage_Kind = 5
@@ -208,7 +208,10 @@ type Heartbeat struct {
 	// The sender shares a range with the peer.
 	Wanted bool `protobuf:"varint,10,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender missed a ClosedSet and needs a full one.
-	ResendClosed  bool `protobuf:"varint,11,opt,name=resend_closed,json=resendClosed,proto3" json:"resend_closed,omitempty"`
+	ResendClosed bool `protobuf:"varint,11,opt,name=resend_closed,json=resendClosed,proto3" json:"resend_closed,omitempty"`
+	// The sender cannot take more of users' writes.
+	DiskFull      bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Overloaded    bool `protobuf:"varint,13,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +319,20 @@ func (x *Heartbeat) GetWanted() bool {
 func (x *Heartbeat) GetResendClosed() bool {
 	if x != nil {
 		return x.ResendClosed
+	}
+	return false
+}
+
+func (x *Heartbeat) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Heartbeat) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
 	}
 	return false
 }
@@ -486,9 +503,8 @@ type RangeMessage struct {
 	Support uint64 `protobuf:"varint,14,opt,name=support,proto3" json:"support,omitempty"`
 	// The applied descriptor, then any in the unapplied log.
 	Descriptors []*Range `protobuf:"bytes,15,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
-	Bound       int64    `protobuf:"varint,16,opt,name=bound,proto3" json:"bound,omitempty"`
 	// In RECALL and WITNESS, ties the answer to one life of the replica.
-	Nonce         uint64 `protobuf:"fixed64,17,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,13 +642,6 @@ func (x *RangeMessage) GetDescriptors() []*Range {
 		return x.Descriptors
 	}
 	return nil
-}
-
-func (x *RangeMessage) GetBound() int64 {
-	if x != nil {
-		return x.Bound
-	}
-	return 0
 }
 
 func (x *RangeMessage) GetNonce() uint64 {
@@ -906,9 +915,9 @@ type Applied struct {
 	Threshold int64                  `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// Estimates, local to the replica, that pace splits and collection.
 	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Written       uint64 `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`                      // bytes since the last collection
-	Collected     int64  `protobuf:"varint,7,opt,name=collected,proto3" json:"collected,omitempty"`                  // the threshold of the last finished collection
-	GarbageAt     int64  `protobuf:"varint,8,opt,name=garbage_at,json=garbageAt,proto3" json:"garbage_at,omitempty"` // nothing becomes garbage below it; 0 if nothing will
+	LastWrite     int64  `protobuf:"varint,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	Collected     int64  `protobuf:"varint,7,opt,name=collected,proto3" json:"collected,omitempty"`                     // the threshold of the last finished collection
+	FirstWrite    int64  `protobuf:"varint,8,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"` // at or below every write above the threshold; 0 if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,9 +987,9 @@ func (x *Applied) GetBytes() uint64 {
 	return 0
 }
 
-func (x *Applied) GetWritten() uint64 {
+func (x *Applied) GetLastWrite() int64 {
 	if x != nil {
-		return x.Written
+		return x.LastWrite
 	}
 	return 0
 }
@@ -992,9 +1001,9 @@ func (x *Applied) GetCollected() int64 {
 	return 0
 }
 
-func (x *Applied) GetGarbageAt() int64 {
+func (x *Applied) GetFirstWrite() int64 {
 	if x != nil {
-		return x.GarbageAt
+		return x.FirstWrite
 	}
 	return 0
 }
@@ -1098,7 +1107,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12/\n" +
 	"\theartbeat\x18\x06 \x01(\v2\x11.ebb.v1.HeartbeatR\theartbeat\x12)\n" +
 	"\x06closed\x18\a \x01(\v2\x11.ebb.v1.ClosedSetR\x06closed\x120\n" +
-	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\"\xb5\x02\n" +
+	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\"\xf2\x02\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1111,7 +1120,11 @@ const file_replication_proto_rawDesc = "" +
 	"\x04wall\x18\t \x01(\x03R\x04wall\x12\x16\n" +
 	"\x06wanted\x18\n" +
 	" \x01(\bR\x06wanted\x12#\n" +
-	"\rresend_closed\x18\v \x01(\bR\fresendClosed\"z\n" +
+	"\rresend_closed\x18\v \x01(\bR\fresendClosed\x12\x1b\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\r \x01(\bR\n" +
+	"overloaded\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +
@@ -1122,7 +1135,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xbb\x04\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xa5\x04\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1141,8 +1154,7 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x18\n" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
-	"\x05bound\x18\x10 \x01(\x03R\x05bound\x12\x14\n" +
-	"\x05nonce\x18\x11 \x01(\x06R\x05nonce\"[\n" +
+	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\"[\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +
@@ -1174,17 +1186,18 @@ const file_replication_proto_rawDesc = "" +
 	"\x05range\x18\v \x01(\v2\r.ebb.v1.RangeR\x05range\x12#\n" +
 	"\x05right\x18\f \x01(\v2\r.ebb.v1.RangeR\x05right\x12\x1d\n" +
 	"\n" +
-	"left_share\x18\r \x01(\x02R\tleftShare\"\xd4\x01\n" +
+	"left_share\x18\r \x01(\x02R\tleftShare\"\xdb\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tthreshold\x18\x04 \x01(\x03R\tthreshold\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x04R\awritten\x12\x1c\n" +
-	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1d\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"garbage_at\x18\b \x01(\x03R\tgarbageAt\"\xa6\x01\n" +
+	"last_write\x18\x06 \x01(\x03R\tlastWrite\x12\x1c\n" +
+	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1f\n" +
+	"\vfirst_write\x18\b \x01(\x03R\n" +
+	"firstWrite\"\xa6\x01\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +

@@ -68,6 +68,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Wall = m.Wall
 	r.Wanted = m.Wanted
 	r.ResendClosed = m.ResendClosed
+	r.DiskFull = m.DiskFull
+	r.Overloaded = m.Overloaded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -143,7 +145,6 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.Support = m.Support
-	r.Bound = m.Bound
 	r.Nonce = m.Nonce
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
@@ -273,9 +274,9 @@ func (m *Applied) CloneVT() *Applied {
 	r.Stamp = m.Stamp
 	r.Threshold = m.Threshold
 	r.Bytes = m.Bytes
-	r.Written = m.Written
+	r.LastWrite = m.LastWrite
 	r.Collected = m.Collected
-	r.GarbageAt = m.GarbageAt
+	r.FirstWrite = m.FirstWrite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -434,6 +435,26 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overloaded {
+		i--
+		if m.Overloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.DiskFull {
+		i--
+		if m.DiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ResendClosed {
 		i--
@@ -668,14 +689,7 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x89
-	}
-	if m.Bound != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bound))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0x81
 	}
 	if len(m.Descriptors) > 0 {
 		for iNdEx := len(m.Descriptors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1047,8 +1061,8 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.GarbageAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageAt))
+	if m.FirstWrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstWrite))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1057,8 +1071,8 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Written != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
+	if m.LastWrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWrite))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1244,6 +1258,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ResendClosed {
 		n += 2
 	}
+	if m.DiskFull {
+		n += 2
+	}
+	if m.Overloaded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1355,9 +1375,6 @@ func (m *RangeMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Bound != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bound))
 	}
 	if m.Nonce != 0 {
 		n += 10
@@ -1487,14 +1504,14 @@ func (m *Applied) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
-	if m.Written != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Written))
+	if m.LastWrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWrite))
 	}
 	if m.Collected != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Collected))
 	}
-	if m.GarbageAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageAt))
+	if m.FirstWrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstWrite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1995,6 +2012,46 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResendClosed = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskFull = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2668,25 +2725,6 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bound", wireType)
-			}
-			m.Bound = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Bound |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 17:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
@@ -3480,9 +3518,9 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
 			}
-			m.Written = 0
+			m.LastWrite = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3492,7 +3530,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Written |= uint64(b&0x7F) << shift
+				m.LastWrite |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3518,9 +3556,9 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageAt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstWrite", wireType)
 			}
-			m.GarbageAt = 0
+			m.FirstWrite = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3530,7 +3568,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GarbageAt |= int64(b&0x7F) << shift
+				m.FirstWrite |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4211,6 +4249,46 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ResendClosed = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskFull = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4881,25 +4959,6 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bound", wireType)
-			}
-			m.Bound = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Bound |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 17:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
 			}
@@ -5694,9 +5753,9 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
 			}
-			m.Written = 0
+			m.LastWrite = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5706,7 +5765,7 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Written |= uint64(b&0x7F) << shift
+				m.LastWrite |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5732,9 +5791,9 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GarbageAt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstWrite", wireType)
 			}
-			m.GarbageAt = 0
+			m.FirstWrite = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5744,7 +5803,7 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GarbageAt |= int64(b&0x7F) << shift
+				m.FirstWrite |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

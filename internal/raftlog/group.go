@@ -218,3 +218,6 @@ func (g *Group) compact(index uint64) {
 	// A copy lets go of the old array, so a group that has gone idle holds nothing.
 	g.base, g.slots = entryID{index, g.termAt(index)}, append([]slot(nil), g.slots[index-g.base.index:]...)
 }
+
+// Member returns the Raft id of the replica that the log belongs to.
+func (g *Group) Member() uint64 { return g.member }

@@ -93,6 +93,9 @@ func (l *Log) Group(rangeID, member, appliedIndex, appliedTerm uint64) *Group {
 	return g
 }
 
+// Find returns the log that the node has for a range, claimed or not, or nil. It is only for reading.
+func (l *Log) Find(rangeID uint64) *Group { return l.groups[rangeID] }
+
 // claim returns the range's group, replacing one that belongs to another member.
 func (l *Log) claim(rangeID, member uint64) (g *Group, created bool) {
 	if g := l.groups[rangeID]; g != nil && g.member == member {

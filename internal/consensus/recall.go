@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/lease"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/raftlog"
+)
+
+// A node cannot tell whether its disk is the one it stopped with or an older copy. So a replica
+// that was not born in this life of the node takes no part in Raft until enough voters, its
+// witnesses, have told it their terms and the ends of their logs. Enough is one from every quorum
+// that the replica could have been in: whatever it once acknowledged or voted for, a witness
+// knows. From then on it behaves as if its own log were as long as the longest of theirs, and as
+// if it had already voted in their terms.
+//
+// This holds as long as no witness has lost data at the same time.
+
+// lateAsk is the bit of a nonce that marks a question asked after twice lease.Quiet. With more than
+// three voters the leader or candidate that counted on the forgotten word need not be a witness.
+// By then it has stopped counting on it (see PeerChanged), so only late answers are safe.
+const lateAsk = 1
+
+type recall struct {
+	done  bool
+	nonce uint64
+	next  time.Duration
+	// witnesses is kept until this replica's own log has caught up with theirs.
+	witnesses []witness
+	// The replica may have voted in any term up to term, and held any entry up to index.
+	term, index uint64
+}
+
+type witness struct {
+	node uint32
+	late bool
+	term uint64
+	last position
+	// descriptors has the witness's applied descriptor, then those still unapplied in its log.
+	descriptors []*pb.Range
+}
+
+// Witness answers a RECALL. log is nil if the node has none for the range. desc is nil if it has
+// never applied one; for a removed replica it is the descriptor that removed it.
+func Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied uint64) *pb.RangeMessage {
+	m := &pb.RangeMessage{Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce}
+	if desc == nil {
+		desc = &pb.Range{}
+	}
+	m.Descriptors = []*pb.Range{desc}
+	if log != nil {
+		last := lastOf(log)
+		m.Term, m.LogTerm, m.Index = log.HardState().GetTerm(), last.term, last.index
+		m.Descriptors = append(m.Descriptors, unapplied(log, applied)...)
+	}
+	return m
+}
+
+// unapplied returns the descriptors of the membership changes in a log after applied.
+func unapplied(log *raftlog.Group, applied uint64) (descriptors []*pb.Range) {
+	first, _ := log.FirstIndex()
+	first = max(first, applied+1)
+	last, _ := log.LastIndex()
+	if first > last {
+		return nil
+	}
+	entries, err := log.Entries(first, last+1, math.MaxUint64)
+	if err != nil {
+		panic("consensus: reading unapplied entries: " + err.Error())
+	}
+	for _, e := range entries {
+		var commands pb.Commands
+		if change := changeIn(e); change != nil && commands.UnmarshalVT(change.Context) == nil {
+			descriptors = append(descriptors, commands.Commands[0].Range)
+		}
+	}
+	return descriptors
+}
+
+// BornFresh reports whether a split at index was first committed in this life of the node.
+func (g *Group) BornFresh(index uint64) bool { return g.recall.done && index > g.recall.index }
+
+// Awaits returns the nodes whose word a restarted replica still needs, or nil.
+func (g *Group) Awaits() (nodes []uint32) {
+	if g.recall.done {
+		return nil
+	}
+	for _, desc := range g.memberships() {
+		nodes = append(nodes, g.unheard(desc)...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// memberships returns the newest descriptor known to be applied anywhere, and any that may follow it.
+func (g *Group) memberships() []*pb.Range {
+	newest, pending := g.desc, unapplied(g.log, g.applied)
+	for _, w := range g.recall.witnesses {
+		if w.descriptors[0].Generation > newest.Generation {
+			newest = w.descriptors[0]
+		}
+		pending = append(pending, w.descriptors[1:]...)
+	}
+	pending = slices.DeleteFunc(pending, func(d *pb.Range) bool { return d.Generation <= newest.Generation })
+	return append(pending, newest)
+}
+
+// unheard returns a descriptor's voters that have not answered, or nil if enough have.
+func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {
+	voters, heard := 0, 0
+	for _, m := range desc.Members {
+		if !m.Learner {
+			voters++
+		}
+	}
+	everyone := voters <= 3 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
+	for _, m := range desc.Members {
+		if m.Learner || m.Node == g.env.Node || g.env.Lost(m.Node) {
+			continue
+		}
+		if w := g.witness(m.Node); w != nil && (w.late || everyone) {
+			heard++
+		} else {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	if quorum := voters/2 + 1; heard > voters-quorum && (!everyone || len(nodes) == 0) {
+		return nil
+	}
+	return nodes
+}
+
+func (g *Group) witness(node uint32) *witness {
+	for i := range g.recall.witnesses {
+		if w := &g.recall.witnesses[i]; w.node == node {
+			return w
+		}
+	}
+	return nil
+}
+
+// floor returns the position that a candidate's log must have reached.
+func (g *Group) floor() (floor position) {
+	for _, w := range g.recall.witnesses {
+		if floor.before(w.last) && !g.env.Lost(w.node) {
+			floor = w.last
+		}
+	}
+	return floor
+}
+
+func (g *Group) tickRecall() (awake bool) {
+	r := &g.recall
+	if r.done && !lastOf(g.log).before(g.floor()) {
+		r.witnesses = nil
+		return false
+	}
+	if g.now() < r.next {
+		return true
+	}
+	r.next = g.now() + 2*lease.Interval
+	ask := g.Awaits()
+	if len(ask) == 0 {
+		g.finishRecall()
+	}
+	// Answers are renewed, because the entries or changes that they report may since have been lost
+	// in a crash. Waiting for those would be waiting for ever.
+	for _, w := range r.witnesses {
+		if !slices.Contains(ask, w.node) {
+			ask = append(ask, w.node)
+		}
+	}
+	nonce := r.nonce
+	if g.env.Leases.Uptime() >= 2*lease.Quiet {
+		nonce |= lateAsk
+	}
+	for _, node := range ask {
+		g.env.Leases.Peer(node).Use(g.now())
+		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_RECALL, To: uint64(node), Nonce: nonce})
+	}
+	return true
+}
+
+func (g *Group) hearWitness(node uint32, m *pb.RangeMessage) {
+	r := &g.recall
+	if m.Nonce&^lateAsk != r.nonce || len(m.Descriptors) == 0 {
+		return
+	}
+	heard := witness{node, m.Nonce&lateAsk != 0, m.Term, position{m.LogTerm, m.Index}, m.Descriptors}
+	switch w := g.witness(node); {
+	case w == nil && !r.done:
+		r.witnesses = append(r.witnesses, heard)
+	case w != nil && (heard.late || !w.late):
+		*w = heard
+	}
+	if len(g.Awaits()) == 0 {
+		g.finishRecall()
+	}
+}
+
+func (g *Group) finishRecall() {
+	r := &g.recall
+	if r.done {
+		return
+	}
+	r.done = true
+	r.term, r.index = g.term, lastOf(g.log).index
+	for _, w := range r.witnesses {
+		r.term, r.index = max(r.term, w.term), max(r.index, w.last.index)
+	}
+	g.raiseTerm(r.term)
+	g.scheduleElection(0)
+	g.owner.Wake()
+}

@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/lease"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// Receive takes a message from the newest life of a peer.
+func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
+	if g.raw == nil {
+		return
+	}
+	for _, desc := range m.Descriptors[:min(1, len(m.Descriptors))] {
+		if Excludes(desc, g.id) {
+			g.owner.Removed(desc)
+			return
+		}
+	}
+	g.owner.Wake()
+	switch {
+	case m.Kind == pb.RangeMessage_RECALL:
+		g.env.Send(Witness(m, g.log, g.desc, g.applied))
+	case m.Kind == pb.RangeMessage_WITNESS:
+		g.hearWitness(peer.Node, m)
+	case m.Kind == pb.RangeMessage_REMOVED:
+	case Excludes(g.desc, m.From):
+		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: m.From, Descriptors: []*pb.Range{g.desc}})
+	case m.To != g.id:
+		if reply := Missing(m); reply != nil && m.To > g.id {
+			g.env.Send(reply) // the snapshot that this draws replaces this outdated member
+		}
+	case m.Kind == pb.RangeMessage_MISSING:
+		if g.Leading() && g.other(m.From) != nil {
+			g.owner.SendSnapshot(m.From)
+		}
+	case m.Kind == pb.RangeMessage_POKE:
+		g.hearPoke(m)
+	case m.Kind == pb.RangeMessage_RESIGNED:
+		if s := g.election.support; s.leader == m.From && s.term == m.Term {
+			g.withdraw()
+		}
+	case g.recall.done:
+		g.receiveRaft(peer, m)
+	}
+}
+
+// Missing returns the answer to a message for a replica that the node does not have, or nil.
+func Missing(m *pb.RangeMessage) *pb.RangeMessage {
+	reply := &pb.RangeMessage{Range: m.Range, From: m.To, To: m.From, Term: m.Term}
+	switch kind := raftpb.MessageType(m.Type); {
+	case m.Kind == pb.RangeMessage_POKE:
+		reply.Kind = pb.RangeMessage_RESIGNED
+	case m.Kind == pb.RangeMessage_RAFT && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
+		reply.Kind = pb.RangeMessage_MISSING
+	default:
+		return nil
+	}
+	return reply
+}
+
+func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
+	kind := raftpb.MessageType(m.Type)
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.hearLeader(peer, m)
+		return
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.hearFollower(peer, m)
+		return
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !g.mayVote(m) {
+			return
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if !peer.Holds() {
+			return // see PeerChanged
+		}
+	case raftpb.MsgTimeoutNow:
+		if m.Term != g.term || m.From != g.lead || !g.mayStand() {
+			return
+		}
+		g.election.support, g.election.began = support{}, g.now()
+	default:
+		return
+	}
+	g.step(toRaft(m))
+	g.observe()
+}
+
+func (g *Group) hearLeader(peer *lease.Peer, m *pb.RangeMessage) {
+	msg := toRaft(m)
+	if msg.GetType() == raftpb.MsgHeartbeat {
+		commit := position{m.LogTerm, m.Commit}
+		if m.Term >= g.term && !g.has(commit) {
+			// This replica acknowledged that entry once, so its disk has gone back.
+			g.post(&pb.RangeMessage{To: m.From, Type: uint32(raftpb.MsgHeartbeatResp), Term: m.Term, Reject: true})
+			return
+		}
+		g.Committed(commit.index, commit.term)
+		msg.Commit = nil
+	}
+	g.step(msg)
+	if m.Term != g.term || m.From != g.lead {
+		g.observe()
+	}
+	if m.Term == g.term && m.From == g.lead {
+		g.back(peer)
+	}
+}
+
+func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
+	if m.Term > g.term {
+		g.raiseTerm(m.Term)
+		return
+	}
+	f := g.other(m.From)
+	if m.Term < g.term || g.state != raft.StateLeader || f == nil || !peer.Holds() {
+		return
+	}
+	heartbeat := raftpb.MessageType(m.Type) == raftpb.MsgHeartbeatResp
+	if heartbeat && m.Reject {
+		// Raft never lowers what it believes a follower has, except in a new term.
+		g.standDown("a follower came back with an old disk")
+		return
+	}
+	if m.Support > f.epoch {
+		f.epoch = m.Support
+		g.owner.Republish()
+	}
+	if heartbeat || m.Reject {
+		g.probing = true
+	} else {
+		f.match = max(f.match, m.Index)
+	}
+	g.step(toRaft(m))
+}
+
+// PeerChanged must be called when a promise to or from a peer starts or ends.
+//
+// A peer whose promise has ended may be restarting from an old disk, and the witnesses that it
+// asks need not include this node. So nothing that it said may count any longer towards a
+// decision still to be made: a candidate gives up its votes, and a leader its uncommitted acks.
+func (g *Group) PeerChanged(peer *lease.Peer) {
+	f := g.otherOn(peer.Node)
+	if g.raw == nil || f == nil && g.election.support.peer != peer {
+		return
+	}
+	g.owner.Wake()
+	g.recall.next, g.tenure.nextBeat = 0, 0
+	switch {
+	case g.state == raft.StateLeader:
+		g.owner.Republish()
+		if f != nil && !peer.Holds() {
+			f.epoch = 0
+			if f.match > g.raw.BasicStatus().GetCommit() {
+				g.standDown("a follower fell silent with acknowledgements outstanding")
+			}
+		}
+	case g.state == raft.StateCandidate && !peer.Holds():
+		g.raiseTerm(g.term + 1)
+		g.scheduleElection(0)
+	case g.election.support.peer == peer && !g.supporting():
+		g.withdraw()
+	}
+}

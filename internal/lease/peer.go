@@ -1,0 +1,58 @@
+package lease
+
+import "time"
+
+// Peer is one neighbour.
+type Peer struct {
+	Node uint32
+	// Shared counts the ranges that the two nodes share. Their replicas keep it.
+	Shared int
+	// DiskFull and Overloaded are the peer's last word on whether it can take users' writes.
+	DiskFull, Overloaded bool
+
+	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
+	boot    uint64
+	adopted time.Duration
+	// echoBoot and echo identify the last heartbeat received, from whichever life.
+	echoBoot uint64
+	echo     int64
+
+	given, held promise
+	holds       bool
+
+	heard     time.Duration
+	needed    time.Duration // when either side last wanted the other
+	usedUntil time.Duration
+	wallAhead int64 // the peer's wall clock minus this node's monotonic clock
+}
+
+type promise struct {
+	// epoch is 0 for no promise. It grows within one life of the giver, and changes at every lapse.
+	epoch uint64
+	sent  int64         // when the asker sent the heartbeat that last renewed it
+	until time.Duration // on this node's clock
+	bound int64
+}
+
+// Is reports whether boot is the peer's newest known life. Messages from any other must be dropped.
+func (p *Peer) Is(boot uint64) bool { return boot == p.boot }
+
+// Given returns the epoch of this node's promise to the peer, or 0.
+func (p *Peer) Given() uint64 { return p.given.epoch }
+
+// Holds reports whether the peer's promise to this node is in force.
+func (p *Peer) Holds() bool { return p.holds }
+
+// Backs returns the bound of the peer's promise if it is in force and unbroken since epoch, or else 0.
+func (p *Peer) Backs(epoch uint64) int64 {
+	if p.holds && p.held.epoch == epoch {
+		return p.held.bound
+	}
+	return 0
+}
+
+// Silent reports whether the peer has not been heard for as long as a promise lasts.
+func (p *Peer) Silent(now time.Duration) bool { return now-p.heard >= Duration }
+
+// Use keeps heartbeats going for a while to a peer that this node must talk to, though it may share no range.
+func (p *Peer) Use(now time.Duration) { p.usedUntil = now + linger }
