@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"github.com/ebbkv/ebb/internal/closed"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+// safeTime returns the highest timestamp at or below which neither this leader nor any later one
+// will stamp. ok is false without a lease.
+func (r *Replica) safeTime() (safe int64, ok bool) {
+	if r.lead == nil {
+		return 0, false
+	}
+	bound, ok := r.group.Lease()
+	if !ok {
+		return 0, false
+	}
+	safe = min(r.env.Clock.Now(), bound)
+	if len(r.lead.inflight) > 0 {
+		safe = min(safe, r.lead.inflight[0].command.Stamp-1)
+	}
+	// Every later leader applies that entry before it stamps, whatever the bound.
+	return max(safe, r.applied.Stamp), true
+}
+
+// closedTime returns the highest timestamp up to which this replica has applied every entry.
+// A lock may still commit below it.
+func (r *Replica) closedTime() int64 {
+	safe, _ := r.safeTime()
+	r.published = max(r.published, safe)
+	return max(r.published, r.applied.Stamp, r.tracker.At(r.applied.Index))
+}
+
+// Publish returns the news that the range's followers need with the next heartbeat, or nil.
+// again says that there will be more for the heartbeat after.
+func (r *Replica) Publish() (news *pb.ClosedRange, again bool) {
+	r.noticeTerm()
+	safe, leased := r.safeTime()
+	if !leased && r.idle == nil {
+		return nil, false
+	}
+	news = &pb.ClosedRange{Range: r.desc.Id, Index: r.applied.Index, Term: r.applied.Term}
+	r.idle = nil
+	if leased && len(r.lead.inflight) == 0 {
+		news.Idle, r.idle = true, news
+		return news, false
+	}
+	news.At = safe
+	return news, leased
+}
+
+// Idle returns the entry with which the range is in this node's closed set, or nil.
+func (r *Replica) Idle() *pb.ClosedRange { return r.idle }
+
+// HearClosed takes a leader's news of the range.
+func (r *Replica) HearClosed(set *closed.Set, news *pb.ClosedRange) {
+	if r.stopped {
+		return
+	}
+	r.tracker.Update(set, news, r.applied.Index)
+	r.group.Committed(news.Index, news.Term)
+	if !news.Idle {
+		r.env.Host.Wake(r)
+	}
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/consensus"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+const (
+	// moveLimit is how long an order stands without progress. A snapshot under way is progress.
+	moveLimit = 10 * time.Second
+	// handoverLimit is how long writes wait for the heir to catch up.
+	handoverLimit = 100 * time.Millisecond
+)
+
+// move is what is left of an order: add a voter, then remove one, then hand over.
+type move struct {
+	add, remove, heir uint32
+	expires           time.Duration
+	// handover is when the leader stopped logging so as to hand over, or 0.
+	handover time.Duration
+}
+
+func (m move) active() bool      { return m.add|m.remove|m.heir != 0 }
+func (m move) handingOver() bool { return m.handover != 0 }
+
+// Order starts a move, unless the order is outdated or the leader is about to go.
+func (r *Replica) Order(o *pb.Order) {
+	if r.noticeTerm(); r.lead != nil && o.Generation == r.desc.Generation && !r.lead.move.handingOver() {
+		r.lead.move = move{add: o.Add, remove: o.Remove, heir: o.Leader, expires: r.now() + moveLimit}
+		r.env.Host.Wake(r)
+	}
+}
+
+// Prolong gives the move in progress more time.
+func (r *Replica) Prolong() {
+	if r.lead != nil {
+		r.lead.move.expires = r.now() + moveLimit
+	}
+}
+
+// Abdicate starts to hand over to any fit voter, and reports whether this replica still leads and has one.
+func (r *Replica) Abdicate() (pending bool) {
+	if r.noticeTerm(); r.lead == nil {
+		return r.group.Leading()
+	}
+	heir := r.anyHeir()
+	if heir != 0 && r.lead.move.heir == 0 {
+		r.Order(&pb.Order{Generation: r.desc.Generation, Leader: heir})
+	}
+	return heir != 0
+}
+
+func (r *Replica) fitToLead(node uint32) bool {
+	m := r.desc.Member(node)
+	return m != nil && !m.Learner && r.group.Supported(node)
+}
+
+func (r *Replica) anyHeir() uint32 {
+	members := r.desc.Members
+	for i := range members {
+		// Starting from the range's id spreads a node's ranges over its neighbours.
+		if m := members[(uint64(i)+r.desc.Id)%uint64(len(members))]; r.fitToLead(m.Node) {
+			return m.Node
+		}
+	}
+	return 0
+}
+
+func (r *Replica) advanceMove() {
+	m := &r.lead.move
+	if _, leased := r.safeTime(); !m.active() || !leased || r.lead.changing {
+		return
+	}
+	switch {
+	case r.now() >= m.expires:
+		r.endMove()
+	case m.add != 0:
+		r.advanceAdd(m)
+	case m.remove == r.env.Node:
+		if m.remove = 0; m.heir == 0 || m.heir == r.env.Node {
+			m.heir = r.anyHeir()
+		}
+	case m.remove != 0:
+		r.advanceRemove(m)
+	default:
+		r.advanceHandover(m)
+	}
+}
+
+func (r *Replica) endMove() {
+	r.lead.move, r.stirred = move{}, true
+	r.env.Host.Wake(r)
+}
+
+// advanceAdd adds a learner, and makes it a voter once it has caught up.
+func (r *Replica) advanceAdd(m *move) {
+	switch member := r.desc.Member(m.add); {
+	case member == nil:
+		r.changeMember(raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: m.add, Since: r.desc.Generation + 1, Learner: true})
+	case !member.Learner:
+		m.add = 0
+		r.advanceMove()
+	case r.group.Supported(m.add):
+		r.changeMember(raftpb.ConfChangeAddNode, &pb.Member{Node: m.add, Since: member.Since})
+	}
+}
+
+// advanceRemove removes a member once those that remain can keep the lease without it.
+func (r *Replica) advanceRemove(m *move) {
+	member := r.desc.Member(m.remove)
+	if member == nil {
+		m.remove = 0
+		r.advanceMove()
+		return
+	}
+	voters, fit := 0, 1
+	for _, other := range r.desc.Members {
+		if other != member && !other.Learner {
+			if voters++; r.group.Supported(other.Node) {
+				fit++
+			}
+		}
+	}
+	if fit > voters/2 {
+		r.changeMember(raftpb.ConfChangeRemoveNode, member)
+	}
+}
+
+// changeMember logs a change in an entry of its own. It is stamped like any other, so the time
+// closed under the old membership stays below it.
+func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
+	members := slices.DeleteFunc(slices.Clone(r.desc.Members), func(m *pb.Member) bool { return m.Node == member.Node })
+	if kind != raftpb.ConfChangeRemoveNode {
+		members = append(members, member)
+	}
+	p := &r.lead.pipeline
+	if p.proposed < len(p.inflight) {
+		r.mustPropose(r.group.Propose(p.seal(math.MaxInt)))
+	}
+	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members}
+	r.lead.changing = true
+	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
+	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal(math.MaxInt)))
+	r.Prolong()
+}
+
+// advanceHandover lets what is in flight land first, so that no write is left in doubt.
+func (r *Replica) advanceHandover(m *move) {
+	switch {
+	case m.heir == r.env.Node || r.desc.Member(m.heir) == nil || m.handingOver() && r.now()-m.handover > handoverLimit:
+		r.endMove()
+	case !r.fitToLead(m.heir):
+	case len(r.lead.inflight) == 0 && r.group.CaughtUp(m.heir):
+		m.handover = r.now()
+		r.group.Transfer(m.heir)
+	case !m.handingOver():
+		m.handover = r.now()
+	}
+}
