@@ -1,0 +1,158 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/lease"
+	"github.com/ebbkv/ebb/internal/raftlog"
+	"github.com/ebbkv/ebb/internal/sched"
+)
+
+const (
+	// ceilingSlack is how long the disk may stall before promises can no longer be renewed in full.
+	// The ceiling is logged again each time half as long has passed.
+	ceilingSlack = time.Second
+	// diskReserve is the free space below which users' writes are refused. The rest is for
+	// elections, collection and compaction, which are how a node gets its room back.
+	diskReserve = 512 << 20
+	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
+	buriedLogWait = 10 * time.Second
+)
+
+// disk tracks what is durable.
+type disk struct {
+	sealed sched.Signal
+	// synced is the log's highest durable sequence number.
+	synced   atomic.Uint64
+	syncs    atomic.Uint64
+	lastSeal uint64
+	// waiting is in order of sequence number. The last unsealed of them have none yet.
+	waiting  []afterSync
+	unsealed int
+
+	ceiling int64 // the highest logged, durable or not
+	free    uint64
+
+	flushing bool
+	// buried are the logs of removed replicas. Each must outlive its replica's data on disk.
+	buried      []buriedLog
+	buriedSince time.Duration
+}
+
+type afterSync struct {
+	sequence uint64
+	run      func()
+}
+
+type buriedLog struct {
+	rangeID uint64
+	log     *raftlog.Group
+}
+
+func (s *Store) afterSync(f func()) {
+	s.disk.waiting = append(s.disk.waiting, afterSync{run: f})
+	s.disk.unsealed++
+}
+
+// seal hands the turn's appends to the task that syncs.
+func (s *Store) seal() {
+	d := &s.disk
+	sequence := s.log.Seal()
+	for i := len(d.waiting) - d.unsealed; i < len(d.waiting); i++ {
+		d.waiting[i].sequence = sequence
+	}
+	if sequence != d.lastSeal {
+		d.sealed.Notify()
+	} else if d.unsealed > 0 && sequence <= d.synced.Load() {
+		s.inbox.arrived.Notify()
+	}
+	d.lastSeal, d.unsealed = sequence, 0
+}
+
+// syncLog makes each fsync cover all that was sealed during the one before.
+func (s *Store) syncLog() {
+	for s.disk.sealed.Wait(s.ctx, sched.Forever) {
+		sequence, err := s.log.Sync()
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		s.disk.synced.Store(sequence)
+		s.disk.syncs.Add(1)
+		s.inbox.arrived.Notify()
+	}
+}
+
+func (s *Store) releaseSynced() {
+	d, synced, n := &s.disk, s.disk.synced.Load(), 0
+	for ; n < len(d.waiting)-d.unsealed && d.waiting[n].sequence <= synced; n++ {
+		d.waiting[n].run()
+	}
+	d.waiting = slices.Delete(d.waiting, 0, n)
+}
+
+// raiseCeiling keeps a bound on disk that is ahead of every promise.
+func (s *Store) raiseCeiling() {
+	needed := s.cfg.Clock.Physical() + (lease.Duration + ceilingSlack).Microseconds()
+	if s.disk.ceiling >= needed {
+		return
+	}
+	ceiling := needed + (ceilingSlack / 2).Microseconds()
+	s.disk.ceiling = ceiling
+	s.log.SetCeiling(ceiling)
+	s.afterSync(func() { s.env.Leases.SetCeiling(ceiling) })
+}
+
+func (s *Store) dropLog(rangeID uint64) {
+	if log := s.log.Find(rangeID); log != nil {
+		if len(s.disk.buried) == 0 {
+			s.disk.buriedSince = s.now()
+		}
+		s.disk.buried = append(s.disk.buried, buriedLog{rangeID, log})
+	}
+}
+
+// checkDisk notices a full disk, and shortens the log.
+func (s *Store) checkDisk() {
+	d := &s.disk
+	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil {
+		d.free = usage.AvailBytes
+		s.env.DiskFull = usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
+	}
+	if !d.flushing && (s.log.Bytes() > s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
+		s.shortenLog()
+	}
+}
+
+// shortenLog flushes the engine and then drops old entries. The log is the engine's only
+// write-ahead log, so an entry may go only once its effects are in a table.
+func (s *Store) shortenLog() {
+	s.commit()
+	type mark struct {
+		log   *raftlog.Group
+		index uint64
+	}
+	var marks []mark
+	for r := range s.replicas.all() {
+		marks = append(marks, mark{r.Group().Log(), r.Index()})
+	}
+	buried := s.disk.buried
+	s.disk.flushing, s.disk.buried = true, nil
+	s.tasks.Go(func() {
+		s.fail(s.engine.Flush())
+		_ = s.onLoop(func() { // a store that has stopped needs no shorter log
+			s.disk.flushing = false
+			for _, m := range marks {
+				m.log.Flushed(m.index)
+			}
+			for _, b := range buried {
+				if s.replicas.byID[b.rangeID] == nil && s.log.Find(b.rangeID) == b.log {
+					s.log.Remove(b.rangeID, b.log.Member())
+				}
+			}
+			s.fail(s.log.Reclaim(s.sizes.logKeep))
+		})
+	})
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/consensus"
+	"github.com/ebbkv/ebb/internal/mvcc"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/replica"
+	"github.com/ebbkv/ebb/internal/sched"
+)
+
+const (
+	// maxSending bounds the snapshots on their way out. Small ones arriving together share a flush.
+	maxSending = 16
+	// snapshotRate, in bytes a second, is shared by all that a node sends, so that traffic does not notice.
+	snapshotRate = 64 << 20
+	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
+	chunkLimit = 20 * time.Second
+	// snapshotRetry is the pause after a failure, such as an offer made before a split had applied.
+	snapshotRetry = 100 * time.Millisecond
+)
+
+type snapshots struct {
+	// wanted lists the snapshots to send. The first sending of them are under way.
+	wanted  []transfer
+	sending int
+	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
+	paidUntil time.Duration
+
+	incoming  []*incoming
+	installed uint64
+}
+
+type transfer struct {
+	replica *replica.Replica
+	to      uint64
+}
+
+func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
+	if t := (transfer{r, to}); !slices.Contains(s.snapshots.wanted, t) {
+		s.snapshots.wanted = append(s.snapshots.wanted, t)
+		s.soon(s.startSnapshots)
+	}
+}
+
+func (s *Store) startSnapshots() {
+	for n := &s.snapshots; n.sending < min(maxSending, len(n.wanted)) && s.ctx.Err() == nil; n.sending++ {
+		t := n.wanted[n.sending]
+		s.tasks.Go(func() {
+			err := s.sendSnapshot(t)
+			if err != nil {
+				s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
+				sched.Sleep(s.ctx, s.rt, snapshotRetry)
+			}
+			s.soon(func() {
+				n.wanted = slices.DeleteFunc(n.wanted, func(other transfer) bool { return other == t })
+				n.sending--
+				t.replica.Group().SnapshotSent(t.to, err == nil)
+				s.startSnapshots()
+			})
+		})
+	}
+}
+
+func (s *Store) sendSnapshot(t transfer) error {
+	var out *mvcc.Outgoing
+	var offer *pb.SnapshotChunk
+	var err error
+	stopped := s.onLoop(func() {
+		r := t.replica
+		if desc := r.Range(); !r.Group().Leading() || consensus.Excludes(desc, t.to) {
+			err = r.NotLeader()
+		} else {
+			s.commit()
+			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index()}
+			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
+		}
+	})
+	if stopped != nil {
+		return stopped
+	}
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+
+	// The offer carries no data, so that a refusal costs nothing.
+	for chunk := offer; ; {
+		if err := s.sendChunk(t, chunk); err != nil || chunk.Last {
+			return err
+		}
+		chunk = &pb.SnapshotChunk{Stream: offer.Stream, Sequence: chunk.Sequence + 1}
+		if chunk.Data, chunk.Last, err = out.Next(s.sizes.snapshotChunk); err != nil {
+			s.fail(err)
+			return err
+		}
+	}
+}
+
+func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
+	var wait time.Duration
+	if err := s.onLoop(func() {
+		n := &s.snapshots
+		wait = max(0, n.paidUntil-s.now())
+		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data))*time.Second/snapshotRate
+		t.replica.Prolong()
+	}); err != nil {
+		return err
+	}
+	if wait > time.Millisecond {
+		sched.Sleep(s.ctx, s.rt, wait)
+	}
+	ctx, cancel := s.rt.WithTimeout(s.ctx, chunkLimit)
+	defer cancel()
+	return s.deliverChunk(ctx, consensus.NodeOf(t.to), chunk)
+}
+
+func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) error {
+	req := &pb.Request{Op: &pb.Request_SnapshotChunk{SnapshotChunk: chunk}}
+	if chunk.Last {
+		req.TimeoutMs = uint32(chunkLimit.Milliseconds())
+	}
+	_, err := s.cfg.Router.Node(ctx, node, req)
+	return err
+}

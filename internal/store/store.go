@@ -1,0 +1,231 @@
+// Package store runs a node's replicas: it gives them a clock, a disk and a network.
+//
+// One loop owns every replica, so the protocol needs no locks. In each turn it takes all that has
+// arrived, steps the replicas concerned, and ends with one write to the log, one packet to each
+// neighbour and one batch to the engine. The busier the node, the more each of those carries.
+// Whatever can block runs on other tasks and reports back through the inbox:
+//
+//	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
+//	                       ▲        ├─▶ log sync
+//	                       │        ├─▶ reads that miss the cache, scans
+//	                       └────────┴─▶ coordinators, snapshots, settling, collection, splits
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/cache"
+	"github.com/ebbkv/ebb/internal/consensus"
+	"github.com/ebbkv/ebb/internal/hlc"
+	"github.com/ebbkv/ebb/internal/mvcc"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/raftlog"
+	"github.com/ebbkv/ebb/internal/replica"
+	"github.com/ebbkv/ebb/internal/route"
+	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/txn"
+)
+
+// Config is what a store needs from its node.
+type Config struct {
+	Runtime sched.Runtime
+	FS      vfs.FS
+	Dir     string
+	Logger  *slog.Logger
+	Cluster uint64
+	Node    uint32
+	// Clock is ticked, lifted and steered by the store.
+	Clock *hlc.Clock
+	// Memory is the node's whole budget, of which the store's caches take a part.
+	Memory int64
+	// Simulated shrinks every size, so that a small run reaches the paths of a large one.
+	Simulated bool
+	Router    *route.Router
+	// Send must not block, and may drop the packet.
+	Send func(*pb.Packet)
+	// Fatal is told of a failure after which the store serves nothing.
+	Fatal func(error)
+	// NewRangeID returns an id that no range has had.
+	NewRangeID func(context.Context) (uint64, error)
+	// ResolveFence returns the outcome of an overdue fence's attempt, aborting it if it has none.
+	ResolveFence func(context.Context, *pb.Lock) (*pb.Outcome, error)
+}
+
+// Store is a node's replicas. Its exported methods are safe for concurrent use; all else belongs to the loop.
+type Store struct {
+	cfg    Config
+	rt     sched.Runtime
+	sizes  sizes
+	engine *mvcc.Engine
+	log    *raftlog.Log
+	env    *replica.Env
+	boot   uint64
+	// ctx ends when the store closes or fails.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  *sched.Group
+
+	inbox        inbox
+	gets, scans  *lane
+	coordinator  *txn.Coordinator
+	coordinating atomic.Int64
+	// glance is renewed with every heartbeat, for callers that cannot wait for the loop.
+	glance atomic.Pointer[glance]
+
+	replicas index
+	// ready have work for this turn; awake need ticks; changed have news for the closed set.
+	ready, awake, changed worklist
+	timers                timers
+	neighbours            neighbours
+	disk                  disk
+	snapshots             snapshots
+	tidier                tidier
+	upkeep                upkeep
+}
+
+// sizes are the quantities that differ between a node and a simulation of one.
+type sizes struct {
+	engine, cache              int64
+	segment, logLimit, logKeep int64
+	snapshotChunk, choreBudget int
+	getters, scanners          int
+}
+
+func sizesFor(cfg Config) sizes {
+	if cfg.Simulated {
+		return sizes{cache: 64 << 10, segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 8, getters: 1, scanners: 1}
+	}
+	memory := max(cfg.Memory, 128<<20)
+	return sizes{
+		engine: memory * 35 / 100, cache: memory * 12 / 100,
+		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
+		getters: 8, scanners: min(max(1, runtime.GOMAXPROCS(0)/2), 4),
+	}
+}
+
+func openEngine(fs vfs.FS, dir string, o mvcc.Options) (*mvcc.Engine, error) {
+	o.FS, o.Dir = fs, fs.PathJoin(dir, "data")
+	return mvcc.Open(o)
+}
+
+// Bootstrap durably creates a node's replicas of a new cluster's first ranges.
+func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
+	engine, err := openEngine(fs, dir, mvcc.Options{Logger: slog.New(slog.DiscardHandler), ManualFlush: true})
+	if err != nil {
+		return err
+	}
+	batch := engine.NewBatch()
+	for _, desc := range ranges {
+		replica.Bootstrap(batch, desc)
+	}
+	return errors.Join(batch.Commit(), engine.Close())
+}
+
+// Open loads a node's replicas and starts its loop.
+func Open(cfg Config) (*Store, error) {
+	rt := cfg.Runtime
+	s := &Store{
+		cfg: cfg, rt: rt, sizes: sizesFor(cfg), boot: rt.Uint64() | 1, tasks: sched.NewGroup(rt),
+		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
+		tidier: tidier{untidy: worklist{mark: 8}, work: rt.NewSignal()},
+	}
+	s.ctx, s.cancel = rt.WithCancel(context.Background())
+	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
+	s.glance.Store(&glance{})
+	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
+
+	var err error
+	s.engine, err = openEngine(cfg.FS, cfg.Dir, mvcc.Options{Memory: s.sizes.engine, Logger: cfg.Logger, ManualFlush: cfg.Simulated})
+	if err != nil {
+		return nil, err
+	}
+	s.log, err = raftlog.Open(raftlog.Options{FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), SegmentBytes: s.sizes.segment})
+	if err != nil {
+		return nil, errors.Join(err, s.engine.Close())
+	}
+	s.env = s.newEnv()
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
+	}
+	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
+	s.scans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	s.tasks.Go(s.run)
+	s.tasks.Go(s.syncLog)
+	s.tasks.Go(s.tidy)
+	return s, nil
+}
+
+func (s *Store) newEnv() *replica.Env {
+	env := &replica.Env{
+		Host: host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+	}
+	env.Env = consensus.Env{
+		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
+		Send: s.send, AfterSync: s.afterSync,
+		Lost: func(node uint32) bool { return slices.Contains(env.Window.Policy.GetLost(), node) },
+	}
+	return env
+}
+
+func (s *Store) load() error {
+	records, err := s.engine.Records()
+	if err != nil {
+		return err
+	}
+	s.replicas = newIndex()
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		by, err := replica.Tombstone(records[id])
+		if by != nil {
+			s.replicas.tombstones[id] = by
+			s.dropLog(id)
+		} else if err == nil {
+			var r *replica.Replica
+			if r, err = replica.Load(s.env, records[id]); err == nil {
+				s.replicas.add(r)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("loading range %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// Close stops the store and makes its state durable.
+func (s *Store) Close() error {
+	s.cancel()
+	s.tasks.Wait()
+	s.gets.drain()
+	s.scans.drain()
+	s.abortSnapshots()
+	return errors.Join(s.log.Close(), s.engine.Close())
+}
+
+// fail stops the store: it can no longer tell what its disk holds.
+func (s *Store) fail(err error) {
+	if err != nil && s.ctx.Err() == nil {
+		s.cancel()
+		s.cfg.Fatal(err)
+	}
+}
+
+// spawn runs a task that ends with the store, or after timeout.
+func (s *Store) spawn(timeout time.Duration, task func(context.Context)) {
+	s.tasks.Go(func() {
+		ctx, cancel := s.rt.WithTimeout(s.ctx, timeout)
+		defer cancel()
+		task(ctx)
+	})
+}
+
+func (s *Store) now() time.Duration { return s.env.Leases.Now() }
