@@ -63,7 +63,7 @@ func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
 
 func (b *Batch) clearVersions(lower, upper []byte) {
 	b.check(b.batch.DeleteRange(lower, upper, nil))
-	b.dead = append(b.dead, deadSpan{lower, upper, allBytes})
+	b.dead = append(b.dead, deadSpan{lower: lower, upper: upper, cleared: true})
 }
 
 // Apply adds the changes of a step of settling or collection.
@@ -73,7 +73,7 @@ func (b *Batch) Apply(edits *Edits) {
 	}
 	b.check(b.batch.Apply(&edits.batch, nil))
 	if edits.Freed > 0 {
-		b.dead = append(b.dead, deadSpan{edits.lower, edits.upper, edits.Freed})
+		b.dead = append(b.dead, deadSpan{lower: edits.lower, upper: edits.upper, bytes: edits.Freed})
 	}
 }
 

@@ -32,8 +32,8 @@ type Cursor struct {
 	newest Version
 	// resume is set when the pass has ended early.
 	resume []byte
-	// passed is where the part that has been walked ends, in reverse.
-	passed []byte
+	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
+	passed, held []byte
 
 	// scout skips the blocks that have nothing in the window. It is sent ahead after a run of misses.
 	scout  *pebble.Iterator
@@ -126,9 +126,11 @@ func (c *Cursor) advance() bool {
 	case !c.inSpan:
 		return c.beginSpan()
 	case c.walk.Reverse:
-		// Stepping back would visit every version of the key.
-		c.work += seekWork
 		c.passed = append(c.passed[:0], c.Key()...)
+		if c.detached {
+			return c.it.Valid()
+		}
+		c.work += seekWork
 		return c.it.SeekLT(c.prefix)
 	case c.misses >= scoutAfter:
 		c.misses = scoutAfter - 2
@@ -160,10 +162,31 @@ func (c *Cursor) beginSpan() bool {
 
 func (c *Cursor) enter(prefix []byte, at int64) {
 	c.prefix = append(c.prefix[:0], prefix...)
-	c.at, c.clear, c.decodedAt = at, math.MaxInt64, 0
+	c.at, c.clear, c.decodedAt, c.detached = at, math.MaxInt64, 0, false
 	c.serial++
 	if c.walk.Reverse {
-		c.clear = -1
+		c.climb(at)
+	}
+}
+
+// climb steps back through a key's versions from the oldest, keeping a copy of the last one at or
+// below UpTo. That spares a short history two seeks. A long one is left to them.
+func (c *Cursor) climb(at int64) {
+	c.at, c.clear = 0, -1
+	for range maxSteps {
+		if at <= c.walk.UpTo {
+			if c.at = at; !c.decode() {
+				return
+			}
+			c.held = append(c.held[:0], c.decoded.Value...)
+			c.decoded.Value = c.held
+		}
+		c.work++
+		var prefix []byte
+		if prefix, at = c.position(c.it, c.it.Prev()); !bytes.Equal(prefix, c.prefix) {
+			c.clear, c.detached = c.walk.UpTo, true
+			return
+		}
 	}
 }
 

@@ -117,7 +117,7 @@ func (in *Incoming) addToTable(key, value []byte) error {
 
 func (in *Incoming) nextTable() error {
 	e := in.engine
-	fs := e.options.FS
+	fs := e.pebble.FS
 	if err := errors.Join(in.closeTable(), fs.MkdirAll(e.incomingDir(), 0o755)); err != nil {
 		return err
 	}

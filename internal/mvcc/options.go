@@ -42,10 +42,12 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// pebble returns the settings that journal/storage-tuning.md measures. The format is named rather
+// than "newest", so that upgrading the library does not change what is on disk.
 func (o Options) pebble() *pebble.Options {
 	memtable := min(o.Memory/8, 64<<20)
 	p := &pebble.Options{
-		FS:                          o.FS,
+		FS:                          bufferedFS{o.FS},
 		Logger:                      logger{o.Logger},
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
@@ -54,7 +56,7 @@ func (o Options) pebble() *pebble.Options {
 		CacheSize:                   o.Memory,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 2 * softMemtables,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8, // Pebble counts each sublevel as two
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               8 * memtable,
 		MaxOpenFiles:                10000,
@@ -70,6 +72,7 @@ func (o Options) pebble() *pebble.Options {
 	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	if o.ManualFlush {
+		p.FS = o.FS
 		// Memtables start small and double; Pebble flushes by itself only at half of this.
 		p.MemTableSize = 1 << 30
 		p.DisableAutomaticCompactions = true

@@ -31,13 +31,17 @@ func (e *Engine) NewOutgoing(rangeID uint64, s Space, span *pb.Span) (*Outgoing,
 // Next returns the next piece. It is longer than maxBytes only if it holds a single entry.
 func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
 	const lengthBytes = 8
+	if o.it == nil {
+		return nil, false, errSnapshotEnded
+	}
 	for {
 		for !o.it.Valid() {
 			if err := o.it.Error(); err != nil {
 				return nil, false, err
 			}
 			if len(o.parts) == 0 {
-				return data, true, nil
+				// The iterator pins memtables, which need not wait for the receiver's answer.
+				return data, true, o.Close()
 			}
 			o.it.SetBounds(o.parts[0][0], o.parts[0][1])
 			o.parts = o.parts[1:]
@@ -56,4 +60,11 @@ func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
 }
 
 // Close releases the copy.
-func (o *Outgoing) Close() error { return o.it.Close() }
+func (o *Outgoing) Close() error {
+	it := o.it
+	if it == nil {
+		return nil
+	}
+	o.it = nil
+	return it.Close()
+}

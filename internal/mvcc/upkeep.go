@@ -15,10 +15,6 @@ const (
 	// flushGap is the least time between the flushes that callers ask for, so that snapshots
 	// arriving together share one table.
 	flushGap = 25 * time.Millisecond
-	// The engine is quiet when it takes less than quietBytes of writes in upkeepEvery.
-	quietBytes = 1 << 20
-	// A span is worth rewriting when one part in reclaimRatio of its files is deleted data.
-	reclaimRatio = 8
 )
 
 // upkeep watches Pebble from the side. It has goroutines and a clock, as Pebble does, and so is
@@ -37,21 +33,11 @@ type upkeep struct {
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
 
-	mu   sync.Mutex
-	dead map[string]deadSpan // by lower bound
+	dead deadSpans
 }
-
-// deadSpan is a span of Pebble keys in which data has been deleted, but may still be on disk.
-type deadSpan struct {
-	lower, upper []byte
-	bytes        uint64
-}
-
-// allBytes is deadSpan.bytes when the whole span was deleted. Sums of it do not overflow.
-const allBytes = 1 << 40
 
 func newUpkeep(o Options) *upkeep {
-	return &upkeep{options: o, wake: make(chan struct{}, 1), cancel: func() {}, dead: map[string]deadSpan{}}
+	return &upkeep{options: o, wake: make(chan struct{}, 1), cancel: func() {}}
 }
 
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
@@ -108,21 +94,9 @@ func (u *upkeep) committed(bytes uint64, dead []deadSpan) {
 	if total := u.written.Add(bytes); total/step != (total-bytes)/step {
 		u.notify()
 	}
-	for _, d := range dead {
-		u.addDead(d)
+	if len(dead) > 0 {
+		u.dead.add(dead, true)
 	}
-}
-
-func (u *upkeep) addDead(d deadSpan) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if old, ok := u.dead[string(d.lower)]; ok {
-		d.bytes = min(d.bytes+old.bytes, allBytes)
-		if compare(old.upper, d.upper) > 0 {
-			d.upper = old.upper
-		}
-	}
-	u.dead[string(d.lower)] = d
 }
 
 func (u *upkeep) paceFlush() {
@@ -155,22 +129,4 @@ func (u *upkeep) measure() {
 	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)
 	u.pressureBits.Store(math.Float64bits(pressure))
 	u.diskBytes.Store(m.DiskSpaceUsage())
-}
-
-// reclaimWhenQuiet returns deleted data's space. Under a stream of writes Pebble's own compactions
-// do that; without one, the deletions would wait in the memtable and the upper levels for ever.
-func (u *upkeep) reclaimWhenQuiet(ctx context.Context) {
-	for {
-		before := u.written.Load()
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(upkeepEvery):
-		}
-		if u.written.Load()-before < quietBytes {
-			if err := u.reclaim(ctx); err != nil && ctx.Err() == nil {
-				u.logError(err)
-			}
-		}
-	}
 }

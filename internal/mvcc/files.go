@@ -1,0 +1,74 @@
+package mvcc
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// writeBytes is the size of each write to a table. Pebble writes a block at a time, at odd offsets;
+// the kernel takes much less time over large aligned writes.
+const writeBytes = 256 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
+
+// bufferedFS gathers the writes to new tables.
+type bufferedFS struct{ vfs.FS }
+
+func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, pauseOn(err)
+	}
+	buffer := writeBuffers.Get().(*bufio.Writer)
+	buffer.Reset(file)
+	return &bufferedFile{File: file, buffer: buffer}, nil
+}
+
+// bufferedFile is written once, from start to end, and is not read until it has been closed.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(p []byte) (int, error) {
+	n, err := f.buffer.Write(p)
+	return n, pauseOn(err)
+}
+
+// pauseOn slows a failure down. Pebble retries a flush at once, and on a full disk would spin.
+func pauseOn(err error) error {
+	if err != nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+	return err
+}
+
+// SyncTo leaves the buffer alone, so it never reports that the whole file is durable.
+func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
+	_, err = f.File.SyncTo(length)
+	return false, err
+}
+
+func (f *bufferedFile) Sync() error { return pauseOn(errors.Join(f.buffer.Flush(), f.File.Sync())) }
+
+func (f *bufferedFile) SyncData() error {
+	return pauseOn(errors.Join(f.buffer.Flush(), f.File.SyncData()))
+}
+
+func (f *bufferedFile) Close() error {
+	var err error
+	if f.buffer != nil {
+		err = f.buffer.Flush()
+		f.buffer.Reset(nil)
+		writeBuffers.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
+}
