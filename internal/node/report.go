@@ -1,0 +1,211 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/sched"
+)
+
+const (
+	reportEvery = time.Second
+	// fullEvery bounds how long the sizes in the directory, or a mistake there, can last.
+	fullEvery = 20 * time.Second
+	// The store is asked for changed routes every idlePoll, and every busyPoll for busyFor after an order or a change.
+	idlePoll = 250 * time.Millisecond
+	busyPoll = 25 * time.Millisecond
+	busyFor  = time.Second
+	// reportGap is the least time between reports, however often the node is nudged.
+	reportGap = 5 * time.Millisecond
+)
+
+// reporter is the task that talks to the meta leader, and that keeps what it learns on disk.
+type reporter struct {
+	*member
+	// term is that of the meta leader that has all but the changes.
+	term    uint64
+	changes []*pb.RangeState
+	// reported holds the routes sent since the last full report, to tell a new route from a new size.
+	reported map[uint64]*pb.Route
+
+	due, fullDue, busyUntil time.Duration
+	saved                   *pb.Known
+	saveFailed              bool
+}
+
+func newReporter(m *member) *reporter {
+	m.resend.Store(true)
+	return &reporter{member: m, saved: m.known.Load(), reported: map[uint64]*pb.Route{}}
+}
+
+func (r *reporter) run() {
+	if !r.checkJoinList() {
+		return
+	}
+	for nudged := true; r.ctx.Err() == nil; {
+		if !r.claimAddress() {
+			return
+		}
+		if rerouted := r.collect(); nudged || rerouted || r.rt.Mono() >= r.due {
+			r.round()
+			r.save()
+			if r.retireIfGone() {
+				return
+			}
+			sched.Sleep(r.ctx, r.rt, reportGap)
+		}
+		poll := idlePoll
+		if r.rt.Mono() < r.busyUntil {
+			poll = busyPoll
+		}
+		nudged = r.wake.Wait(r.ctx, max(0, min(poll, r.due-r.rt.Mono())))
+	}
+}
+
+// collect takes the store's changes, and reports whether a route is among them.
+func (r *reporter) collect() (rerouted bool) {
+	if r.resend.Load() {
+		return false
+	}
+	states, err := r.store.Led(r.ctx, false)
+	if err != nil {
+		return false
+	}
+	r.changes = append(r.changes, states...)
+	if rerouted = r.note(states); rerouted {
+		r.busyUntil = r.rt.Mono() + busyFor
+	}
+	return rerouted
+}
+
+func (r *reporter) note(states []*pb.RangeState) (rerouted bool) {
+	for _, s := range states {
+		old := r.reported[s.Route.Range.Id]
+		rerouted = rerouted || old.GetTerm() != s.Route.Term || old.GetRange().GetGeneration() != s.Route.Range.Generation
+		r.reported[s.Route.Range.Id] = s.Route
+	}
+	return rerouted
+}
+
+// round reports, and then releases those who were waiting for a report.
+func (r *reporter) round() {
+	r.mu.Lock()
+	waiting := r.waiting
+	r.waiting = nil
+	r.mu.Unlock()
+
+	again, err := r.report()
+	if again {
+		_, err = r.report()
+	}
+	r.due = r.rt.Mono() + reportEvery - sched.Jitter(r.rt, reportEvery/10)
+	if wasDown := r.metaDown.Swap(err != nil); err != nil && r.ctx.Err() == nil {
+		if !wasDown && r.known.Load().Edition != nil {
+			r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
+		}
+		r.resend.Store(true)
+		r.due = r.rt.Mono() + sched.Jitter(r.rt, idlePoll)
+		r.findPeers()
+	} else if wasDown {
+		r.log.Info("reporting to the meta range")
+	}
+	r.introduced.Store(true)
+	for _, w := range waiting {
+		w.Notify()
+	}
+}
+
+// report sends one report and acts on the answer. again asks for a full one at once.
+func (r *reporter) report() (again bool, err error) {
+	ctx, cancel := r.rt.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	report, err := r.compose(ctx)
+	if err != nil {
+		return false, err
+	}
+	resp, err := r.router.Meta(ctx, &pb.Request{Op: &pb.Request_Report{Report: report}})
+	if err != nil {
+		return false, err
+	}
+	result := resp.GetReport()
+	if result.Meta != nil {
+		r.router.Directory().SetMeta(result.Meta)
+	}
+	r.term = result.Meta.GetTerm()
+	r.learn(func(k *pb.Known) *pb.Known {
+		next := updated(k, result.Update)
+		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })
+		return next
+	})
+	if len(result.Orders) > 0 {
+		r.store.Order(result.Orders)
+		r.busyUntil = r.rt.Mono() + busyFor
+	}
+	if result.Resend {
+		r.resend.Store(true)
+	}
+	return result.Resend && !report.Full, nil
+}
+
+func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
+	if r.resend.Swap(false) || r.rt.Mono() >= r.fullDue {
+		if report, err = r.fullReport(ctx); err != nil {
+			return nil, err
+		}
+		clear(r.reported)
+		r.note(report.Ranges)
+		r.fullDue = r.rt.Mono() + sched.Jitter(r.rt, fullEvery)
+	} else {
+		report = &pb.Report{Ranges: r.changes, Term: r.term}
+		if report.Status, err = r.status(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.changes = nil
+	known := r.known.Load()
+	report.Edition, report.Lost = known.Edition, known.Unrecorded
+	return report, nil
+}
+
+func (m *member) fullReport(ctx context.Context) (*pb.Report, error) {
+	led, err := m.store.Led(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	leaderless, err := m.store.Leaderless(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range leaderless {
+		led = append(led, &pb.RangeState{Route: route})
+	}
+	status, err := m.status(ctx)
+	return &pb.Report{Status: status, Ranges: led, Full: true}, err
+}
+
+// save writes what is known to disk if it has changed materially. A full disk must not stop the node.
+func (r *reporter) save() {
+	known := r.known.Load()
+	if !worthSaving(r.saved, known) {
+		return
+	}
+	err := r.node.folder.write(knownFile, known)
+	if err == nil {
+		r.saved = known
+	} else if !r.saveFailed {
+		r.log.Warn("cannot save what is known of the cluster", "error", err)
+	}
+	r.saveFailed = err != nil
+}
+
+// awaitReport returns when a report that starts after the call has ended, or when ctx has.
+func (m *member) awaitReport(ctx context.Context) {
+	ended := m.rt.NewSignal()
+	m.mu.Lock()
+	m.waiting = append(m.waiting, ended)
+	m.mu.Unlock()
+	m.wake.Notify()
+	ended.Wait(ctx, callTimeout)
+}
