@@ -12,7 +12,7 @@ import (
 
 // Accepted prepares a server's connection for a Service. It goes beneath any TLS.
 func Accepted(conn net.Conn) net.Conn {
-	c := &acceptedConn{Conn: conn, ackDue: newSignal(), acked: now()}
+	c := &acceptedConn{Conn: quiet(conn), ackDue: newSignal(), acked: now()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }

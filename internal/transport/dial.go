@@ -140,6 +140,9 @@ func (p *Pool) dial(l *link, address string) (net.Conn, error) {
 		return nil, err
 	}
 	conn := &linkConn{Conn: raw, reads: &l.reads}
+	if p.config.Node {
+		conn.Conn = quiet(raw)
+	}
 	conn.release = context.AfterFunc(l.ctx, func() {
 		// Drop what is unsent, so that it cannot arrive long after its calls have failed.
 		_ = raw.(*net.TCPConn).SetLinger(0)

@@ -1,0 +1,224 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupCluster, usersCommand) }
+
+const rightsHelp = `Rights are held over key prefixes:
+
+  read     current values
+  history  read, and also reads as of a time, history, diff, activity, previews and pins
+  write    put and delete; a transaction's conditions also need read
+  rewind   rewind, undo and cancel; ebb rewind shows a preview first, which needs history
+  admin    all of those; with --all, also users, nodes, settings and status`
+
+func usersCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "users",
+		Short: "List users, and manage their tokens and rights",
+		Long:  "List users, and manage their tokens and rights. They are enforced by nodes that run with --certs.\n\n" + rightsHelp,
+		Example: `  ebb users add billing > billing.token
+  ebb users grant billing read,write --prefix invoice/ --prefix account/
+  ebb users`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			users, err := a.client.Users(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printUsers(users...)
+		}),
+	}
+	cmd.AddCommand(
+		&cobra.Command{
+			Use: "add NAME", Short: "Add a user with no rights, and print its token",
+			Example: "  ebb users add billing > billing.token", Args: arguments(1, 1), RunE: a.connected(a.addUser),
+		},
+		&cobra.Command{
+			Use: "token NAME", Short: "Replace a user's token, and print the new one",
+			Example: "  ebb users token billing > billing.token", Args: arguments(1, 1), RunE: a.connected(a.replaceToken),
+		},
+		&cobra.Command{
+			Use: "remove NAME", Short: "Remove a user",
+			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.connected(a.removeUser),
+		},
+		a.rightsCommand("grant", "Give a user rights over prefixes", grant),
+		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", revoke),
+	)
+	return cmd
+}
+
+func (a *app) findUser(ctx context.Context, name string) (client.User, error) {
+	users, err := a.client.Users(ctx)
+	if err != nil {
+		return client.User{}, err
+	}
+	if i := slices.IndexFunc(users, func(u client.User) bool { return u.Name == name }); i >= 0 {
+		return users[i], nil
+	}
+	return client.User{}, exitf(exitNotFound, "there is no user %q; ebb users lists them", name)
+}
+
+func (a *app) addUser(ctx context.Context, args []string) error {
+	if _, err := a.findUser(ctx, args[0]); err == nil {
+		return usagef("the user %q exists; for a new token, type %s", args[0], a.command("users", "token", args[0]))
+	} else if exitCode(err) != exitNotFound {
+		return err
+	}
+	return a.issueToken(ctx, client.User{Name: args[0]})
+}
+
+func (a *app) replaceToken(ctx context.Context, args []string) error {
+	user, err := a.findUser(ctx, args[0])
+	if err != nil {
+		return err
+	}
+	return a.issueToken(ctx, user)
+}
+
+func (a *app) issueToken(ctx context.Context, user client.User) error {
+	token := client.NewToken()
+	if err := a.client.PutUser(ctx, user, token); err != nil {
+		return err
+	}
+	if a.json {
+		return a.printJSON(map[string]string{"name": user.Name, "token": token})
+	}
+	a.printf("%s", token)
+	a.notef("Keep this token: the cluster stores only its hash, and cannot show it again.")
+	return nil
+}
+
+func (a *app) removeUser(ctx context.Context, args []string) error {
+	if err := a.client.DropUser(ctx, args[0]); err != nil {
+		return err
+	}
+	if a.json {
+		return a.printJSON(map[string]string{"name": args[0]})
+	}
+	a.printf("Removed %s.", text.Value(args[0]))
+	return nil
+}
+
+// rightsChange returns the rights that a user holds over one prefix after a grant or a revocation of one.
+type rightsChange func(held []client.Right, right client.Right) (_ []client.Right, ok bool)
+
+func grant(held []client.Right, right client.Right) ([]client.Right, bool) {
+	return slices.Compact(slices.Sorted(slices.Values(append(held, right)))), true
+}
+
+func revoke(held []client.Right, right client.Right) ([]client.Right, bool) {
+	found := slices.Contains(held, right)
+	return slices.DeleteFunc(held, func(r client.Right) bool { return r == right }), found
+}
+
+func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Command {
+	var prefixes []string
+	var all bool
+	cmd := &cobra.Command{
+		Use: verb + " NAME RIGHTS", Short: short, Long: short + ".\n\n" + rightsHelp,
+		Example: "  ebb users " + verb + " support history,rewind --prefix invoice/\n  ebb users " + verb + " ops admin --all",
+		Args:    arguments(2, 2),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if slices.Contains(prefixes, "") {
+				return usagef("--prefix is empty; for every key, type --all")
+			}
+			if all {
+				prefixes = append(prefixes, "")
+			}
+			return a.changeRights(ctx, args[0], args[1], prefixes, change)
+		}),
+	}
+	cmd.Flags().StringArrayVar(&prefixes, "prefix", nil, "the keys that start with `P`; may be repeated")
+	cmd.Flags().BoolVar(&all, "all", false, "every key")
+	cmd.MarkFlagsOneRequired("prefix", "all")
+	return cmd
+}
+
+func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []string, change rightsChange) error {
+	user, err := a.findUser(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, prefix := range prefixes {
+		i := slices.IndexFunc(user.Grants, func(g client.Grant) bool { return string(g.Prefix) == prefix })
+		if i < 0 {
+			i, user.Grants = len(user.Grants), append(user.Grants, client.Grant{Prefix: []byte(prefix)})
+		}
+		for word := range strings.SplitSeq(rights, ",") {
+			right, err := client.ParseRight(word)
+			if err != nil {
+				return usagef("%w", err)
+			}
+			var ok bool
+			// A revocation that quietly did nothing would leave a right that is thought to be gone.
+			if user.Grants[i].Rights, ok = change(user.Grants[i].Rights, right); !ok {
+				return usagef("%q was not granted %s over exactly %s, so nothing was changed; ebb users lists the grants", name, right, prefixName([]byte(prefix)))
+			}
+		}
+	}
+	user.Grants = slices.DeleteFunc(user.Grants, func(g client.Grant) bool { return len(g.Rights) == 0 })
+	if err := a.client.PutUser(ctx, user, ""); err != nil {
+		return err
+	}
+	return a.printUsers(user)
+}
+
+func prefixName(prefix []byte) string {
+	if len(prefix) == 0 {
+		return "every key"
+	}
+	return "prefix " + text.Value(prefix)
+}
+
+func rightNames(g client.Grant) []string {
+	names := make([]string, len(g.Rights))
+	for i, right := range g.Rights {
+		names[i] = right.String()
+	}
+	return names
+}
+
+func (a *app) printUsers(users ...client.User) error {
+	if a.json {
+		return a.printUsersJSON(users)
+	}
+	t := a.table("USER", "RIGHTS", "OVER")
+	defer t.flush()
+	for _, user := range users {
+		if len(user.Grants) == 0 {
+			t.row(text.Value(user.Name), "none")
+		}
+		for _, g := range user.Grants {
+			t.row(text.Value(user.Name), strings.Join(rightNames(g), ","), prefixName(g.Prefix))
+		}
+	}
+	return nil
+}
+
+func (a *app) printUsersJSON(users []client.User) error {
+	for _, user := range users {
+		grants := []map[string]any{}
+		for _, g := range user.Grants {
+			grant := map[string]any{"rights": rightNames(g), "prefix": string(g.Prefix)}
+			if !utf8.Valid(g.Prefix) {
+				grant = map[string]any{"rights": rightNames(g), "prefix_base64": g.Prefix}
+			}
+			grants = append(grants, grant)
+		}
+		if err := a.printJSON(map[string]any{"name": user.Name, "grants": grants}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

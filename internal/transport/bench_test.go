@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+const serverVariable = "EBB_BENCHMARK_SERVER"
+
+// TestBenchmarkServer is BenchmarkPipe's other process. Like a node, it answers from a loop of its own.
+func TestBenchmarkServer(t *testing.T) {
+	if os.Getenv(serverVariable) == "" {
+		t.Skip("only BenchmarkPipe runs this")
+	}
+	type job struct {
+		id   uint64
+		done func(*pb.Response)
+	}
+	var mu sync.Mutex
+	var queue []job
+	wake := newSignal()
+	go func() {
+		value := make([]byte, 256)
+		for jobs := []job(nil); ; <-wake {
+			mu.Lock()
+			jobs, queue = queue, jobs[:0]
+			mu.Unlock()
+			for _, j := range jobs {
+				j.done(valueResponse(j.id, value))
+			}
+		}
+	}()
+	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		mu.Lock()
+		queue = append(queue, job{req.Id, done})
+		mu.Unlock()
+		wake.notify()
+	}})
+	fmt.Println(address)
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+// BenchmarkPipe measures the CPU that each end spends on a get, with the server in a process of two threads.
+func BenchmarkPipe(b *testing.B) {
+	for _, load := range []struct{ callers, pools int }{{1, 1}, {16, 1}, {64, 64}, {256, 4}, {1024, 4}} {
+		b.Run(fmt.Sprintf("callers=%d/pools=%d", load.callers, load.pools), func(b *testing.B) {
+			address, stop := startServerProcess(b)
+			pools := make([]*Pool, load.pools)
+			for i := range pools {
+				pools[i] = newPool(b)
+			}
+			var sent atomic.Int64
+			var callers sync.WaitGroup
+			before := cpuTime()
+			b.ResetTimer()
+			for i := range load.callers {
+				callers.Go(func() {
+					req, answer := get(make([]byte, 32)), make(chan *pb.Response, 1)
+					done := func(resp *pb.Response) { answer <- resp }
+					for sent.Add(1) <= int64(b.N) {
+						pools[i%len(pools)].Send(address, req, done)
+						if err := (<-answer).Error; err != nil {
+							b.Error(err)
+							return
+						}
+					}
+				})
+			}
+			callers.Wait()
+			b.StopTimer()
+			b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "client-ns/op")
+			b.ReportMetric(float64(stop())/float64(b.N), "server-ns/op")
+		})
+	}
+}
+
+// startServerProcess returns its address, and a function that ends it and returns its CPU time.
+func startServerProcess(b *testing.B) (string, func() time.Duration) {
+	cmd := exec.Command(os.Args[0], "-test.run=^TestBenchmarkServer$")
+	cmd.Env = append(os.Environ(), serverVariable+"=1", "GOMAXPROCS=2", "GOGC=2000")
+	in, _ := cmd.StdinPipe()
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		b.Fatal(err)
+	}
+	lines := bufio.NewScanner(out)
+	lines.Scan()
+	return lines.Text(), func() time.Duration {
+		in.Close()
+		if err := cmd.Wait(); err != nil {
+			b.Fatal(err)
+		}
+		return cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

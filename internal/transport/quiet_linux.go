@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// quiet returns conn with reads and writes that do not tell Go's scheduler about their system calls.
+//
+// An ordinary call wakes the runtime's monitor thread if the process was idle, and that thread then
+// polls every 20 µs. These calls cannot block, so they have no use for it. Only nodes may do this:
+// the monitor also preempts goroutines, and a node's timers wake it often enough for that.
+func quiet(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	return &quietConn{Conn: conn, read: newTransfer(syscall.SYS_READ, raw.Read), write: newTransfer(syscall.SYS_WRITE, raw.Write)}
+}
+
+type quietConn struct {
+	net.Conn
+	read, write *transfer
+}
+
+func (c *quietConn) Read(buf []byte) (int, error) {
+	n, err := c.read.do(buf)
+	if n == 0 && err == nil && len(buf) > 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *quietConn) Write(buf []byte) (n int, err error) {
+	for step := 0; n < len(buf) && err == nil; n += step {
+		step, err = c.write.do(buf[n:])
+	}
+	return n, err
+}
+
+// transfer is one direction of a connection. Its state is in fields so that a call allocates nothing.
+type transfer struct {
+	mu    sync.Mutex
+	wait  func(try func(fd uintptr) bool) error
+	try   func(fd uintptr) bool
+	buf   []byte
+	n     uintptr
+	errno syscall.Errno
+}
+
+func newTransfer(call uintptr, wait func(func(uintptr) bool) error) *transfer {
+	t := &transfer{wait: wait}
+	t.try = func(fd uintptr) bool {
+		for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+			t.n, _, t.errno = syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buf))), uintptr(len(t.buf)))
+		}
+		return t.errno != syscall.EAGAIN
+	}
+	return t
+}
+
+func (t *transfer) do(buf []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buf = buf
+	err := t.wait(t.try)
+	t.buf = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case t.errno != 0:
+		return 0, os.NewSyscallError("tcp", t.errno)
+	}
+	return int(t.n), nil
+}
