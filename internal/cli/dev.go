@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/text"
+)
+
+func init() { register(groupStart, devCommand) }
+
+func devCommand(a *app) *cobra.Command {
+	var (
+		options     = devcluster.Options{Dir: "ebb-data"}
+		nodes, port = countFlag(3), countFlag(7100)
+		settings    settingsFlags
+		memory      sizeFlag
+	)
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a cluster on this machine",
+		Long: `Run a cluster on this machine, one process for each node, until Ctrl-C.
+
+Node i listens on 127.0.0.1 at --port plus i, keeps its data in DIR/n<i> and logs to DIR/n<i>.log.
+The same --dir resumes the cluster, with its nodes, ports and settings.`,
+		Example: `  ebb dev
+  ebb dev --nodes 5 --dir /tmp/ebb --port 7200 --retention 1h`,
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			saved, err := devcluster.Saved(options.Dir)
+			if err != nil {
+				return err
+			}
+			options.Nodes, options.Port = int(nodes), int(port)
+			switch given := cmd.Flags().Changed; {
+			case options.Port+options.Nodes-1 > math.MaxUint16:
+				return usagef("--port %d leaves no room for %s below port 65536", options.Port, text.Count(options.Nodes, "node"))
+			case given("nodes") && options.Nodes < len(saved):
+				return usagef("%s holds a cluster of %d nodes; leave out --nodes, or use another --dir", options.Dir, len(saved))
+			case len(saved) > 0 && !given("nodes"):
+				options.Nodes = len(saved)
+			}
+			if len(saved) > 0 && !cmd.Flags().Changed("port") {
+				options.Port = devcluster.PortOf(saved[0])
+			}
+			s := settings.settings()
+			options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds()}
+			if memory > 0 {
+				options.NodeArgs = func(int) []string { return []string{"--memory", strconv.FormatUint(uint64(memory), 10)} }
+			}
+			return a.runDev(cmd.Context(), options)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Var(&nodes, "nodes", "how many nodes to run")
+	flags.Var((*nameFlag)(&options.Dir), "dir", "the `folder` for the nodes' data and logs")
+	flags.Var(&port, "port", "the first node's port")
+	settings.add(cmd)
+	flags.Var(&memory, "memory", "the most memory for each node (default 2GiB)")
+	_ = cmd.MarkFlagDirname("dir")
+	return cmd
+}
+
+func (a *app) runDev(ctx context.Context, options devcluster.Options) error {
+	cluster, err := devcluster.Start(ctx, options)
+	if ctx.Err() != nil && err != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	endpoints := cluster.Endpoints()
+	a.printf("ready: %s at %s, with data in %s", text.Count(len(endpoints), "node"), strings.Join(endpoints, ","), options.Dir)
+	if endpoints[0] != defaultEndpoint {
+		a.notef("In another terminal: export EBB_ENDPOINTS=%s", strings.Join(endpoints, ","))
+	}
+	a.notef("Try: ebb put greeting hello. Ctrl-C stops the cluster.")
+
+	// A node that dies is left dead, since killing one is a thing to try.
+	for running := len(endpoints); running > 0; running-- {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-cluster.Crashes():
+			a.notef("%v", err)
+		}
+	}
+	return exitf(exitFailure, "every node has ended")
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/server"
+)
+
+func init() { register(groupCluster, nodeCommand) }
+
+func nodeCommand(a *app) *cobra.Command {
+	var (
+		config   server.Config
+		memory   = sizeFlag(server.DefaultMemory)
+		level    slog.Level
+		lifeline bool
+	)
+	cmd := &cobra.Command{
+		Use:   "node --data DIR --listen ADDRESS",
+		Short: "Run one node",
+		Long: `Run one node in the foreground. One port serves clients, other nodes, health checks and metrics.
+
+A node with an empty folder joins the cluster of the nodes in --join, or waits for ebb init to start one.
+Beyond loopback it needs --certs, from ebb certs. SIGTERM hands its leaderships over, then stops it.
+It logs to standard error, as JSON with --json.`,
+		Example: `  ebb node --data n0 --listen 127.0.0.1:7100
+  ebb node --data /var/lib/ebb --listen 10.0.0.4:7100 --join 10.0.0.1:7100 --zone a --certs /etc/ebb/node`,
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(level)
+			config.Fatal = func(err error) {
+				config.Logger.Error("stopping at once", "error", err)
+				os.Exit(exitFailure)
+			}
+			return a.runNode(cmd.Context(), config, lifeline)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "data", "", "the `folder` for this node's data")
+	flags.StringVar(&config.Listen, "listen", defaultEndpoint, "the `address` to listen on")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `address` that nodes and clients dial (default: the one listened on)")
+	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of any other nodes, with commas")
+	flags.StringVar(&config.Zone, "zone", "", "the `name` of what fails together, such as a rack; a range's replicas go in different zones")
+	flags.Var((*nameFlag)(&config.Certs), "certs", "the nodes' `folder` from ebb certs; turns on TLS and logins")
+	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without TLS or logins")
+	flags.Var(&memory, "memory", "the most memory for the process")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	flags.BoolVar(&lifeline, devcluster.LifelineFlag, false, "stop when standard input ends")
+	_ = flags.MarkHidden(devcluster.LifelineFlag)
+	_ = cmd.MarkFlagDirname("data")
+	_ = cmd.MarkFlagDirname("certs")
+	return cmd
+}
+
+func (a *app) logger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) error {
+	s, err := server.Start(config)
+	if err != nil {
+		return err
+	}
+	cut := make(chan struct{})
+	if lifeline {
+		go func() {
+			_, _ = io.Copy(io.Discard, a.stdin)
+			close(cut)
+		}()
+	}
+	select {
+	case <-ctx.Done():
+		s.Drain()
+	case <-cut: // the whole cluster is stopping, so there is nobody to hand over to
+	}
+	return s.Close()
+}
