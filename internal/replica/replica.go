@@ -20,6 +20,7 @@ import (
 	"github.com/ebbkv/ebb/internal/hlc"
 	"github.com/ebbkv/ebb/internal/mvcc"
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/query"
 	"github.com/ebbkv/ebb/internal/raftlog"
 )
 
@@ -32,6 +33,8 @@ type Env struct {
 	Batch  *mvcc.Batch
 	Cache  *cache.Cache
 	Window Window
+	// PageLimits bounds the size and the work of one page.
+	PageLimits query.Limits
 	// DiskFull and Overloaded make leaders refuse users' writes.
 	DiskFull, Overloaded bool
 	// Reads, Writes, Refused and Collected (bytes) are counters.

@@ -29,6 +29,7 @@ import (
 	"github.com/ebbkv/ebb/internal/hlc"
 	"github.com/ebbkv/ebb/internal/mvcc"
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/query"
 	"github.com/ebbkv/ebb/internal/raftlog"
 	"github.com/ebbkv/ebb/internal/replica"
 	"github.com/ebbkv/ebb/internal/route"
@@ -95,6 +96,7 @@ type Store struct {
 
 // sizes are the quantities that differ between a node and a simulation of one.
 type sizes struct {
+	page                       query.Limits
 	engine, cache              int64
 	segment, logLimit, logKeep int64
 	snapshotChunk, choreBudget int
@@ -103,11 +105,15 @@ type sizes struct {
 
 func sizesFor(cfg Config) sizes {
 	if cfg.Simulated {
-		return sizes{cache: 64 << 10, segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 8, getters: 1, scanners: 1}
+		return sizes{
+			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10,
+			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 16,
+			getters: 1, scanners: 1,
+		}
 	}
 	memory := max(cfg.Memory, 128<<20)
 	return sizes{
-		engine: memory * 35 / 100, cache: memory * 12 / 100,
+		page: query.Limits{Bytes: 1 << 20, Work: 60_000}, engine: memory * 35 / 100, cache: memory * 12 / 100,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
 		getters: 8, scanners: min(max(1, runtime.GOMAXPROCS(0)/2), 4),
 	}
@@ -167,7 +173,8 @@ func Open(cfg Config) (*Store, error) {
 
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
-		Host: host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		PageLimits: s.sizes.page,
+		Host:       host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
