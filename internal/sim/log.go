@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+)
+
+// logf writes a line to the run's log, if it has one.
+func (c *cluster) logf(who, format string, args ...any) {
+	if c.opts.Log != nil {
+		_, _ = fmt.Fprintf(c.opts.Log, "%10.6f %-7s %s\n", c.world.Now().Seconds(), who, fmt.Sprintf(format, args...))
+	}
+}
+
+// nodeLogger returns a logger that writes to the run's log for as long as l lasts.
+func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
+	if c.opts.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	out := lineWriter(func(line string) {
+		if m.life == l {
+			c.logf(m.address, "%s", line)
+		}
+	})
+	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type lineWriter func(line string)
+
+func (w lineWriter) Write(p []byte) (int, error) {
+	w(strings.TrimSuffix(string(p), "\n"))
+	return len(p), nil
+}
