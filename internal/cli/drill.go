@@ -7,12 +7,10 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/term"
 
 	"github.com/ebbkv/ebb/internal/drill"
 	"github.com/ebbkv/ebb/internal/drill/report"
@@ -27,7 +25,7 @@ type drillFlags struct {
 	drill.Config
 	worker, plot                    string
 	noIncident, ladder, printSplits bool
-	step, retention                 time.Duration
+	step, retention                 durationFlag
 	valueSize, memory               sizeFlag
 }
 
@@ -63,7 +61,7 @@ With --endpoints it uses that cluster instead, and writes only under --prefix. I
 
 func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.SortFlags = false
-	f.valueSize = sizeFlag(f.ValueSize)
+	f.valueSize, f.step = sizeFlag(f.ValueSize), durationFlag(3*time.Second)
 	flags.IntVar(&f.Invoices, "invoices", f.Invoices, "invoices to load, ten to an account")
 	flags.IntVar(&f.Corrupt, "corrupt", 0, "invoices that the bad deploy damages (default half of them)")
 	flags.IntVar(&f.Ranges, "ranges", f.Ranges, "ranges that hold the damage, or all the data if there is no incident")
@@ -77,7 +75,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
 	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
 	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate with p99 <= 20 ms, starting from --rate")
-	flags.DurationVar(&f.step, "step", 3*time.Second, "how long the ladder measures each rate")
+	flags.Var(&f.step, "step", "how long the ladder measures each rate")
 	flags.Float64Var(&f.OfPeak, "of-peak", f.OfPeak, "after the ladder, run at this share of the peak")
 
 	flags.BoolVar(&f.noIncident, "no-incident", false, "run only checked traffic, for --duration or until interrupted")
@@ -88,7 +86,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
 	flags.Var(&f.memory, "node-memory", "the --memory of each node")
-	flags.DurationVar(&f.retention, "retention", 0, "the retention window of the cluster that the drill starts")
+	flags.Var(&f.retention, "retention", "the retention window of the cluster that the drill starts")
 	flags.StringVar(&f.Cluster.Dir, "dir", "", "keep the nodes' data and logs in this `folder`")
 
 	flags.StringVar(&f.Prefix, "prefix", f.Prefix, "start of every key that the drill writes")
@@ -116,8 +114,6 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 		return usagef("--no-incident damages nothing: leave out it or --corrupt")
 	case !f.ladder && (flags.Changed("step") || flags.Changed("of-peak")):
 		return usagef("--step and --of-peak need --ladder")
-	case f.step <= 0 || f.retention < 0:
-		return usagef("--step and --retention must be positive")
 	case !flags.Changed("seed") && !f.printSplits && (f.Workers > 1 || f.RecordFile != ""):
 		return usagef("--worker and --record need a --seed, the same every time")
 	case !flags.Changed("seed"):
@@ -127,10 +123,10 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 		f.Corrupt = f.Invoices / 2
 	}
 	if f.ladder {
-		f.LadderStep = f.step
+		f.LadderStep = time.Duration(f.step)
 	}
 	f.ValueSize = int(min(f.valueSize, 1<<30))
-	f.Cluster.Settings = &pb.Settings{Retention: f.retention.Microseconds()}
+	f.Cluster.Settings = &pb.Settings{Retention: time.Duration(f.retention).Microseconds()}
 	if f.memory > 0 {
 		f.Cluster.NodeArgs = func(int) []string { return []string{"--memory", fmt.Sprint(uint64(f.memory))} }
 	}
@@ -159,10 +155,9 @@ func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
 	if err := f.Check(); err != nil {
 		return usagef("%w", err)
 	}
-	story := newStory(a)
+	story := &story{app: a}
 	f.Tell, f.Progress = story.tell, story.progress
 	result, err := drill.Run(ctx, f.Config)
-	story.progress("")
 	if err != nil {
 		return err
 	}
@@ -187,29 +182,24 @@ func (a *app) printDrill(result *report.Report, plot string) error {
 	return nil
 }
 
-// story prints the drill's lines to standard error. On a terminal, a line of progress stays below them.
+// story prints the drill's lines to standard error, above the progress of the current step.
 type story struct {
 	*app
-	mu       sync.Mutex
-	terminal bool
-}
-
-func newStory(a *app) *story {
-	file, ok := a.stderr.(*os.File)
-	return &story{app: a, terminal: ok && term.IsTerminal(int(file.Fd()))}
+	step *progress // nil between steps
 }
 
 func (s *story) tell(line string) {
-	s.progress("")
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.notef("%s", line)
+	if s.step != nil {
+		s.step.note(line)
+	} else {
+		s.notef("%s", line)
+	}
 }
 
-func (s *story) progress(line string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.terminal {
-		_, _ = fmt.Fprintf(s.stderr, "\r\x1b[K%s\r", line)
+func (s *story) progress(status func() string) (stop func()) {
+	s.step = s.startProgress(func(time.Duration) string { return "         " + status() })
+	return func() {
+		s.step.stop()
+		s.step = nil
 	}
 }

@@ -94,7 +94,7 @@ func (d *drill) checksum(ctx context.Context, at client.Timestamp, replica int) 
 
 // verifyEverything ends every run, so that a lost write shows even if no request read its key again.
 func (d *drill) verifyEverything(ctx context.Context) error {
-	defer d.showProgress(func() string { return "verifying every key" })()
+	defer d.Progress(func() string { return "verifying every key" })()
 	at, unpin, err := d.pin(ctx)
 	if err != nil {
 		return fmt.Errorf("the final check: %w", err)

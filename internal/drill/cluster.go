@@ -1,9 +1,11 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"sync"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/devcluster"
@@ -42,14 +44,17 @@ func (d *drill) onOwnCluster(ctx context.Context) (err error) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	done := make(chan error, 1)
-	go func() { done <- d.join(ctx) }()
-	select {
-	case err = <-done:
-		return err
-	case crash = <-d.cluster.Crashes():
-		cancel()
-		<-done
-		return crash
-	}
+	finished := make(chan struct{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		select {
+		case crash = <-d.cluster.Crashes():
+			cancel()
+		case <-finished:
+		}
+	})
+	err = d.join(ctx)
+	close(finished)
+	watching.Wait()
+	return cmp.Or(crash, err)
 }

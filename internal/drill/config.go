@@ -46,8 +46,9 @@ type Config struct {
 	Kill     bool // kill a node during the as-of read, and the coordinator during the rewind
 	Checksum bool // read the whole dataset as of one time, from each replica, under traffic
 
-	// Tell receives each line of the story. Progress receives a line that the next one replaces.
-	Tell, Progress func(line string)
+	// Tell receives each line of the story. Progress may call status, from any goroutine, until it is stopped.
+	Tell     func(line string)
+	Progress func(status func() string) (stop func())
 }
 
 // Default returns a drill that a laptop finishes in well under a minute. It lacks a seed and a binary.
@@ -57,7 +58,7 @@ func Default() Config {
 		Shape:   dataset.Shape{Prefix: "drill/", Invoices: 200_000, Corrupt: 100_000, Spans: 1, ValueSize: 256, Workers: 1},
 		Ranges:  200,
 		Mix:     "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
-		Tell: func(string) {}, Progress: func(string) {},
+		Tell: func(string) {}, Progress: func(func() string) func() { return func() {} },
 	}
 }
 

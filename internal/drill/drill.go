@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 
 // join runs this worker's part, among the others.
 func (d *drill) join(ctx context.Context) (err error) {
-	d.store = Store{d.Client}
+	d.store = Store{d.Client.WithTag("")}
 	d.usage = newUsage(d.Client, d.Worker == 0)
 	if d.Workers > 1 {
 		d.tell("Worker %d of %d is waiting for the others.", d.Worker, d.Workers)
@@ -110,7 +110,7 @@ func (d *drill) run(ctx context.Context) error {
 		return err
 	}
 	for _, v := range verdicts {
-		d.report.Verdict.Add(v)
+		d.report.Add(v)
 	}
 	return d.saveRecord()
 }
@@ -121,7 +121,7 @@ func (d *drill) story(ctx, interrupt context.Context) error {
 	_ = traffic.Sleep(interrupt, min(warmup, d.Duration))
 	before, start := d.usage.sample(ctx), time.Now()
 	d.enter(report.Calm)
-	stop := d.showProgress(func() string {
+	stop := d.Progress(func() string {
 		return fmt.Sprintf("calm: %.0f of %.0f s", time.Since(start).Seconds(), d.Duration.Seconds())
 	})
 	_ = traffic.Sleep(interrupt, d.Duration)
@@ -215,10 +215,6 @@ func (d *drill) withWrongAnswers(err error) error {
 
 func (d *drill) tell(format string, args ...any) {
 	d.Tell(fmt.Sprintf("%6.1fs  %s", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...)))
-}
-
-func (d *drill) showProgress(line func() string) (stop func()) {
-	return every(250*time.Millisecond, func() { d.Progress("         " + line()) })
 }
 
 // every calls f at an interval until stop is called. stop waits for a call in progress.

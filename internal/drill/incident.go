@@ -201,7 +201,7 @@ func (d *drill) enterInRecord(ctx context.Context, done rewound) error {
 // that work. It gives up after the length of the calm, or a time that grows with the damage.
 func (d *drill) awaitSettling(ctx context.Context, done rewound) error {
 	limit := max(d.Duration, time.Duration(d.data.Harmed())*10*time.Microsecond)
-	defer d.showProgress(func() string { return "replicas are settling the rewind" })()
+	defer d.Progress(func() string { return "replicas are settling the rewind" })()
 	for start := time.Now(); time.Since(start) < limit; {
 		if d.usage.settled(ctx) {
 			d.report.SettleS = report.Seconds(time.Since(done.visible))

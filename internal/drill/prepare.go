@@ -156,7 +156,7 @@ func (d *drill) bulk(verb string, rate float64) (_ traffic.Bulk, stop func()) {
 	return traffic.Bulk{
 		Splits: d.data.Splits(d.Ranges, d.OtherRanges), Rate: rate / float64(d.Workers), Width: bulkWidth,
 		Progress: func(keys int) { done.Add(int64(keys)) },
-	}, d.showProgress(func() string { return text.Count(done.Load(), "key") + " " + verb })
+	}, d.Progress(func() string { return text.Count(done.Load(), "key") + " " + verb })
 }
 
 func (d *drill) restoreRecord() (restored bool, err error) {

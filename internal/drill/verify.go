@@ -88,7 +88,7 @@ func (d *drill) auditRows(ctx context.Context, name string, part []dataset.Inter
 // verify checks that a rewind was atomic and exact: every row just before it and at it, and its own
 // account of what it changed, left alone and discarded.
 func (d *drill) verify(ctx context.Context, done rewound) (record.Effect, error) {
-	defer d.showProgress(func() string { return fmt.Sprintf("verifying rewind %d", done.ID) })()
+	defer d.Progress(func() string { return fmt.Sprintf("verifying rewind %d", done.ID) })()
 	part := dataset.Share(d.data.Damage(), d.Worker, d.Workers)
 	var rows record.Digest
 	var err error

@@ -146,7 +146,7 @@ func (r *Record) Audit(name string, want Expected, a *Answer, received func(data
 		if len(a.own) == 0 || compareFacts(a.own[0][0], f) > 0 {
 			object(f, "is missing")
 		} else if got := a.pop(); got != f {
-			object(got, "should be "+f.Version.String())
+			object(got, "should be "+f.String())
 		}
 	})
 	for len(a.own) > 0 {

@@ -50,7 +50,7 @@ type Run struct {
 // lane is an independent share of the requests, so that no lock or channel is common to all.
 type lane struct {
 	idle    chan job // received from only by senders with nothing to do
-	senders int
+	senders atomic.Int64
 
 	mu  sync.Mutex
 	log latency.Log
@@ -148,19 +148,28 @@ func (r *Run) dispatch(l *lane, j job) {
 		return
 	default:
 	}
-	if l.senders >= maxInFlight/len(r.lanes) {
+	if int(l.senders.Load()) >= maxInFlight/len(r.lanes) {
 		l.idle <- j
 		return
 	}
-	l.senders++
-	r.tasks.Go(func() {
-		for ok := true; ok; j, ok = <-l.idle {
-			r.finish(l, j, r.client.Do(j.ctx, j.Request))
-		}
-	})
+	l.senders.Add(1)
+	r.tasks.Go(func() { r.send(l, j) })
 }
 
-func (r *Run) finish(l *lane, j job, err error) {
+// send does jobs until the lane closes, or until the crowd that a stall left behind is no longer needed.
+func (r *Run) send(l *lane, j job) {
+	const keep, longIdle = 64, 50 * time.Millisecond
+	for idleSince, ok := j.due, true; ok; j, ok = <-l.idle {
+		spare := j.due-idleSince > longIdle
+		idleSince = r.finish(l, j, r.client.Do(j.ctx, j.Request))
+		if n := l.senders.Load(); spare && n > keep && l.senders.CompareAndSwap(n, n-1) {
+			return
+		}
+	}
+}
+
+// finish counts a request, and returns when it ended.
+func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	now := r.Elapsed()
 	if err != nil {
 		r.firstError.CompareAndSwap(nil, new(err))
@@ -169,6 +178,7 @@ func (r *Run) finish(l *lane, j job, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)
+	return now
 }
 
 // Sleep waits for d, or until ctx ends.
