@@ -18,9 +18,8 @@ const (
 	maxDoublings = 3
 	// longTry bounds a try of an operation that is meant to take long.
 	longTry = 10 * time.Minute
-	// lastTry is the least time worth giving to a write's retry. With less, a sure "nothing was
-	// written" would often turn into "outcome unknown".
-	lastTry = 50 * time.Millisecond
+	// lastTry is the most time that a write gives up unused; see reserve.
+	lastTry = 150 * time.Millisecond
 
 	firstPause = 2 * time.Millisecond
 	maxPause   = 500 * time.Millisecond
@@ -52,6 +51,8 @@ type call struct {
 	// began is set while the router's own timeout applies and is not yet part of ctx.
 	began  time.Time
 	cancel context.CancelFunc
+	// budget is the time that the call had at its start.
+	budget time.Duration
 
 	// sequence and start identify a transaction across its tries.
 	sequence uint64
@@ -109,10 +110,23 @@ func (c *call) timeLeft() time.Duration {
 	if c.began.IsZero() {
 		left = c.r.rt.Remaining(c.ctx)
 	}
-	if left < lastTry && c.txn != nil && c.doubts == 0 && c.timeouts+c.backoffs > 0 {
+	if c.budget = max(c.budget, left); left < c.reserve() {
 		return 0
 	}
-	return max(min(left, c.tryLimit()), 0)
+	return min(left, c.tryLimit())
+}
+
+// reserve returns the least time worth giving to a write's retry. With less, a sure "nothing was
+// written" would often turn into "outcome unknown". A refusal comes at once, and needs only a round
+// trip; a node that has made the write wait will do so again, until shortly before the end.
+func (c *call) reserve() time.Duration {
+	switch {
+	case c.txn == nil || c.doubts > 0:
+		return 0
+	case c.timeouts > 0:
+		return min(c.budget/8, lastTry)
+	}
+	return min(c.budget/100, lastTry)
 }
 
 func (c *call) tryLimit() time.Duration {
@@ -253,7 +267,7 @@ func (c *call) hasEffect() bool {
 		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
 		return true
 	}
-	return c.txn != nil
+	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
 }
 
 func (c *call) note(from target, e *pb.Error) {

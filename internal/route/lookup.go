@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A lookup asks for the routes after the one it needs as well. Their number doubles with each
-	// lookup, so a command that reads one key stays cheap and a busy client soon has them all.
+	// A lookup asks for the routes after the one it needs as well. Their number grows with each
+	// lookup and each caller who waits, so a command that reads one key stays cheap and a busy client soon has them all.
 	firstPrefetch = 64
 	maxPrefetch   = 4096
 	// lookupTimeout bounds one node's answer to a lookup.
@@ -169,8 +169,8 @@ type finder struct {
 	mu      sync.Mutex
 	wishes  []*wish
 	running bool
-	// lookups belongs to the running task.
-	lookups int
+	// prefetch belongs to the running task.
+	prefetch int
 }
 
 func (f *finder) add(w *wish) {
@@ -197,6 +197,7 @@ func (f *finder) take() []*wish {
 func (f *finder) run() {
 	for wishes := f.take(); len(wishes) > 0; wishes = f.take() {
 		slices.SortStableFunc(wishes, func(a, b *wish) int { return bytes.Compare(a.span.Start, b.span.Start) })
+		f.prefetch = min(max(2*f.prefetch, firstPrefetch*len(wishes)), maxPrefetch)
 		var answered *pb.Span
 		var out outcome
 		for _, w := range wishes {
@@ -218,8 +219,7 @@ func (f *finder) grant(w *wish) (*pb.Span, outcome) {
 	q := &pb.Lookup{Span: w.span, Limit: firstPrefetch, Fresh: w.fresh || f.repair}
 	switch {
 	case !f.repair:
-		q.Span, q.Limit = f.r.dir.hole(key), uint32(min(firstPrefetch<<min(f.lookups, 16), maxPrefetch))
-		f.lookups++
+		q.Span, q.Limit = f.r.dir.hole(key), uint32(f.prefetch)
 	case w.wide:
 		q.Limit = maxPrefetch
 	default:

@@ -47,6 +47,7 @@ type stream struct {
 	ctx     context.Context
 	ordered bool
 	arrived sched.Signal
+	fetches *sched.Group
 	// The consumer alone opens lanes: from queued first, and then from the cutter.
 	queued []part
 	cutter cutter
@@ -62,8 +63,9 @@ type stream struct {
 
 func (s *scan) stream(ctx context.Context, spans []*pb.Span) error {
 	ctx, cancel := s.r.rt.WithCancel(ctx)
+	st := &stream{scan: s, ctx: ctx, arrived: s.r.rt.NewSignal(), fetches: sched.NewGroup(s.r.rt), cutter: cutter{r: s.r}, wanted: s.left}
+	defer st.fetches.Wait()
 	defer cancel()
-	st := &stream{scan: s, ctx: ctx, arrived: s.r.rt.NewSignal(), cutter: cutter{r: s.r}, wanted: s.left}
 	st.size()
 	if s.reverse() {
 		var err error
@@ -176,7 +178,7 @@ func (st *stream) schedule() {
 			l.busy = true
 			st.busy++
 			spans, limit := l.rest, wanted
-			st.r.rt.Go(func() { st.advance(l, spans, limit) })
+			st.fetches.Go(func() { st.advance(l, spans, limit) })
 		}
 	}
 }
