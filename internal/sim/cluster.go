@@ -16,7 +16,7 @@ import (
 
 const (
 	dataDir = "data"
-	logDir  = dataDir + "/raft"
+	logDir  = dataDir + "/store/raft"
 )
 
 // cluster is one run: its machines, its clients and what they have seen.
@@ -90,7 +90,9 @@ func (c *cluster) found() {
 		c.fail("no progress", "init: %v", err)
 	}
 	c.eventually("the first write", func() error { return c.admin.writeEverywhere() })
-	c.firstWrite = c.commits[0]
+	if c.firstWrite = c.commits[0]; c.counts["log syncs"] == 0 {
+		c.fail("simulator", "the Raft log is not in %s, so no fault would reach it", logDir)
+	}
 }
 
 // founders returns the addresses that nodes and clients are started with.
@@ -128,6 +130,7 @@ func (c *cluster) start(m *machine) {
 	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p)}
 	m.life = l
 	m.disk.BeforeSync = func() {
+		c.counts["log syncs"]++
 		p.Sleep(c.world.Between(c.syncTime/2, 2*c.syncTime) + m.extraSync)
 		for m.life == l && c.world.Now() < m.stalledUntil {
 			p.Sleep(min(m.stalledUntil-c.world.Now(), 250*time.Millisecond))
