@@ -36,7 +36,7 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 	d := diagnosis{
 		status: &pb.Status{Policy: f.Policy, Now: f.Now, Earliest: meta.Earliest(f.Policy, f.Now)},
 		live:   map[uint32]bool{}, wanted: min(meta.Replicas, len(f.Nodes)),
-		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{},
+		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
 	}
 	for _, n := range f.Nodes {
 		h := p.heardFrom(now, n.Id)
@@ -63,6 +63,8 @@ type diagnosis struct {
 	wanted int // live voters that a range should have
 	counts map[pb.Problem_Kind]int
 	told   map[subject]bool
+	// reasons holds what replicas say of why their ranges have no leader.
+	reasons map[uint64]string
 }
 
 // subject is what a problem is about, so that several witnesses make one problem.
@@ -114,6 +116,12 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch {
 	case s.Live:
+		for _, p := range s.Store.GetProblems() {
+			// The longer reason is the more particular.
+			if p.Kind == pb.Problem_RANGE_UNAVAILABLE && len(p.Message) > len(d.reasons[p.Range]) {
+				d.reasons[p.Range] = p.Message
+			}
+		}
 	case f.metaDown:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) does not answer", n.Id, n.Address)
 	case silent < grace:
@@ -142,8 +150,9 @@ func (d *diagnosis) voters(rg *pb.Range) (up int, down []uint32) {
 func (d *diagnosis) metaRange(f Facts) {
 	up, down := d.voters(f.Meta.GetRange())
 	if f.metaDown {
-		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "the meta range is unavailable (%d replicas up; nodes down: %v): "+
-			"reads and writes carry on, but rewinds, pins, settings, joins, repair and collection wait", up, down)
+		why := cmp.Or(d.reasons[pb.MetaRange], "the meta range does not answer")
+		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "%s (%d of its %d nodes are up). Until it is back, "+
+			"other ranges serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
 	} else if len(down) > 0 {
 		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, up+len(down))
 	}
@@ -166,18 +175,11 @@ func (d *diagnosis) userRange(r *pb.Route, settled bool) {
 	case up <= len(down):
 		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
 	case settled && !d.live[r.Leader]:
-		unavailable("range %d (%s) has no leader%s", rg.Id, keys.Format(rg.Span), waitingFor(down))
+		unavailable("%s", cmp.Or(d.reasons[rg.Id], fmt.Sprintf("range %d (%s) has no leader", rg.Id, keys.Format(rg.Span))))
 	case up < d.wanted:
 		d.status.UnderReplicated++
 		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, d.wanted)
 	}
-}
-
-func waitingFor(down []uint32) string {
-	if len(down) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("; a replica that has restarted cannot vote until node %d returns or is declared lost", down[0])
 }
 
 // stores adds what the live nodes say of themselves, the worst closed-timestamp lag first.
@@ -188,7 +190,14 @@ func (d *diagnosis) stores() {
 		id, store := s.Node.Id, s.Store
 		d.status.Earliest = max(d.status.Earliest, store.Earliest)
 		for _, p := range store.Problems {
-			d.add(p)
+			switch {
+			case p.Kind == pb.Problem_DISK_FULL:
+				d.addf(p.Kind, 0, id, "node %d (%s): %s", id, s.Node.Address, p.Message)
+			case p.Kind != pb.Problem_RANGE_UNAVAILABLE:
+				d.add(p)
+			case !d.told[subject{kind: p.Kind, rangeID: p.Range}]:
+				d.addf(pb.Problem_UNDER_REPLICATED, p.Range, id, "the replica of range %d on node %d is out of touch with its leader", p.Range, id)
+			}
 		}
 		if lag := micros(store.ClosedLag); lag > worryingLag {
 			d.addf(pb.Problem_CLOSED_LAG, store.ClosedLagRange, id, "the closed timestamp of range %d on node %d is %v behind: %s",

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -15,6 +14,8 @@ const (
 	maxServing = 8192
 	// defaultTimeout is for a request that names none.
 	defaultTimeout = 2 * time.Minute
+	// replyTime is what a response needs to reach its sender.
+	replyTime = 25 * time.Millisecond
 	// callTimeout bounds one small call to another node.
 	callTimeout = 2 * time.Second
 )
@@ -71,10 +72,8 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", n.cfg.Address, m.cluster, req.Cluster)
 	case req.Node != 0 && req.Node != m.id:
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
-	case req.Meta:
-		return m, nil
 	}
-	return m, keys.Check(req)
+	return m, check(req)
 }
 
 // serve gives a request a task, and nine tenths of its time, so that the reason for a failure still reaches the sender.
@@ -87,7 +86,7 @@ func (n *Node) serve(life context.Context, req *pb.Request, reply func(*pb.Respo
 	n.tasks.Go(func() {
 		defer n.serving.Add(-1)
 		timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
-		ctx, cancel := n.cfg.Runtime.WithTimeout(life, timeout-timeout/10)
+		ctx, cancel := n.cfg.Runtime.WithTimeout(life, timeout-max(timeout/10, min(timeout/2, replyTime)))
 		defer cancel()
 		resp, err := f(ctx, req)
 		switch {
