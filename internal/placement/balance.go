@@ -11,9 +11,8 @@ import (
 
 // These bound the work of one Plan. What one does not look at, a later one will.
 const (
-	visitsPerPlan    = 300
+	visitsPerPlan    = 200
 	replicasPerVisit = 12
-	leadersPerVisit  = 96
 	strangersPerTry  = 4
 )
 
@@ -26,10 +25,12 @@ type balancer struct {
 	*Planner
 	ready  []*node // those that take part
 	hungry []*node // those of them that are short of replicas
+
+	relayLooks int // left
 }
 
 func (p *Planner) balance() {
-	b := balancer{Planner: p}
+	b := balancer{Planner: p, relayLooks: relayLooksPerPlan}
 	var replicasUneven, leadersUneven bool
 	for _, n := range p.listed {
 		if !b.takesPart(n) {
@@ -47,10 +48,10 @@ func (p *Planner) balance() {
 		p.cursor++
 		n := b.ready[p.cursor%len(b.ready)]
 		idle++
-		if replicasUneven && b.shedReplica(n) {
+		if replicasUneven && (b.shedReplica(n) || b.exchange(n, replicaTrade)) {
 			idle = 0
 		}
-		if leadersUneven && b.shedLeader(n) {
+		if leadersUneven && (b.shedLeader(n) || b.relay(n) || b.exchange(n, leaderTrade)) {
 			idle = 0
 		}
 	}
@@ -58,37 +59,10 @@ func (p *Planner) balance() {
 
 func (b *balancer) takesPart(n *node) bool { return n.leads() && !b.resting(n) }
 
-// movable reports whether the range is whole and at rest. Repair comes first for any other.
+// movable reports whether the range is whole and at rest, and its leader can send a copy now.
 func (s *shard) movable() bool {
-	return s.move == nil && s.leader != nil && s.learner == nil && s.liveVoters() == len(s.voters) && s.id() != pb.MetaRange
-}
-
-// shedLeader hands over the leadership whose going helps most, if any does.
-func (b *balancer) shedLeader(from *node) bool {
-	if from.traffic.handovers >= balancePace.handovers {
-		return false
-	}
-	var best *shard
-	var heir *node
-	bestGain := leastGain
-	for s := range sample(b.rng, from.shards, leadersPerVisit) {
-		if s.leader != from || s.move != nil || s.id() == pb.MetaRange {
-			continue
-		}
-		relief := from.leaderGain(s, -1)
-		for _, to := range s.voters {
-			if to == from || !b.takesPart(to) || to.Full || to.traffic.handovers >= balancePace.handovers {
-				continue
-			}
-			if gain := relief + to.leaderGain(s, 1); gain > bestGain {
-				best, heir, bestGain = s, to, gain
-			}
-		}
-	}
-	if best != nil {
-		b.begin(best, move{leader: heir})
-	}
-	return best != nil
+	return s.move == nil && s.leader != nil && s.learner == nil && s.id != pb.MetaRange && s.leaver() == nil &&
+		len(s.voters) == userVoters && s.liveVoters() == userVoters && s.leader.canCopy(s, balancePace)
 }
 
 // shedReplica moves the replica whose going helps most, if any does.
@@ -96,7 +70,7 @@ func (b *balancer) shedReplica(from *node) bool {
 	var best *shard
 	var target choice
 	for s := range sample(b.rng, from.shards, replicasPerVisit) {
-		if !s.movable() || len(s.voters) != userVoters || s.leaver() != nil || !s.leader.canCopy(s, balancePace) {
+		if !s.movable() {
 			continue
 		}
 		relief := from.replicaGain(s, -1)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -29,7 +30,7 @@ type cluster struct {
 	lossPercent       int             // of orders
 	unreachable       map[uint32]bool // nodes that report, but that no copy reaches
 	copies, handovers int
-	slowest           time.Duration // the longest Plan
+	planning          time.Duration // real time spent in Plan
 }
 
 type work struct {
@@ -65,10 +66,16 @@ func (c *cluster) addNodes(count int, zones []string) {
 
 func (c *cluster) node(id uint32) *Node { return &c.nodes[id-1] }
 
+// edit replaces a range's state with a copy to change.
+func (c *cluster) edit(i int) *pb.RangeState {
+	c.ranges[i] = c.ranges[i].CloneVT()
+	return c.ranges[i]
+}
+
 // split halves random user ranges. A child inherits the members, learners and all.
 func (c *cluster) split(count int) {
 	for range count {
-		parent := c.ranges[1+c.rng.IntN(len(c.ranges)-1)]
+		parent := c.edit(1 + c.rng.IntN(len(c.ranges)-1))
 		parent.Route.Range.Generation++
 		child := parent.CloneVT()
 		child.Route.Range.Id = uint64(len(c.ranges) + 1)
@@ -83,9 +90,9 @@ func (c *cluster) kill(victim func(Node) bool) {
 			c.nodes[i].Live, c.nodes[i].Dead = false, true
 		}
 	}
-	for _, r := range c.ranges {
+	for i, r := range c.ranges {
 		if !c.node(r.Route.Leader).Live {
-			c.elect(r.Route)
+			c.elect(c.edit(i).Route)
 		}
 	}
 }
@@ -105,7 +112,7 @@ func (c *cluster) step() bool {
 	c.now += tick
 	start := time.Now()
 	orders := c.planner.Plan(c.now, c.nodes, c.ranges)
-	c.slowest = max(c.slowest, time.Since(start))
+	c.planning += time.Since(start)
 	for _, n := range c.nodes {
 		for _, o := range orders[n.Id] {
 			route := c.ranges[o.Range-1].Route
@@ -122,9 +129,9 @@ func (c *cluster) step() bool {
 			c.work[o.Range] = w
 		}
 	}
-	for _, r := range c.ranges {
-		if w := c.work[r.Route.Range.Id]; w != nil && !c.advance(r, w) {
-			delete(c.work, w.Range)
+	for _, id := range slices.Sorted(maps.Keys(c.work)) {
+		if !c.advance(c.edit(int(id-1)), c.work[id]) {
+			delete(c.work, id)
 		}
 	}
 	return len(orders) > 0 || len(c.work) > 0

@@ -59,10 +59,10 @@ func (n *node) cost(m measure, extra float64) float64 {
 	return cost
 }
 
-// gain is by how much the node's cost in the measures [from, to) falls if it takes on the range (sign 1) or sheds it (-1).
-func (n *node) gain(s *shard, sign float64, from, to measure) (sum float64) {
+// gain is by how much the node's cost in the measures [from, to) falls if it takes on size (sign 1) or sheds it (-1).
+func (n *node) gain(size *amounts, sign float64, from, to measure) (sum float64) {
 	for m := from; m < to; m++ {
-		gain := n.cost(m, 0) - n.cost(m, sign*s.size[m])
+		gain := n.cost(m, 0) - n.cost(m, sign*size[m])
 		if !m.isCount() {
 			gain -= doubt * math.Abs(gain)
 		}
@@ -71,8 +71,12 @@ func (n *node) gain(s *shard, sign float64, from, to measure) (sum float64) {
 	return sum
 }
 
-func (n *node) replicaGain(s *shard, sign float64) float64 { return n.gain(s, sign, replicas, leaders) }
-func (n *node) leaderGain(s *shard, sign float64) float64  { return n.gain(s, sign, leaders, measures) }
+func (n *node) replicaGain(s *shard, sign float64) float64 {
+	return n.gain(&s.size, sign, replicas, leaders)
+}
+func (n *node) leaderGain(s *shard, sign float64) float64 {
+	return n.gain(&s.size, sign, leaders, measures)
+}
 
 // uneven reports whether the node is out of tolerance in any of the measures [from, to).
 func (n *node) uneven(from, to measure) bool {

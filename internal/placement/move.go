@@ -30,7 +30,7 @@ var (
 )
 
 func (n *node) canCopy(s *shard, pace traffic) bool {
-	return n.traffic.copies == 0 || n.traffic.copies < pace.copies && n.traffic.bytes+s.Bytes <= pace.bytes
+	return n.traffic.copies == 0 || n.traffic.copies < pace.copies && n.traffic.bytes+s.bytes <= pace.bytes
 }
 
 // move is a change to one range. Each step is optional, and is set to nil once it is seen to be done.
@@ -51,13 +51,13 @@ func (p *Planner) begin(s *shard, m move) {
 	}
 	m.deadline = moveTimeout
 	if m.add != nil {
-		m.deadline += time.Duration(s.Bytes/slowestCopy) * time.Second
+		m.deadline += time.Duration(s.bytes/slowestCopy) * time.Second
 	}
 	m.deadline = p.now + m.deadline<<min(s.failures, maxDoublings)
-	s.tally(-1)
+	p.tally(s, -1)
 	s.move = &m
 	p.order(s)
-	s.tally(1)
+	p.tally(s, 1)
 }
 
 // pursue compares a move in flight with the range's latest state, and ends it or carries it on.
@@ -75,7 +75,7 @@ func (p *Planner) pursue(s *shard) {
 	switch {
 	case m.add == nil && m.remove == nil && m.leader == nil:
 		s.move, s.failures = nil, 0
-	case m.add != nil && !(m.add.Live && m.add.stays()), !s.canSpare(m.remove, m.add):
+	case m.add != nil && !(m.add.Live && m.add.stays()), m.add == nil && !s.canSpare(m.remove):
 		s.move = nil
 	case p.now > m.deadline:
 		s.move = nil
@@ -90,10 +90,9 @@ func (p *Planner) pursue(s *shard) {
 	}
 }
 
-// canSpare reports whether it is still right to replace one voter with another (either may be nil): a live
-// voter is not taken from a range that would be left with a silent one and fewer live ones than it needs.
-func (s *shard) canSpare(remove, add *node) bool {
-	if remove == nil || !remove.Live || add != nil || !slices.Contains(s.voters, remove) {
+// canSpare reports whether a member may go. A live voter may not, if that leaves a silent one and too few live ones.
+func (s *shard) canSpare(n *node) bool {
+	if !slices.Contains(s.voters, n) || !n.Live {
 		return true
 	}
 	live := s.liveVoters()
@@ -109,18 +108,21 @@ func (s *shard) liveVoters() (live int) {
 	return live
 }
 
-// order asks the leader for what remains of the move, if that is due, and makes s what the move will make it.
+// order asks the leader for the next part of the move, if that is due, and makes s what the move will make it.
 func (p *Planner) order(s *shard) {
 	m, generation := s.move, s.Route.Range.Generation
 	if s.leader != nil && (m.sentTo != s.leader.Id || m.generation != generation || p.now >= m.sentAt+repeatOrderAfter) {
 		m.sentAt, m.sentTo, m.generation = p.now, s.leader.Id, generation
-		p.orders[m.sentTo] = append(p.orders[m.sentTo],
-			&pb.Order{Range: s.id(), Generation: generation, Add: idOf(m.add), Remove: idOf(m.remove), Leader: idOf(m.leader)})
+		o := &pb.Order{Range: s.id, Generation: generation, Add: idOf(m.add)}
+		if m.add == nil { // a copy can take long, and whether a voter can be spared is known only afterwards
+			o.Remove, o.Leader = idOf(m.remove), idOf(m.leader)
+		}
+		p.orders[m.sentTo] = append(p.orders[m.sentTo], o)
 	}
 	for _, n := range []*node{s.leader, m.add} {
 		if n != nil && m.add != nil {
 			n.traffic.copies++
-			n.traffic.bytes += s.Bytes
+			n.traffic.bytes += s.bytes
 		}
 	}
 	for _, n := range []*node{s.leader, m.leader} {

@@ -1,7 +1,7 @@
 // Package placement decides where replicas and leaders go. It does no I/O and reads no clock: the same calls
 // give the same orders.
 //
-// Each Plan tallies the cluster as it will be once the moves in flight have finished, and then adds moves in
+// The planner tallies the cluster as it will be once the moves in flight have finished. Each Plan adds moves in
 // order of need, as far as each node's pace allows:
 //
 //  1. repair: ranges that lack voters, have them on nodes that are gone or leaving, or crowd a zone (repair.go);
@@ -13,8 +13,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -22,12 +20,8 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-const (
-	// loadMemory is the time constant over which a range's load is averaged, so that a burst moves nothing.
-	loadMemory = 30 * time.Second
-	// restAfterTrouble is how long balancing leaves alone a node that was silent or failed a move.
-	restAfterTrouble = 5 * time.Second
-)
+// restAfterTrouble is how long balancing leaves alone a node that was silent or failed a move.
+const restAfterTrouble = 5 * time.Second
 
 // Node is a registered node and its health.
 type Node struct {
@@ -46,7 +40,7 @@ type node struct {
 	has, fair amounts
 	links     []link
 	closing   *node    // the neighbour to part from, if there are too many
-	shards    []*shard // as of the tally; one that has left since has a move in flight
+	shards    []*shard // as the round began; one that has left since has a move in flight
 	traffic   traffic
 }
 
@@ -58,21 +52,6 @@ func (n *node) stays() bool {
 // leads reports whether the node may be made a leader.
 func (n *node) leads() bool { return n.Live && n.stays() && n.State == pb.Node_ACTIVE }
 
-// shard is a range, with the voters and leader that it will have once its move has finished.
-type shard struct {
-	*pb.RangeState
-	voters  []*node
-	leader  *node // nil if unknown
-	learner *node // one that no move accounts for
-	size    amounts
-
-	move     *move
-	failures int // moves in a row that timed out
-	round    uint64
-}
-
-func (s *shard) id() uint64 { return s.Route.Range.Id }
-
 // Planner plans for one cluster. It is not safe for concurrent use.
 type Planner struct {
 	now   time.Duration
@@ -81,6 +60,8 @@ type Planner struct {
 
 	nodes  map[uint32]*node
 	shards map[uint64]*shard
+	ranges []*shard // in the order of the last round
+	total  amounts
 	listed []*node // the nodes of this round, by id
 	zones  []*zone // of the nodes that stay
 	cursor int     // where balancing goes on in listed
@@ -97,37 +78,21 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
 // Plan returns the orders to send now, by the leader that should get them. An order that has had no effect
 // is repeated, so one may be lost. now is monotonic time, and ranges include the meta range.
+// A range that has changed must come in a new RangeState: the planner keeps them, and compares their addresses.
 func (p *Planner) Plan(now time.Duration, nodes []Node, ranges []*pb.RangeState) map[uint32][]*pb.Order {
-	decay := math.Exp(-float64(now-p.now) / float64(loadMemory))
 	p.now, p.orders = now, map[uint32][]*pb.Order{}
 	p.round++
 	p.observeNodes(nodes)
-
-	var total amounts
-	var ailing []*shard
-	user, meta := p.ideal(userVoters), p.ideal(metaVotersAmong(p.zones))
-	for _, state := range ranges {
-		s := p.observeRange(state, decay)
-		if s == nil {
-			continue
-		}
-		total.add(&s.size, 1)
-		if s.id() == pb.MetaRange && s.ails(meta) || s.id() != pb.MetaRange && s.ails(user) {
-			ailing = append(ailing, s)
-		}
-	}
-	if len(p.shards) > len(ranges) {
-		maps.DeleteFunc(p.shards, func(_ uint64, s *shard) bool { return s.round != p.round })
-	}
-	p.share(total)
-	p.repair(ailing, user, meta)
+	p.observeRanges(ranges)
+	p.share()
+	p.repair()
 	p.balance()
 	return p.orders
 }
 
 func (p *Planner) observeNodes(nodes []Node) {
 	for _, n := range p.nodes {
-		*n = node{Node: unlisted(n.Id), zone: &zone{}, restsUntil: n.restsUntil, links: n.links[:0], shards: n.shards[:0]}
+		*n = node{Node: unlisted(n.Id), zone: &zone{}, restsUntil: n.restsUntil, has: n.has, links: n.links, shards: n.shards[:0]}
 	}
 	p.listed = p.listed[:0]
 	for _, seen := range nodes {
@@ -152,61 +117,4 @@ func (p *Planner) node(id uint32) *node {
 		p.nodes[id] = n
 	}
 	return n
-}
-
-// observeRange tallies a range, and carries on its move. It returns nil for a range to ignore.
-func (p *Planner) observeRange(state *pb.RangeState, decay float64) *shard {
-	desc := state.GetRoute().GetRange()
-	if desc.GetId() == 0 {
-		return nil
-	}
-	s := p.shards[desc.Id]
-	if s == nil {
-		s = &shard{}
-		p.shards[desc.Id] = s
-	} else if s.round == p.round {
-		return nil
-	}
-	load := decay*s.size[replicaLoad] + (1-decay)*float64(state.Load)
-	if s.round == 0 {
-		load = 0
-	}
-	s.RangeState, s.round = state, p.round
-	s.size = amounts{replicas: 1, replicaBytes: float64(state.Bytes), replicaLoad: load, leaders: 1, leaderLoad: load}
-	s.voters, s.leader, s.learner = s.voters[:0], nil, nil
-	for _, m := range desc.Members {
-		n := p.node(m.Node)
-		if m.Learner {
-			s.learner = n
-			continue
-		}
-		s.voters = append(s.voters, n)
-		if m.Node == state.Route.Leader {
-			s.leader = n
-		}
-	}
-	if s.move != nil {
-		p.pursue(s)
-	}
-	s.tally(1)
-	for _, n := range s.voters {
-		n.shards = append(n.shards, s)
-	}
-	return s
-}
-
-// tally adds the range to its nodes' figures, or with sign -1 takes it away.
-func (s *shard) tally(sign int) {
-	for _, n := range s.voters {
-		for m := range leaders {
-			n.has[m] += float64(sign) * s.size[m]
-		}
-	}
-	if s.leader != nil {
-		s.leader.has[leaders] += float64(sign)
-		s.leader.has[leaderLoad] += float64(sign) * s.size[leaderLoad]
-	}
-	if s.id() != pb.MetaRange { // which is never moved for its neighbours' sake
-		connect(s.voters, sign)
-	}
 }

@@ -20,50 +20,50 @@ func (s *shard) ails(ideal shape) bool {
 }
 
 // leaver returns a voter that should be replaced, or nil.
-func (s *shard) leaver() *node {
-	var best choice
+func (s *shard) leaver() (leaver *node) {
 	for _, n := range s.voters {
-		if !n.stays() {
-			best.offer(n, flag(n.Live))
+		if !n.stays() && (leaver == nil || !n.Live) {
+			leaver = n
 		}
 	}
-	return best.node
+	return leaver
 }
 
 // repair mends the ranges that are nearest to losing their majority first.
-func (p *Planner) repair(ailing []*shard, user, meta shape) {
-	if len(ailing) == 0 {
-		return
+func (p *Planner) repair() {
+	user, meta := p.ideal(userVoters), p.ideal(metaVotersAmong(p.zones))
+	r := repairer{Planner: p, searches: repairSearches}
+	if s := p.shards[pb.MetaRange]; s != nil && s.ails(meta) {
+		r.mend(s, meta)
 	}
 	// Start somewhere else each time, so that ranges which cannot be mended do not use up every round.
-	start := p.rng.IntN(len(ailing))
-	var queues [3][]*shard
-	for i := range ailing {
-		s := ailing[(start+i)%len(ailing)]
-		switch {
-		case s.id() == pb.MetaRange:
-			queues[0] = append(queues[0], s)
-		case s.liveVoters() < userVoters:
-			queues[1] = append(queues[1], s)
-		default:
-			queues[2] = append(queues[2], s)
+	start := p.rng.IntN(len(p.ranges) + 1)
+	var later []*shard
+	for _, part := range [][]*shard{p.ranges[start:], p.ranges[:start]} {
+		for _, s := range part {
+			switch {
+			case s.id == pb.MetaRange || !s.ails(user):
+			case s.liveVoters() < userVoters:
+				r.mend(s, user)
+			default:
+				later = append(later, s)
+			}
 		}
 	}
-	r := repairer{Planner: p, searches: repairSearches}
-	for _, s := range slices.Concat(queues[:]...) {
-		ideal := user
-		if s.id() == pb.MetaRange {
-			ideal = meta
-		}
-		if m, ok := r.remedy(s, ideal); ok {
-			p.begin(s, m)
-		}
+	for _, s := range later {
+		r.mend(s, user)
 	}
 }
 
 type repairer struct {
 	*Planner
 	searches int // left
+}
+
+func (r *repairer) mend(s *shard, ideal shape) {
+	if m, ok := r.remedy(s, ideal); ok {
+		r.begin(s, m)
+	}
 }
 
 // remedy returns the next move for an ailing range, if there is one that can start now.
@@ -77,7 +77,7 @@ func (r *repairer) remedy(s *shard, ideal shape) (move, bool) {
 	switch leaver := s.leaver(); {
 	case len(s.voters) > ideal.voters:
 		m.remove = s.surplus()
-		return m, s.canSpare(m.remove, nil)
+		return m, s.canSpare(m.remove)
 	case len(s.voters) < ideal.voters:
 		m.add = r.recruit(s, nil)
 	case leaver != nil:

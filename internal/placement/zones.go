@@ -85,7 +85,7 @@ func spread(zones []*zone, count int) (picked []*node) {
 
 // share sets what each node would hold in an even cluster. A zone takes only so many replicas of one range,
 // so the nodes of a zone that is larger than the others get less.
-func (p *Planner) share(total amounts) {
+func (p *Planner) share() {
 	nodesLeft, leading := nodesIn(p.zones), 0
 	votersLeft := float64(min(userVoters, nodesLeft))
 	for _, n := range p.listed {
@@ -98,9 +98,9 @@ func (p *Planner) share(total amounts) {
 		voters := min(most, votersLeft*float64(len(z.nodes))/float64(nodesLeft))
 		nodesLeft, votersLeft = nodesLeft-len(z.nodes), votersLeft-voters
 		for _, n := range z.nodes {
-			n.fair.add(&total, voters/float64(len(z.nodes)))
-			n.fair[leaders] = total[leaders] / float64(max(1, leading))
-			n.fair[leaderLoad] = total[leaderLoad] / float64(max(1, leading))
+			n.fair.add(&p.total, voters/float64(len(z.nodes)))
+			n.fair[leaders] = p.total[leaders] / float64(max(1, leading))
+			n.fair[leaderLoad] = p.total[leaderLoad] / float64(max(1, leading))
 		}
 	}
 }
