@@ -35,13 +35,17 @@ type Cursor struct {
 	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
 	passed, held []byte
 
-	// scout skips the blocks that have nothing in the window. It is sent ahead after a run of misses.
+	// scout skips the blocks that have nothing in the window.
 	scout  *pebble.Iterator
 	misses int
 }
 
-// scoutAfter is the run of misses that suggests that the keys sought are sparse.
-const scoutAfter = 16
+// The scout costs two seeks, so it is sent only when the keys sought seem sparse: when misses, less
+// hitWeight for each hit, reach scoutAfter.
+const (
+	scoutAfter = 16
+	hitWeight  = 6
+)
 
 // Each calls visit for every key of a pass, until it returns false or the budget is spent.
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
@@ -91,7 +95,7 @@ func (c *Cursor) next() bool {
 			return false
 		}
 		if c.newest = c.AsOf(c.walk.UpTo); c.newest.At > c.walk.After {
-			c.misses = 0
+			c.misses = max(c.misses-hitWeight, 0)
 			return c.err == nil
 		}
 		c.misses++

@@ -252,3 +252,14 @@ func (fs stallingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	return fs.FS.Create(name, category)
 }
+
+// BenchmarkOpenForSimulation is the cost that each simulated restart pays.
+func BenchmarkOpenForSimulation(b *testing.B) {
+	for b.Loop() {
+		engine, err := Open(Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: true})
+		f := &fixture{t: b, engine: engine}
+		f.must(err)
+		f.put("k", 1, "v", "")
+		f.must(engine.Close())
+	}
+}

@@ -71,6 +71,7 @@ func (o Options) pebble() *pebble.Options {
 	}
 	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	p.Experimental.SpanPolicyFunc = keepUsersApart
 	if o.ManualFlush {
 		p.FS = o.FS
 		// Memtables start small and double; Pebble flushes by itself only at half of this.
@@ -81,6 +82,15 @@ func (o Options) pebble() *pebble.Options {
 		p.MaxOpenFiles = 100
 	}
 	return p
+}
+
+// keepUsersApart ends a table where the users' keys begin. Every flush has records in it, and a
+// table that reached from them to its first user key would overlap all the keys between.
+func keepUsersApart(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	if users, _ := User.bounds(nil); compare(start, users) < 0 {
+		end = users
+	}
+	return policy, end, nil
 }
 
 // logger passes Pebble's messages on.

@@ -46,6 +46,7 @@ func (u *upkeep) listener() *pebble.EventListener {
 		FlushEnd:        func(pebble.FlushInfo) { u.notify() },
 		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
 		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
+		TableDeleted:    func(pebble.TableDeleteInfo) { u.notify() },
 		BackgroundError: u.logError,
 		// The read that found it fails. Pebble's default would end the process.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

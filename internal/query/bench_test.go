@@ -1,161 +1,16 @@
 package query_test
 
 import (
-	"encoding/binary"
-	"flag"
 	"fmt"
-	"math"
-	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/mvcc"
 	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/query"
 )
-
-// Each benchmark builds a database on disk and reports a few figures from it. Run them with -benchtime 1x.
-var benchKeys = flag.Int("keys", 1_000_000, "how many keys the benchmarks load")
-
-// bench is one node's engine, with 32-byte keys and 256-byte random values.
-type bench struct {
-	*testing.B
-	*rand.Rand
-	engine  *mvcc.Engine
-	batch   *mvcc.Batch
-	random  *rand.ChaCha8
-	now     int64
-	markers []*pb.Marker
-	keyBuf  [32]byte
-	value   [256]byte
-	// longestCommit is the longest that a store's loop would have been blocked; heldBack is the time spent waiting for Pressure to fall.
-	longestCommit, heldBack time.Duration
-}
-
-func newBench(tb *testing.B) *bench {
-	engine, err := mvcc.Open(mvcc.Options{Dir: tb.TempDir(), Memory: 600 << 20})
-	b := &bench{B: tb, engine: engine, random: rand.NewChaCha8([32]byte{}), now: 1_800_000_000_000_000}
-	b.must(err)
-	b.Rand, b.batch = rand.New(b.random), engine.NewBatch()
-	b.Cleanup(func() { b.must(engine.Close()) })
-	b.ReportMetric(0, "ns/op")
-	return b
-}
-
-func (b *bench) must(err error) {
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
-// key is valid until the next call.
-func (b *bench) key(i int) []byte {
-	key := append(b.keyBuf[:0], "invoice/000000000000000000000000"...)
-	for place := len(key) - 1; i > 0; place, i = place-1, i/10 {
-		key[place] = '0' + byte(i%10)
-	}
-	return key
-}
-
-// write makes count writes, in batches of 64 that each rewrite a record as a store would.
-func (b *bench) write(count int, tag string, index func(n int) int) {
-	for n := range count {
-		b.now++
-		_, _ = b.random.Read(b.value[:])
-		b.batch.Write(mvcc.User, b.key(index(n)), b.now, mvcc.Stored{Exists: true, Value: b.value[:], Tag: tag, Client: 1, Sequence: uint64(n)})
-		if n%64 == 63 || n == count-1 {
-			b.batch.SetRecord(b.Uint64N(32), "applied", binary.BigEndian.AppendUint64(b.value[:32], uint64(b.now)))
-			b.commit()
-		}
-	}
-}
-
-func (b *bench) commit() {
-	start := time.Now()
-	b.must(b.batch.Commit())
-	committed := time.Now()
-	b.longestCommit = max(b.longestCommit, committed.Sub(start))
-	if b.engine.Pressure() >= 1 {
-		for b.engine.Pressure() >= 1 {
-			time.Sleep(time.Millisecond)
-		}
-		b.heldBack += time.Since(committed)
-	}
-}
-
-func inOrder(n int) int { return n }
-
-func (b *bench) uniform(int) int { return b.IntN(*benchKeys) }
-
-// skewed is close to a scrambled Zipfian 0.99: the logarithm of the rank is uniform.
-func (b *bench) skewed(int) int {
-	rank := uint64(math.Pow(float64(*benchKeys), b.Float64()))
-	return int(rank * 0x9e3779b97f4a7c15 >> 1 % uint64(*benchKeys))
-}
-
-// rest flushes, and waits until compactions have stopped using the processor.
-func (b *bench) rest() {
-	b.must(b.engine.Flush())
-	for cpuOf(func() { time.Sleep(500 * time.Millisecond) }) > 10*time.Millisecond {
-	}
-}
-
-// cpuOf returns the processor time that the whole process uses while f runs.
-func cpuOf(f func()) time.Duration {
-	var before, after syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
-	f()
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
-}
-
-// report gives the processor time of f, which does count things, in microseconds for each.
-func (b *bench) report(name string, count int, f func()) {
-	b.ReportMetric(float64(cpuOf(f).Nanoseconds())/1000/float64(count), "µs/"+name)
-}
-
-func (b *bench) read(f func(*mvcc.Reader)) {
-	r, err := b.engine.NewReader(mvcc.View{Markers: b.markers})
-	b.must(err)
-	f(r)
-	b.must(r.Close())
-}
-
-func (b *bench) gets(count int, index func(int) int) {
-	for n := range count {
-		b.read(func(r *mvcc.Reader) {
-			if v, err := r.Get(b.key(index(n)), math.MaxInt64); err != nil || !v.Exists {
-				b.Fatal(v, err)
-			}
-		})
-	}
-}
-
-// run pages through a query, over every key unless it has spans, and checks the number of items.
-func (b *bench) run(p *pb.Page, want int) {
-	p = p.CloneVT()
-	if p.Spans == nil {
-		p.Spans = []*pb.Span{keys.All()}
-	}
-	var count uint64
-	for len(p.Spans) > 0 {
-		b.read(func(r *mvcc.Reader) {
-			page, err := query.Run(r, p)
-			b.must(err)
-			count += page.Count
-			continueAfter(p, page)
-		})
-	}
-	if count != uint64(want) {
-		b.Fatalf("%v found %d, want %d", p, count, want)
-	}
-}
-
-func scan(at int64, reverse bool) *pb.Page {
-	return &pb.Page{At: at, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: reverse}}}
-}
 
 // BenchmarkPlainMix is the storage work behind the plain mix. The cache of latest values takes the
 // hot reads, so those that arrive here are close to uniform.
@@ -261,7 +116,7 @@ func BenchmarkRewind(tb *testing.B) {
 			b.batch.SetRecord(1, "marker", record)
 			b.commit()
 			b.ReportMetric(float64(time.Since(start).Microseconds()), "marker-µs")
-			b.markers = markers
+			b.view.Markers = markers
 			measure("marker")
 			start = time.Now()
 			b.report("copied-key", n*rewinds, func() {
@@ -275,15 +130,8 @@ func BenchmarkRewind(tb *testing.B) {
 }
 
 func (b *bench) settleAll() {
-	for from := []byte(nil); len(b.markers) > 0; b.commit() {
-		b.read(func(r *mvcc.Reader) {
-			edits, resume, err := r.Settle(from, 20_000)
-			b.must(err)
-			b.batch.Apply(edits)
-			if from = resume; from == nil {
-				b.markers = b.markers[1:]
-			}
-		})
+	for ; len(b.view.Markers) > 0; b.view.Markers = b.view.Markers[1:] {
+		b.pass(func(r *mvcc.Reader, from []byte) (*mvcc.Edits, []byte, error) { return r.Settle(from, 20_000) })
 	}
 }
 
@@ -301,7 +149,7 @@ func BenchmarkMillionVersions(tb *testing.B) {
 	across := func(reverse bool) func(int) {
 		return func(center int) {
 			p := scan(b.now, reverse)
-			p.Spans = []*pb.Span{{Start: append([]byte(nil), b.key(center-50)...), End: append([]byte(nil), b.key(center+50)...)}}
+			p.Spans = []*pb.Span{b.span(center-50, center+50)}
 			for range 200 {
 				b.run(p, 100)
 			}
@@ -315,4 +163,57 @@ func BenchmarkMillionVersions(tb *testing.B) {
 		}
 		b.ReportMetric(float64(many)/float64(one), name+"-ratio")
 	}
+}
+
+// BenchmarkCollection overwrites without end while it keeps as many old versions as there are keys.
+// Then it stops writing, collects the rest and waits for the space to come back.
+func BenchmarkCollection(tb *testing.B) {
+	const rounds = 40
+	b, n := newBench(tb), *benchKeys/2
+	b.write(n, "", inOrder)
+	var peak [2]uint64
+	b.report("write", rounds*n/4, func() {
+		for round := range rounds {
+			b.write(n/4, "", b.skewed)
+			b.collect(b.now - int64(n))
+			peak[2*round/rounds] = max(peak[2*round/rounds], b.engine.DiskBytes())
+		}
+	})
+	b.ReportMetric(float64(peak[0])/1e6, "first-half-peak-MB")
+	b.ReportMetric(float64(peak[1])/1e6, "second-half-peak-MB")
+	b.collect(b.now)
+	time.Sleep(15 * time.Second)
+	b.ReportMetric(float64(b.engine.DiskBytes())/1e6, "at-rest-MB")
+	b.ReportMetric(float64(n*(32+256))/1e6, "live-MB")
+}
+
+func (b *bench) collect(upTo int64) {
+	since := b.view.Threshold
+	b.view.Threshold = upTo
+	b.pass(func(r *mvcc.Reader, from []byte) (*mvcc.Edits, []byte, error) {
+		return r.Collect(from, since, upTo, 20_000)
+	})
+}
+
+// BenchmarkSnapshots copies ranges of 150 KB to another engine, sixteen at a time, and then all of them as one.
+func BenchmarkSnapshots(tb *testing.B) {
+	const rangeKeys = 500
+	b, n := newBench(tb), *benchKeys
+	b.write(n, "", inOrder)
+	b.rest()
+	to, start := newBench(tb), time.Now()
+	var group errgroup.Group
+	group.SetLimit(16)
+	for i := range n / rangeKeys {
+		span := b.span(i*rangeKeys, (i+1)*rangeKeys)
+		group.Go(func() error { return copyRange(b.engine, to.engine, uint64(i), span, 1<<20) })
+	}
+	b.must(group.Wait())
+	b.ReportMetric(float64(n/rangeKeys)/time.Since(start).Seconds(), "small/s")
+	to.run(scan(b.now, false), n)
+
+	start = time.Now()
+	b.must(copyRange(b.engine, to.engine, 1, keys.All(), 1<<20))
+	b.ReportMetric(float64(b.engine.DiskBytes())/1e6/time.Since(start).Seconds(), "large-MB/s")
+	to.run(scan(b.now, false), n)
 }

@@ -34,6 +34,18 @@ func TestMarkersEqualTheEagerMeaning(t *testing.T) {
 	}
 }
 
+// A seed does not repeat these runs exactly, since Pebble's own goroutines decide the shape of the files.
+func TestMarkersUnderBackgroundCompaction(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/10; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := runWorld(t, seed, runInBackground); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
 func TestPropertyTestCatchesMistakes(t *testing.T) {
 	for name, f := range map[string]fault{
 		"a marker is dropped half settled": dropUnsettledMarker,

@@ -32,6 +32,8 @@ type fault int
 
 const (
 	noFault fault = iota
+	// runInBackground is no mistake: the engines flush and compact by themselves, as in a real node.
+	runInBackground
 	dropUnsettledMarker
 	collectPastMarker
 	settleNewestFirst
@@ -71,7 +73,7 @@ func newWorld(t *testing.T, seed uint64, f fault) *world {
 		w.keys = append(w.keys, key)
 	}
 	for i := range w.nodes {
-		engine, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: true})
+		engine, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: f != runInBackground})
 		w.must(err)
 		w.nodes[i] = &node{engine: engine, replicas: []*replica{{id: 2, span: keys.All()}}}
 	}
@@ -237,23 +239,30 @@ func (w *world) snapshot(i int) {
 	sender := w.IntN(2)
 	from, to := w.nodes[sender], w.nodes[1-sender]
 	r := from.replicas[i]
-	out, err := from.engine.NewOutgoing(r.id, mvcc.User, r.span)
-	w.must(err)
-	in, err := to.engine.NewIncoming(r.id, mvcc.User, r.span)
-	w.must(err)
-	for last := false; !last; {
-		var data []byte
-		data, last, err = out.Next(pick(w, 1, 100, 1<<20))
-		w.must(err)
-		w.must(in.Add(data))
-	}
-	w.must(out.Close())
-	_, err = in.Commit(r.span)
-	w.must(err)
+	w.must(copyRange(from.engine, to.engine, r.id, r.span, pick(w, 1, 100, 1<<20)))
 	to.replicas[i] = r.reshaped(r.id, r.span)
 	if w.fault == snapshotLosesMarkers {
 		to.replicas[i].markers = nil
 	}
+}
+
+func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) error {
+	out, err := from.NewOutgoing(id, mvcc.User, span)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	in, err := to.NewIncoming(id, mvcc.User, span)
+	for last := false; !last && err == nil; {
+		var data []byte
+		if data, last, err = out.Next(pieceBytes); err == nil {
+			err = in.Add(data)
+		}
+	}
+	if err == nil {
+		_, err = in.Commit(span)
+	}
+	return err
 }
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
