@@ -61,7 +61,7 @@ func Start(config Config) (_ *Server, err error) {
 	var certs *auth.Certs
 	if config.Certs != "" {
 		if certs, err = auth.LoadCerts(config.Certs); err != nil {
-			return nil, err
+			return nil, pb.Errorf(pb.Code_INVALID, "--certs: %v", err)
 		}
 		peers.TLS = certs.ClientTLS()
 	}
@@ -161,6 +161,8 @@ func (s *Server) Drain() {
 	defer cancel()
 	if err := s.node.Drain(ctx); err != nil {
 		s.logger.Warn("not every leadership was handed over", "error", err)
+	} else {
+		s.logger.Info("handed over every leadership")
 	}
 	time.Sleep(lingerFor)
 }

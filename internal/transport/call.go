@@ -23,28 +23,26 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 			announced = n
 		}
 	}
-	cost := s.admit(caller, 1, announced)
-	if cost == 0 {
-		return stream.SendMsg(&pb.Response{Error: errOverloaded})
+	cost, refusal := s.admit(caller, 1, announced)
+	if refusal != nil {
+		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
+	defer func() { s.requests.give(cost) }()
 	req := new(pb.Request)
-	in := sized{message: req}
-	err := stream.RecvMsg(&in)
-	if err == nil && in.bytes > announced {
-		s.requests.give(cost)
-		if cost = s.admit(caller, 1, in.bytes); cost == 0 {
-			return stream.SendMsg(&pb.Response{Error: errOverloaded})
-		}
-	}
-	if err != nil {
-		s.requests.give(cost)
+	in := incoming{message: req}
+	if err := stream.RecvMsg(&in); err != nil {
 		return err
+	}
+	if refusal = in.refusal; refusal == nil && in.bytes > announced {
+		s.requests.give(cost)
+		cost, refusal = s.admit(caller, 1, in.bytes)
+	}
+	if refusal != nil {
+		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
 	answer := make(chan *pb.Response, 1)
 	caller.Handle(req, func(resp *pb.Response) { answer <- resp })
-	resp := <-answer
-	s.requests.give(cost)
-	return s.sendHeld(stream, resp)
+	return s.sendHeld(stream, <-answer)
 }
 
 // sendHeld sends a Call's response. gRPC takes it at once, however slow the caller is, so it

@@ -22,12 +22,6 @@ type message interface {
 	UnmarshalVT([]byte) error
 }
 
-// sized receives a message along with its length on the wire.
-type sized struct {
-	message
-	bytes int
-}
-
 func (codec) Name() string { return proto.Name }
 
 func (codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -43,16 +37,20 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(message)
-	if !ok {
-		return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+	switch m := v.(type) {
+	case *incoming:
+		return decode(data, m.decode)
+	case message:
+		return decode(data, m.UnmarshalVT)
 	}
-	if s, ok := v.(*sized); ok {
-		s.bytes = data.Len()
-	}
+	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+}
+
+// decode lends data to f in one piece.
+func decode(data mem.BufferSlice, f func([]byte) error) error {
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
-	return m.UnmarshalVT(buf.ReadOnlyData())
+	return f(buf.ReadOnlyData())
 }
 
 // encode fills buf, whose length is m's size.

@@ -92,7 +92,7 @@ func (p *pipe) close() {
 
 func (p *pipe) read() error {
 	var batch pb.Requests
-	in := &sized{message: &batch}
+	in := &incoming{message: &batch}
 	for {
 		for p.backlog.Load() > maxBacklog {
 			select {
@@ -103,6 +103,9 @@ func (p *pipe) read() error {
 		}
 		if err := p.stream.RecvMsg(in); err != nil {
 			return err
+		}
+		if in.refusal != nil {
+			return status.Error(codes.ResourceExhausted, in.refusal.Message)
 		}
 		if len(batch.Requests) == 0 {
 			p.update(func() { p.pinged = true })
@@ -117,10 +120,10 @@ func (p *pipe) read() error {
 // start hands a batch to the node. Its memory is given back as one, with the last answer.
 func (p *pipe) start(requests []*pb.Request, bytes int) {
 	p.serving.Add(int64(len(requests)))
-	cost := p.service.admit(p.caller, len(requests), bytes)
-	if cost == 0 {
+	cost, refusal := p.service.admit(p.caller, len(requests), bytes)
+	if refusal != nil {
 		for _, req := range requests {
-			p.answer(&pb.Response{Id: req.Id, Error: errOverloaded})
+			p.answer(&pb.Response{Id: req.Id, Error: refusal})
 		}
 		return
 	}

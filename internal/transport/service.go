@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -106,8 +107,12 @@ func (b *budget) take(n, slack int64) bool {
 
 func (b *budget) give(n int64) { b.used.Add(-n) }
 
-// admit reserves memory for requests, and returns how much; 0 if there is none.
-func (s *Service) admit(caller Caller, count, bytes int) int64 {
+// admit reserves memory for requests and returns how much, or says why not.
+func (s *Service) admit(caller Caller, count, bytes int) (int64, *pb.Error) {
+	if most := max(keys.MaxTxnBytes*5/4, s.requests.limit/2); !caller.node && int64(bytes) > most {
+		return 0, pb.Errorf(pb.Code_LIMIT, "the request has %d bytes; the limit is %d MiB for a transaction and, with this node's memory, %d MiB for any request",
+			bytes, keys.MaxTxnBytes>>20, most>>20)
+	}
 	// A request is held decoded and again as a log entry, along with its bookkeeping.
 	cost := int64(2*bytes + count<<10)
 	var slack int64
@@ -117,9 +122,9 @@ func (s *Service) admit(caller Caller, count, bytes int) int64 {
 	}
 	if !s.requests.take(cost, slack) {
 		s.refused.Add(uint64(count))
-		return 0
+		return 0, errOverloaded
 	}
-	return cost
+	return cost, nil
 }
 
 var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the node is out of memory for requests")
