@@ -19,22 +19,13 @@ const (
 	benchKeepBytes  = 64 << 20
 )
 
-// subject is a log as the store's loop uses it.
-type subject interface {
-	add(group int, hs *raftpb.HardState, e *raftpb.Entry)
-	// trim says that all is flushed, and drops what is older than benchKeepBytes.
-	trim()
-	Seal() uint64
-	Sync() (uint64, error)
-	Close() error
-}
-
+// files is a log as the store's loop uses it.
 type files struct {
 	*Log
 	groups []*Group
 }
 
-func openFiles(dir string) subject {
+func openFiles(dir string) *files {
 	f := &files{Log: must(Open(Options{FS: vfs.Default, Dir: dir}))}
 	for i := range uint64(benchGroups) {
 		f.groups = append(f.groups, f.Group(i, 1, 0, 0))
@@ -47,6 +38,7 @@ func (f *files) add(group int, hs *raftpb.HardState, e *raftpb.Entry) {
 	f.groups[group].Release(hs.GetCommit())
 }
 
+// trim says that all is flushed, and drops what is older than benchKeepBytes.
 func (f *files) trim() {
 	for _, g := range f.groups {
 		g.Flushed(g.state.commit)
@@ -58,12 +50,11 @@ func (f *files) trim() {
 // take to become durable.
 func BenchmarkSteady(b *testing.B) {
 	for _, rate := range []int{2_000, 20_000, 200_000} {
-		b.Run(fmt.Sprint("files/", rate), func(b *testing.B) { steady(b, openFiles(b.TempDir()), rate) })
-		b.Run(fmt.Sprint("pebble/", rate), func(b *testing.B) { steady(b, openRival(b.TempDir()), rate) })
+		b.Run(fmt.Sprint(rate), func(b *testing.B) { steady(b, openFiles(b.TempDir()), rate) })
 	}
 }
 
-func steady(b *testing.B, log subject, rate int) {
+func steady(b *testing.B, log *files, rate int) {
 	var mu sync.Mutex
 	began := map[uint64]time.Time{} // when each unsynced seal's first entry was appended
 	var waits []time.Duration
@@ -127,7 +118,7 @@ func usage() (cpu time.Duration, written int64) {
 
 // BenchmarkAppend is the part that the store's loop pays for an entry.
 func BenchmarkAppend(b *testing.B) {
-	f := openFiles(b.TempDir()).(*files)
+	f := openFiles(b.TempDir())
 	defer f.Close()
 	e := entry(0, 1, make([]byte, benchEntryBytes))
 	hs := &raftpb.HardState{Term: e.Term, Commit: e.Index}
@@ -148,7 +139,7 @@ func BenchmarkAppend(b *testing.B) {
 // BenchmarkOpen recovers 256 MiB of small entries.
 func BenchmarkOpen(b *testing.B) {
 	dir := b.TempDir()
-	f := openFiles(dir).(*files)
+	f := openFiles(dir)
 	for n := 0; f.Bytes() < 256<<20; n++ {
 		f.add(n%benchGroups, nil, entry(uint64(n/benchGroups+1), 1, make([]byte, benchEntryBytes)))
 		if n%1000 == 0 {

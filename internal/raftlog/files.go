@@ -17,8 +17,11 @@ const (
 	maxSpares     = 4
 )
 
-// zeros is how far ahead of the frames a new file is filled.
-var zeros [256 << 10]byte
+// fillBytes is how far ahead of the frames a new file is filled.
+const fillBytes = 256 << 10
+
+// zeros is small because the kernel caches a write as one unit, and counts all of that as dirty at each later sync.
+var zeros [16 << 10]byte
 
 // segment is one file, named for the position at which its frames start.
 type segment struct {
@@ -49,12 +52,16 @@ func (s *segment) writeAt(frames []byte, position uint64, limit int64) error {
 		return nil
 	}
 	s.size = end
-	if end >= limit || len(frames) > len(zeros)/4 { // writes this large would use up the zeros at once
+	if len(frames) > fillBytes/4 { // writes this large would use up the zeros at once
 		return nil
 	}
-	n, err := s.file.WriteAt(zeros[:min(int64(len(zeros)), limit-end)], end)
-	s.size += int64(n)
-	return err
+	for limit = min(limit, end+fillBytes); s.size < limit; {
+		n, err := s.file.WriteAt(zeros[:min(int64(len(zeros)), limit-s.size)], s.size)
+		if s.size += int64(n); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // folder owns the log's files.
