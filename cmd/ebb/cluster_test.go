@@ -3,18 +3,17 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
 )
 
 func TestRunningACluster(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{Nodes: 4})
-	s := newShell(t, cluster.Endpoints()...)
+	s, cluster := startWith(t, devcluster.Options{Nodes: 4})
 	s.exits(1, "ebb init").says("already")
 	s.run("ebb split m; ebb split m t")
 	s.eventually("test $(ebb ranges --json | wc -l) = 3")
@@ -44,7 +43,28 @@ func TestRunningACluster(t *testing.T) {
 	}
 	s.run("ebb nodes lost %s --yes", last)
 	s.eventually("ebb status --check")
-	s.run("ebb nodes decommission 1").says("is decommissioning")
+	s.exits(1, "ebb nodes decommission 1").says("add a node first")
+	if _, err := cluster.Add(); err != nil {
+		t.Fatal(err)
+	}
+	s.run("ebb nodes decommission 1 --wait").says("is removed")
+}
+
+func TestInit(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	var addresses []string
+	for i := range 3 {
+		node := s.onTerminal("ebb node --data n%d --listen 127.0.0.1:0", i).answer("tls=false", "")
+		defer func() { node.answer("", "\x03").exits(0) }()
+		addresses = append(addresses, regexp.MustCompile(`advertise=(\S+)`).FindStringSubmatch(node.shown())[1])
+	}
+	s.use(addresses...)
+	s.exits(5, "ebb get k --timeout 300ms").says("ebb init")
+	s.write("splits", "t\n\"\\xff\"\nm\n")
+	s.run("ebb init --split m --split c --splits-from splits --retention 2d --range-size 1GiB --repair-after 90s").says("3 nodes")
+	s.run("ebb put k v; ebb settings").says("48h", "1.0 GiB", "1m30s")
+	s.run("ebb ranges --json").has("span.start", " c m t <nil>")
 }
 
 // nodeIndex maps the ids of a cluster's nodes to their numbers in it.
@@ -60,8 +80,7 @@ func nodeIndex(s *shell, cluster *devcluster.Cluster) map[string]int {
 // Five nodes keep the meta range up while two of one range's three replicas are stopped.
 func TestRangeWithoutAMajority(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{Nodes: 5, SplitKeys: [][]byte{[]byte("m")}})
-	s := newShell(t, cluster.Endpoints()...)
+	s, cluster := startWith(t, devcluster.Options{Nodes: 5, SplitKeys: [][]byte{[]byte("m")}})
 	s.run("ebb txn put a old put z old")
 	before := s.now()
 	s.run("ebb txn put a new put z new; ebb export --all -o kept.jsonl")
@@ -97,5 +116,7 @@ func TestStatusWithoutTheMetaRange(t *testing.T) {
 	s.run("ebb status")
 	cluster.Kill(1)
 	cluster.Kill(2)
+	// Until its lease runs out, the survivor may still lead the meta range and answer from its last reports.
+	s.run("! ebb settings --repair-after 1h --timeout 2s")
 	s.exits(5, "ebb status --timeout 2s").says("2 of 3 nodes do not answer", cluster.Endpoints()[1], cluster.Endpoints()[2])
 }

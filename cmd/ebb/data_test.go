@@ -19,7 +19,8 @@ func silentAddress(t *testing.T) string {
 }
 
 func TestUsageErrorsSayWhatToType(t *testing.T) {
-	s := newShell(t, silentAddress(t))
+	s := newShell(t)
+	s.use(silentAddress(t))
 	s.write("empty", "\n")
 	s.write("spans", "prefix a\nb\n")
 	for line, phrase := range map[string]string{

@@ -28,14 +28,17 @@ type shell struct {
 	env []string
 }
 
-func newShell(t testing.TB, endpoints ...string) *shell {
+func newShell(t testing.TB) *shell {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it only drives other processes")
+	}
 	s := &shell{t: t, dir: t.TempDir()}
 	bin := t.TempDir()
 	if err := os.Symlink(devtest.Binary(t), filepath.Join(bin, "ebb")); err != nil {
 		t.Fatal(err)
 	}
-	s.env = []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "TZ=UTC", "EBB_ENDPOINTS=" + strings.Join(endpoints, ",")}
+	s.env = []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "TZ=UTC"}
 	return s
 }
 
@@ -46,8 +49,19 @@ func startCluster(t testing.TB, splits ...string) (*shell, *devcluster.Cluster) 
 	for _, key := range splits {
 		options.SplitKeys = append(options.SplitKeys, []byte(key))
 	}
+	return startWith(t, options)
+}
+
+func startWith(t testing.TB, options devcluster.Options) (*shell, *devcluster.Cluster) {
+	t.Helper()
+	s := newShell(t)
 	cluster := devtest.Start(t, options)
-	return newShell(t, cluster.Endpoints()...), cluster
+	s.use(cluster.Endpoints()...)
+	return s, cluster
+}
+
+func (s *shell) use(endpoints ...string) {
+	s.env = append(s.env, "EBB_ENDPOINTS="+strings.Join(endpoints, ","))
 }
 
 func (s *shell) command(line string) *exec.Cmd {
