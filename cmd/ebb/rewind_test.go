@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"strconv"
@@ -41,7 +42,7 @@ func TestRecoveryGuide(t *testing.T) {
 		data string
 	}{
 		{[]string{"Pinned all keys"}, damaged},
-		{[]string{"The tag that appeared last is deploy-4711", "deploy-4711       0"}, damaged},
+		{[]string{"The tag that appeared last is deploy-4711", fmt.Sprintf("%-26s0", "deploy-4711")}, damaged},
 		{[]string{"42\nRead as of", "0-paid", "Exported 4 rows"}, damaged},
 		{[]string{"4 keys (2 restored, 1 deleted, 1 revived)", "leaves 1 key alone"}, damaged},
 		{[]string{"Rewind 1 committed", "To undo it: ebb undo 1"}, repaired},

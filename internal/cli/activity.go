@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,7 +136,7 @@ func bucketWidth(span time.Duration, n int) time.Duration {
 func (a *app) printChart(activity client.Activity) {
 	var peak uint64
 	indent := 0
-	label := func(t client.TagActivity) string { return text.Short([]byte(showTag(t.Tag)), labelWidth-1) }
+	label := func(t client.TagActivity) string { return text.Short([]byte(cmp.Or(t.Tag, showTag(""))), labelWidth-1) }
 	for _, t := range activity.Tags {
 		peak, indent = max(peak, slices.Max(t.Writes)), max(indent, utf8.RuneCountInString(label(t)))
 	}
@@ -147,11 +148,10 @@ func (a *app) printChart(activity client.Activity) {
 		}
 		a.printf("%-*s │%s│", indent, label(t), string(line))
 	}
-	layout := time.TimeOnly
+	layout, tickEvery := time.TimeOnly, 10
 	if activity.Width < 100*time.Millisecond {
-		layout += ".0"
+		layout, tickEvery = layout+".0", 20
 	}
-	const tickEvery = 15
 	var axis strings.Builder
 	for i := 0; i < activity.Buckets; i += tickEvery {
 		fmt.Fprintf(&axis, "└%-*s", tickEvery-1, activity.From.Time().Add(time.Duration(i)*activity.Width).In(a.location()).Format(layout))

@@ -76,7 +76,10 @@ func (a *app) report(err error) int {
 	}
 	a.notef("ebb: %s", strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1))
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
-		a.notef("The earliest readable time is %s. `ebb pin add` keeps history from expiring.", a.describe(e.Earliest))
+		if _, offset := a.clock().Zone(); offset != 0 { // the message has it in UTC
+			a.notef("Here, the earliest readable time is %s.", a.showTime(e.Earliest))
+		}
+		a.notef("To keep more history from expiring: %s", a.command("pin", "add", "NAME"))
 	}
 	return exitCode(err)
 }

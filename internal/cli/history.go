@@ -55,7 +55,7 @@ func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOption
 		if a.json {
 			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
 		}
-		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-16s  ", v.At, a.showTime(v.At), showTag(v.Tag)), v)
+		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), showTag(v.Tag)), v)
 	})
 	switch {
 	case err != nil:

@@ -37,7 +37,7 @@ func nodesCommand(a *app) *cobra.Command {
 	listNodes := a.connected(func(ctx context.Context, _ []string) error {
 		status, err := a.client.Status(ctx)
 		if err != nil {
-			return a.withoutStatus(ctx, err)
+			return err
 		}
 		return a.printNodes(status.Nodes)
 	})

@@ -57,7 +57,11 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	if a.json || !yes && !isTerminal(a.rawStdout) {
 		view = a.aside()
 	}
-	view.printPreview(p)
+	if a.json && yes {
+		view.printWarnings(p)
+	} else {
+		view.printPreview(p)
+	}
 	_ = view.stdout.Flush()
 	switch {
 	case yes:
@@ -92,6 +96,10 @@ func (a *app) printPreview(p *client.Preview) {
 	if p.Total.Conflicts > 0 {
 		a.printf("It leaves %s alone, because others have written since (conflicts).", text.Count(p.Total.Conflicts, "key"))
 	}
+	a.printWarnings(p)
+}
+
+func (a *app) printWarnings(p *client.Preview) {
 	for _, w := range p.Warnings {
 		a.printf("WARNING: %s", w.Message)
 	}

@@ -172,7 +172,7 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, result object
 func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
 	id, total := strconv.FormatUint(job.ID, 10), summary.Total
 	a.printf("It changed %s and discarded %s.", showEffect(total), text.Count(total.Discarded, "write"))
-	if len(summary.Tags) > 1 {
+	if job.OnlyTag == "" && len(summary.Tags) > 1 {
 		a.printTags(summary, rewindStyle)
 		a.printf("")
 	}

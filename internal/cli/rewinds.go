@@ -187,6 +187,7 @@ func (a *app) countRewound(ctx context.Context, job client.Rewind, result object
 	case err != nil:
 		a.notef("Could not count its changes: %v", err)
 	case a.json:
+		summary.Samples = nil
 		rewindStyle.addSummary(result, summary)
 	default:
 		a.printOutcome(job, summary)

@@ -8,10 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
@@ -37,7 +35,7 @@ func statusCommand(a *app) *cobra.Command {
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
 			status, err := a.client.Status(ctx)
 			if err != nil {
-				return a.withoutStatus(ctx, err)
+				return err
 			}
 			if err = a.printStatus(status); err == nil && check && len(status.Problems) > 0 {
 				err = errors.New(text.Count(len(status.Problems), "problem"))
@@ -168,33 +166,4 @@ func (a *app) printZones(nodes []client.NodeStatus) {
 	}
 	t.flush()
 	a.printf("`ebb nodes` lists all %s in %s.", text.Count(len(nodes), "node"), text.Count(len(zones), "zone"))
-}
-
-// withoutStatus adds the nodes that do not answer to the error of a failed Status.
-// Status comes from the meta range, so it fails just when it is most wanted.
-func (a *app) withoutStatus(ctx context.Context, cause error) error {
-	if !errors.Is(cause, client.ErrUnavailable) {
-		return cause
-	}
-	ctx, cancel := context.WithTimeout(ctx, min(a.timeout, 3*time.Second))
-	defer cancel()
-	nodes, err := a.client.Nodes(ctx)
-	if err != nil {
-		return cause
-	}
-	nodes = slices.DeleteFunc(nodes, isGone)
-	silent := make([]string, len(nodes))
-	var g errgroup.Group
-	for i, n := range nodes {
-		g.Go(func() error {
-			if who, err := a.client.Hello(ctx, n.Address); err != nil || who.Node.ID != n.ID {
-				silent[i] = fmt.Sprintf("node %d at %s", n.ID, n.Address)
-			}
-			return nil
-		})
-	}
-	_ = g.Wait()
-	silent = slices.DeleteFunc(silent, func(s string) bool { return s == "" })
-	return fmt.Errorf("%w\nThe cluster's records cannot be read. Ranges that have a majority keep serving.\n%d of %s do not answer:\n  %s",
-		cause, len(silent), text.Count(len(nodes), "node"), strings.Join(silent[:min(len(silent), 2*shownNodes)], "\n  "))
 }

@@ -14,7 +14,7 @@ import (
 const (
 	shownTags    = 12
 	shownSamples = 5
-	sampleBytes  = 32
+	sampleBytes  = 40
 )
 
 type namedCount struct {
@@ -37,14 +37,17 @@ func (s changeStyle) addSummary(o object, summary client.Summary) object {
 		}
 		return o
 	}
-	tags, samples := []object{}, []json.RawMessage{}
+	tags := []object{}
 	for _, t := range summary.Tags {
 		tags = append(tags, add(object{"tag": t.Tag, "first_write": t.FirstWrite, "last_write": t.LastWrite}, t.Counts))
 	}
+	var samples []json.RawMessage
 	for _, c := range summary.Samples {
 		samples = append(samples, s.appendJSON(nil, c))
 	}
-	o["tags"], o["samples"] = tags, samples
+	if o["tags"] = tags; samples != nil {
+		o["samples"] = samples
+	}
 	return add(o, summary.Total)
 }
 
@@ -76,7 +79,7 @@ func (a *app) printTags(summary client.Summary, style changeStyle) {
 		row(showTag(tag.Tag), tag.Counts)
 	}
 	if len(tags) > 1 {
-		row(fmt.Sprintf("(all %s tags)", text.Number(len(tags))), summary.Total)
+		row(fmt.Sprintf("(total of %s tags)", text.Number(len(tags))), summary.Total)
 	}
 	t.flush()
 }
@@ -115,7 +118,7 @@ func showDifference(before, after client.Version) (string, string) {
 		case !v.Exists:
 			return "(absent)"
 		case skip > 0:
-			return "…" + text.Short(v.Value[skip:], sampleBytes)
+			return text.Short(slices.Concat([]byte("…"), v.Value[skip:]), sampleBytes)
 		default:
 			return text.Short(v.Value, sampleBytes)
 		}

@@ -21,7 +21,7 @@ func AppendValue(dst, b []byte) []byte {
 // Value is AppendValue for a single string.
 func Value[T ~string | ~[]byte](b T) string { return string(AppendValue(nil, []byte(b))) }
 
-// Short is Value of at most about limit bytes, followed by an ellipsis if it was cut.
+// Short is Value of at most about limit bytes, ending in an ellipsis if it was cut.
 func Short(b []byte, limit int) string {
 	if len(b) <= limit {
 		return Value(b)
@@ -30,7 +30,7 @@ func Short(b []byte, limit int) string {
 	for cut > limit-utf8.UTFMax && cut > 0 && !utf8.RuneStart(b[cut]) {
 		cut--
 	}
-	return Value(b[:cut]) + "…"
+	return Value(string(b[:cut]) + "…")
 }
 
 func plain(b []byte) bool {
