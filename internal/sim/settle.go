@@ -179,6 +179,7 @@ func (c *cluster) atRest() error {
 	case int64(status.Policy.Horizon) <= c.firstWrite:
 		return fmt.Errorf("the horizon is still at %d", status.Policy.Horizon)
 	}
+	var collected uint64
 	for _, known := range status.Nodes {
 		if known.State != client.Active {
 			continue
@@ -187,27 +188,15 @@ func (c *cluster) atRest() error {
 		if err != nil {
 			return err
 		}
-		if n.Locks+n.Markers+n.Decisions+n.Leaderless+n.CollectionBacklog > 0 || int64(n.Earliest) <= c.firstWrite {
+		// After a jump the horizon chases the clock for as long as the jump was, and collection never rests.
+		if n.Locks+n.Markers+n.Decisions+n.Leaderless > 0 || n.CollectionBacklog > 0 && !c.jumped || int64(n.Earliest) <= c.firstWrite {
 			return fmt.Errorf("%+v", n)
 		}
+		collected += n.CollectedBytes
 	}
-	return c.collected()
-}
-
-// collected succeeds once some range has given up history.
-func (c *cluster) collected() error {
-	ctx, cancel := c.admin.context()
-	defer cancel()
-	ranges, collected := 0, false
-	for r, err := range c.admin.client.Ranges(ctx, client.All()) {
-		if err != nil {
-			return err
-		}
-		ranges, collected = ranges+1, collected || r.Threshold > 0
+	if collected == 0 && !c.jumped {
+		return errors.New("nothing has been collected")
 	}
-	if !collected && !c.jumped { // after a jump the horizon takes as long to catch up as the jump was
-		return errors.New("no range has collected anything")
-	}
-	c.counts["splits"] = ranges - len(c.splitKeys) - 1
+	c.counts["splits"], c.counts["collected KiB"] = status.Ranges-len(c.splitKeys)-1, int(collected>>10)
 	return nil
 }
