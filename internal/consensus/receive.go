@@ -33,7 +33,8 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 			g.env.Send(reply) // the snapshot that this draws replaces this outdated member
 		}
 	case m.Kind == pb.RangeMessage_MISSING:
-		if g.Leading() && g.other(m.From) != nil {
+		// A member without the range cannot vote, so with no leader to send it one there might never be a leader.
+		if !g.supporting() && g.other(m.From) != nil {
 			g.owner.SendSnapshot(m.From)
 		}
 	case m.Kind == pb.RangeMessage_POKE:
@@ -51,9 +52,9 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 func Missing(m *pb.RangeMessage) *pb.RangeMessage {
 	reply := &pb.RangeMessage{Range: m.Range, From: m.To, To: m.From, Term: m.Term}
 	switch kind := raftpb.MessageType(m.Type); {
-	case m.Kind == pb.RangeMessage_POKE:
+	case m.Kind == pb.RangeMessage_POKE && m.Term != 0:
 		reply.Kind = pb.RangeMessage_RESIGNED
-	case m.Kind == pb.RangeMessage_RAFT && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
+	case m.Kind == pb.RangeMessage_POKE, m.Kind == pb.RangeMessage_RAFT && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
 		reply.Kind = pb.RangeMessage_MISSING
 	default:
 		return nil

@@ -31,22 +31,34 @@ func (r *Replica) closedTime() int64 {
 	return max(r.published, r.applied.Stamp, r.tracker.At(r.applied.Index))
 }
 
-// Publish returns the news that the range's followers need with the next heartbeat, or nil.
-// again says that there will be more for the heartbeat after.
-func (r *Replica) Publish() (news *pb.ClosedRange, again bool) {
+// Publish tells the range's followers what they need to know with the next heartbeat, and reports
+// whether there will be more for the one after.
+func (r *Replica) Publish(tell func(node uint32, news *pb.ClosedRange)) (again bool) {
 	r.noticeTerm()
 	safe, leased := r.safeTime()
-	if !leased && r.idle == nil {
-		return nil, false
+	if r.idle != nil {
+		// The range must leave the set of every node that it entered, members no longer included.
+		gone := &pb.ClosedRange{Range: r.desc.Id, Term: r.idle.Term}
+		for _, m := range r.idleWith.Members {
+			if m.Node != r.env.Node && (!leased || r.desc.Member(m.Node) == nil) {
+				tell(m.Node, gone)
+			}
+		}
+		r.idle, r.idleWith = nil, nil
 	}
-	news = &pb.ClosedRange{Range: r.desc.Id, Index: r.applied.Index, Term: r.applied.Term}
-	r.idle = nil
-	if leased && len(r.lead.inflight) == 0 {
-		news.Idle, r.idle = true, news
-		return news, false
+	if !leased {
+		return false
 	}
-	news.At = safe
-	return news, leased
+	news := &pb.ClosedRange{Range: r.desc.Id, Index: r.applied.Index, Term: r.applied.Term, At: safe}
+	if len(r.lead.inflight) == 0 {
+		news.Idle, r.idle, r.idleWith = true, news, r.desc
+	}
+	for _, m := range r.desc.Members {
+		if m.Node != r.env.Node {
+			tell(m.Node, news)
+		}
+	}
+	return !news.Idle
 }
 
 // Idle returns the entry with which the range is in this node's closed set, or nil.

@@ -59,7 +59,7 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 
 func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	if err := r.checkHistory(q, at); err != nil {
-		return q.fail(err)
+		return q.refuse(err)
 	}
 	_, leased := r.safeTime()
 	if leased && at > r.closedTime() && !r.env.Clock.Observe(at) {
@@ -112,7 +112,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	p := q.GetPage()
 	if current {
 		if err := r.checkHistory(q, at); err != nil {
-			return q.fail(err)
+			return q.refuse(err)
 		}
 	}
 	page := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}

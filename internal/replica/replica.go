@@ -88,8 +88,9 @@ type Replica struct {
 	tracker closed.Tracker
 	// published is the highest time that this replica has closed as leader.
 	published int64
-	// idle is the entry with which the range is in this node's closed set, or nil.
-	idle *pb.ClosedRange
+	// idle is the entry with which the range is in this node's closed set, or nil. idleWith names who was told.
+	idle     *pb.ClosedRange
+	idleWith *pb.Range
 
 	// lead is nil unless this replica leads and has applied an entry of its own term.
 	lead    *leadership

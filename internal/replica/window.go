@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/hlc"
@@ -73,10 +74,26 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
 		return r.checkThreshold(at, r.applied.Threshold)
 	}
-	if r.env.Window.Policy == nil && r.desc.Id != pb.MetaRange {
-		return pb.Errorf(pb.Code_NOT_LEADER, "node %d has not yet heard the retention policy", r.env.Node)
+	err := r.checkThreshold(at, r.earliest(q.keys()))
+	if err == nil || at < r.applied.Threshold || r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
+		return err
 	}
-	return r.checkThreshold(at, r.earliest(q.keys()))
+	// Only below the horizon is the node's list of pins sure to be complete.
+	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policySlack {
+		return errHorizon
+	}
+	return pb.Errorf(pb.Code_NOT_LEADER, "%s is outside the retention window, and node %d cannot learn whether a pin holds it", hlc.Format(at), r.env.Node)
+}
+
+// errHorizon says that the next policy will tell whether a read is allowed.
+var errHorizon = errors.New("word of the newest pins")
+
+// refuse answers a read that checkHistory has not allowed.
+func (q *Request) refuse(err error) (answered bool) {
+	if errors.Is(err, errHorizon) {
+		return q.wait(err.Error())
+	}
+	return q.fail(err)
 }
 
 func (r *Replica) checkThreshold(at, threshold int64) error {

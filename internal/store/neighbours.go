@@ -183,15 +183,8 @@ func (s *Store) heartbeat() {
 	s.raiseCeiling()
 	s.env.Overloaded = s.engine.Pressure() >= 1
 
-	s.changed.each(func(r *replica.Replica) bool {
-		news, again := r.Publish()
-		for _, m := range r.Range().Members {
-			if news != nil && m.Node != s.cfg.Node {
-				s.neighbour(m.Node).closing.Change(news)
-			}
-		}
-		return again
-	})
+	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
+	s.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
 	at := min(s.cfg.Clock.Now(), leases.Bound())
 	for _, p := range leases.Peers() {
 		n := s.neighbour(p.Node)

@@ -91,8 +91,8 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	r := s.replicas.byID[desc.Id]
 	if r != nil && !r.Stopped() && consensus.Excludes(desc, r.Group().ID()) {
 		host{s}.Remove(r, desc)
-	} else if r != nil && (r.Stopped() || r.Index() >= offer.Index) {
-		return refuse("it has one as new")
+	} else if r != nil && r.Index() >= offer.Index {
+		return pb.Errorf(pb.Code_STALE, "node %d has no need of a snapshot of range %d", s.cfg.Node, desc.Id)
 	}
 	if s.replicas.intruder(desc) != nil {
 		return refuse("another replica still holds some of the keys")

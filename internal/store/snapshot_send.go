@@ -51,7 +51,9 @@ func (s *Store) startSnapshots() {
 		t := n.wanted[n.sending]
 		s.tasks.Go(func() {
 			err := s.sendSnapshot(t)
-			if err != nil {
+			if pb.Is(err, pb.Code_STALE) {
+				err = nil // the member has all that the snapshot would bring
+			} else if err != nil {
 				s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
 				sched.Sleep(s.ctx, s.rt, snapshotRetry)
 			}
@@ -71,7 +73,7 @@ func (s *Store) sendSnapshot(t transfer) error {
 	var err error
 	stopped := s.onLoop(func() {
 		r := t.replica
-		if desc := r.Range(); !r.Group().Leading() || consensus.Excludes(desc, t.to) {
+		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
 			err = r.NotLeader()
 		} else {
 			s.commit()

@@ -155,7 +155,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.log, err = raftlog.Open(raftlog.Options{FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), SegmentBytes: s.sizes.segment})
+	s.log, err = raftlog.Open(raftlog.Options{FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.cache / 4})
 	if err != nil {
 		return nil, errors.Join(err, s.engine.Close())
 	}
