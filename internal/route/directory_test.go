@@ -16,7 +16,7 @@ import (
 // Whatever the order in which routes are heard, each key ends with the newest that covers it.
 func TestDirectoryKeepsTheNewestRoute(t *testing.T) {
 	const n = 40
-	for seed := range uint64(200) {
+	for seed := range seeds(200) {
 		run(t, seed, 1, func(f *fake) {
 			var heard []*pb.Route
 			for range 30 {

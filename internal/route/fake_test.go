@@ -89,6 +89,14 @@ func run(t *testing.T, seed uint64, ranges int, test func(f *fake)) uint64 {
 	return f.w.Trace()
 }
 
+// seeds returns how many seeds to run, of the n that a full run has.
+func seeds(n uint64) uint64 {
+	if testing.Short() {
+		return (n + 4) / 5
+	}
+	return n
+}
+
 func members(nodes ...uint32) (list []*pb.Member) {
 	for _, n := range nodes {
 		list = append(list, &pb.Member{Node: n})

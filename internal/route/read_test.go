@@ -69,7 +69,7 @@ func (f *fake) randomSpans(n int) []*pb.Span {
 
 func TestScansAreExactUnderChurn(t *testing.T) {
 	const n = 300
-	for seed := range uint64(100) {
+	for seed := range seeds(100) {
 		run(t, seed, 1+int(seed%20), func(f *fake) {
 			filled := f.fill(n)
 			f.churn(n)
@@ -140,7 +140,8 @@ func TestASlowConsumerBoundsTheReadAhead(t *testing.T) {
 			f.write(key(i), value)
 		}
 		f.pageRows = 1
-		for range f.r.Pages(f.ctx, &pb.Page{Spans: span(0, 1000), Query: rowsQuery(false)}) {
+		for _, err := range f.r.Pages(f.ctx, &pb.Page{Spans: span(0, 1000), Query: rowsQuery(false)}) {
+			f.succeeds(err)
 			f.rt.Sleep(time.Minute)
 			break
 		}
@@ -258,7 +259,7 @@ func TestHistoryIsPaged(t *testing.T) {
 func TestGetsAreSnapshotsUnderChurn(t *testing.T) {
 	const n = 50
 	instants, gets := 0, 0
-	for seed := range uint64(30) {
+	for seed := range seeds(30) {
 		run(t, seed, 5, func(f *fake) {
 			f.fill(n)
 			f.churn(n)
@@ -323,7 +324,7 @@ func TestClaimsGoInKeyOrder(t *testing.T) {
 }
 
 func TestEachTilesUnderChurn(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range seeds(50) {
 		run(t, seed, 10, func(f *fake) {
 			f.churn(300)
 			for range 10 {

@@ -18,8 +18,8 @@ func TestWritesApplyOnceUnderChurn(t *testing.T) {
 		}
 		f.require(count(f, func(r *pb.Request) bool { return r.GetTxn().GetAttempt() > 0 }) > 0, "no write was retried")
 	}
-	for seed := range uint64(30) {
-		if run(t, seed, 3, story) != run(t, seed, 3, story) {
+	for seed := range seeds(30) {
+		if first, second := run(t, seed, 3, story), run(t, seed, 3, story); first != second {
 			t.Fatalf("seed %d ran two ways", seed)
 		}
 	}
@@ -95,7 +95,7 @@ func TestCommitIsNotResent(t *testing.T) {
 // The survivors of a dead leader must see a trickle of polls, not one for every waiting caller.
 func TestFailoverIsPromptAndQuiet(t *testing.T) {
 	const callers, outage = 2000, time.Second
-	for seed := range uint64(5) {
+	for seed := range seeds(5) {
 		run(t, seed, 1, func(f *fake) {
 			f.succeeds(f.get(f.ctx, key(0)))
 			f.down[1] = true
@@ -111,7 +111,7 @@ func TestFailoverIsPromptAndQuiet(t *testing.T) {
 }
 
 func TestALoneWriteResumesPromptly(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range seeds(50) {
 		run(t, seed, 1, func(f *fake) {
 			f.succeeds(f.get(f.ctx, key(0)))
 			f.down[1] = true

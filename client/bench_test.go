@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// BenchmarkHotKey has 32 callers update a key of their own together with one that they all share,
+// in another range. It compares Update with the loop that a user would write without it.
+func BenchmarkHotKey(b *testing.B) {
+	const callers = 32
+	s := newSpace(b, c, callers/2, callers/2+1)
+	hot := s.key(callers / 2)
+	plain := func(keys ...[]byte) error {
+		for {
+			versions, _, err := s.GetMany(ctx, keys, client.Current)
+			if err != nil {
+				return err
+			}
+			var txn client.Txn
+			for i, v := range versions {
+				txn.If, txn.Then = append(txn.If, client.WrittenAt(keys[i], v.At)), append(txn.Then, client.Put(keys[i], nil))
+			}
+			if _, err := s.Txn(ctx, txn); !errors.Is(err, client.ErrConditionFailed) {
+				return err
+			}
+		}
+	}
+	measure := func(name string, update func(...[]byte) error) {
+		b.Run(name, func(b *testing.B) {
+			took := make([]time.Duration, b.N)
+			var next atomic.Int64
+			var running sync.WaitGroup
+			for caller := range callers {
+				running.Go(func() {
+					for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
+						began := time.Now()
+						if err := update(hot, s.key(caller+caller/(callers/2))); err != nil {
+							b.Error(err)
+						}
+						took[i] = time.Since(began)
+					}
+				})
+			}
+			running.Wait()
+			slices.Sort(took)
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "updates/s")
+			b.ReportMetric(took[b.N/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(took[b.N-1].Seconds()*1000, "max-ms")
+		})
+	}
+	measure("update", s.increment)
+	measure("plain", plain)
+}
