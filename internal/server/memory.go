@@ -14,30 +14,23 @@ import (
 // The default and the least for Config.Memory.
 const (
 	DefaultMemory = 2 << 30
-	MinMemory     = 128 << 20
+	MinMemory     = 256 << 20
 )
 
-// memoryPlan is how a process's memory is spent. What the parts leave of the heap is room for garbage.
-type memoryPlan struct {
-	store    int64 // caches, memtables and the log's recent entries
-	requests int64 // in progress, with their responses
-	heap     int64
-}
-
-func divideMemory(total int64) memoryPlan {
-	// The program itself, and the kernel's view of the heap, take the rest.
-	plan := memoryPlan{store: total * 40 / 100, requests: total * 15 / 100, heap: total*85/100 - 32<<20}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		// Pebble then keeps its cache and memtables outside Go's heap.
-		plan.heap -= plan.store * 3 / 4
-	}
-	return plan
-}
+// requestMemory is the part of a process's memory for requests in progress and their responses.
+// The store's caches take about half, and what is left is room for garbage.
+func requestMemory(total int64) int64 { return total / 8 }
 
 // limitHeap makes the collector run seldom while there is room. GOGC and GOMEMLIMIT override it.
-func (p memoryPlan) limitHeap() {
+func limitHeap(total int64) {
+	// The rest is for the program itself, and for the heap's bursts past its limit.
+	heap := total*85/100 - 32<<20
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
+		// Pebble then keeps its cache and memtables, whose share the store sets, outside Go's heap.
+		heap -= total * 35 / 100
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(p.heap)
+		debug.SetMemoryLimit(heap)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)

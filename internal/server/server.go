@@ -73,12 +73,11 @@ func Start(config Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.folder.Close())
 	}
-	memory := divideMemory(config.Memory)
-	memory.limitHeap()
+	limitHeap(config.Memory)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: vfs.Default, Dir: config.Dir, Logger: config.Logger,
-		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: memory.store,
+		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Usage: usage, Fatal: config.Fatal,
 	})
 	if err != nil {
@@ -86,7 +85,7 @@ func Start(config Config) (_ *Server, err error) {
 		return nil, errors.Join(err, listener.Close(), s.folder.Close())
 	}
 	s.front = openFront(listener, frontConfig{
-		node: s.node, peers: s.pool, address: advertise, certs: certs, memory: memory.requests,
+		node: s.node, peers: s.pool, address: advertise, certs: certs, memory: requestMemory(config.Memory),
 		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
 	})
 	s.logger.Info("listening", "address", listener.Addr().String(), "advertise", advertise, "tls", certs != nil, "version", config.Version)

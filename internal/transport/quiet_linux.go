@@ -40,8 +40,10 @@ func (c *quietConn) Read(buf []byte) (int, error) {
 }
 
 func (c *quietConn) Write(buf []byte) (n int, err error) {
-	for step := 0; n < len(buf) && err == nil; n += step {
+	for n < len(buf) && err == nil {
+		var step int
 		step, err = c.write.do(buf[n:])
+		n += step
 	}
 	return n, err
 }

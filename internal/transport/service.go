@@ -171,4 +171,3 @@ func packets(stream grpc.ServerStream, caller Caller) error {
 		}
 	}
 }
-

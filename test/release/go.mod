@@ -1,0 +1,3 @@
+module github.com/ebbkv/ebb/test/release
+
+go 1.26.0
