@@ -13,17 +13,17 @@ import (
 func Example() {
 	c, err := client.Open(client.Options{Endpoints: endpoints, Tag: "deploy-4710"})
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer c.Close()
 	ctx, key := context.Background(), []byte("greeting")
 
 	before, err := c.Put(ctx, key, []byte("hello"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	if _, err := c.Delete(ctx, key); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	if _, err := c.Get(ctx, key); errors.Is(err, client.ErrNotFound) {
@@ -31,7 +31,7 @@ func Example() {
 	}
 	v, err := c.GetAt(ctx, key, before)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	fmt.Printf("was %s, written by %s\n", v.Value, v.Tag)
 	// Output:

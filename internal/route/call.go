@@ -116,12 +116,12 @@ func (c *call) timeLeft() time.Duration {
 	return min(left, c.tryLimit())
 }
 
-// reserve returns the least time worth giving to a write's retry. With less, a sure "nothing was
+// reserve returns the least time worth giving to the retry of a change. With less, a sure "nothing was
 // written" would often turn into "outcome unknown". A refusal comes at once, and needs only a round
 // trip; a node that has made the write wait will do so again, until shortly before the end.
 func (c *call) reserve() time.Duration {
 	switch {
-	case c.txn == nil || c.doubts > 0:
+	case c.doubts > 0 || c.timeouts+c.backoffs == 0 || !c.hasEffect():
 		return 0
 	case c.timeouts > 0:
 		return min(c.budget/8, lastTry)
