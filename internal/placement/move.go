@@ -75,7 +75,7 @@ func (p *Planner) pursue(s *shard) {
 	switch {
 	case m.add == nil && m.remove == nil && m.leader == nil:
 		s.move, s.failures = nil, 0
-	case m.add != nil && !(m.add.Live && m.add.stays()), m.add == nil && !s.canSpare(m.remove):
+	case m.add != nil && (!m.add.Live || !m.add.stays()), m.add == nil && !s.canSpare(m.remove):
 		s.move = nil
 	case p.now > m.deadline:
 		s.move = nil

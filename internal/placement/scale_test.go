@@ -23,6 +23,9 @@ func upheaval(t testing.TB, nodes int, zones []string, ranges int) {
 }
 
 func TestLargeClusters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector, and the planner has no concurrency")
+	}
 	for _, nodes := range []int{300, 1000} {
 		eachZoning(t, func(t *testing.T, zones []string) { upheaval(t, nodes, zones, 10*nodes) })
 	}
