@@ -67,9 +67,8 @@ func TestCorruptTableGivesAnErrorAndNoAnswer(t *testing.T) {
 		f.must(err)
 		f.must(os.WriteFile(path, bytes.ReplaceAll(data, []byte("true"), []byte("fake")), 0o600))
 	}
-	if f.engine, err = Open(options); err != nil {
-		return
-	}
+	f.engine, err = Open(options)
+	f.must(err)
 	f.read(func(r *Reader) {
 		if live, err := r.LiveKeys(keys.All(), 10); err == nil {
 			t.Errorf("scanned %q", live)

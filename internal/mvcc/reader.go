@@ -39,8 +39,13 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	return r, nil
 }
 
-// Close releases the reader.
-func (r *Reader) Close() error { return r.it.Close() }
+// Close releases the reader. It does not repeat an error that a read has returned.
+func (r *Reader) Close() error {
+	if err := r.it.Close(); r.key.err == nil {
+		return err
+	}
+	return nil
+}
 
 // Threshold returns the view's threshold.
 func (r *Reader) Threshold() int64 { return r.view.Threshold }

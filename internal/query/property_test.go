@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -20,8 +21,22 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the property test")
-	seeds     = flag.Uint64("seeds", 40, "how many seeds the property test runs")
+	seeds     = flag.Uint64("seeds", defaultSeeds(), "how many seeds the property test runs")
 )
+
+// racing reports whether the race detector is on. It also turns on Pebble's own checks, and the
+// two make a seed about twenty times slower.
+func racing() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func defaultSeeds() uint64 {
+	if racing() {
+		return 3
+	}
+	return 40
+}
 
 func TestMarkersEqualTheEagerMeaning(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
@@ -36,7 +51,7 @@ func TestMarkersEqualTheEagerMeaning(t *testing.T) {
 
 // A seed does not repeat these runs exactly, since Pebble's own goroutines decide the shape of the files.
 func TestMarkersUnderBackgroundCompaction(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds/10; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := runWorld(t, seed, runInBackground); err != nil {
@@ -47,6 +62,9 @@ func TestMarkersUnderBackgroundCompaction(t *testing.T) {
 }
 
 func TestPropertyTestCatchesMistakes(t *testing.T) {
+	if racing() {
+		t.Skip("tests the test, in one goroutine")
+	}
 	for name, f := range map[string]fault{
 		"a marker is dropped half settled": dropUnsettledMarker,
 		"collection ignores markers":       collectPastMarker,
