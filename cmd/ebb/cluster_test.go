@@ -118,6 +118,6 @@ func TestStatusWithoutTheMetaRange(t *testing.T) {
 	cluster.Kill(2)
 	// Until its lease runs out, the survivor may still lead the meta range and answer from its last reports.
 	s.run("! ebb settings --repair-after 1h --timeout 2s")
-	s.exits(1, "ebb status --check --timeout 2s").says("the meta range is unavailable", "1 of 3 up",
+	s.exits(1, "ebb status --check --timeout 2s").says("range unavailable  the meta range", "1 of 3 up",
 		cluster.Endpoints()[1]+") does not answer", cluster.Endpoints()[2]+") does not answer")
 }
