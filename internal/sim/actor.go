@@ -63,7 +63,7 @@ func (a *actor) begin(call *check.Call) {
 
 // finish records how a call ended. An error that no fault explains fails the run.
 func (a *actor) finish(call *check.Call, err error) {
-	call.Returned, call.Clock = a.world.Now(), a.witness.clock
+	call.Returned, call.Clock, call.Err = a.world.Now(), a.witness.clock, err
 	switch {
 	case err == nil:
 		call.Outcome = check.OK
@@ -78,18 +78,10 @@ func (a *actor) finish(call *check.Call, err error) {
 	}
 }
 
-// outcomeOf returns nil if a call succeeded.
-func outcomeOf(call *check.Call) error {
-	if call.Outcome != check.OK {
-		return fmt.Errorf("%v has outcome %d", call, call.Outcome)
-	}
-	return nil
-}
-
 // show logs a call that has ended.
-func (a *actor) show(call *check.Call, details any, err error) {
+func (a *actor) show(call *check.Call, details any) {
 	if a.opts.Log != nil {
-		a.logf(a.address, "%v err=%v %+v", call, err, details)
+		a.logf(a.address, "%s %+v", call.Name, details)
 	}
 }
 

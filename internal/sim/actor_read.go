@@ -15,7 +15,7 @@ func (a *actor) beginRead(r *check.Read) {
 
 func (a *actor) finishRead(r *check.Read, err error) {
 	a.finish(&r.Call, err)
-	a.show(&r.Call, *r, err)
+	a.show(&r.Call, *r)
 }
 
 // read runs a Get, Scan, Count, History or Diff. A Scan goes to each range's nth replica, or any if replica is 0.

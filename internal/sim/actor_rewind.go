@@ -46,7 +46,7 @@ func (a *actor) startRewind(r *rewind) bool {
 	if r.id = job.ID; err != nil {
 		a.finish(&r.Call, err)
 	}
-	a.show(&r.Call, job, err)
+	a.show(&r.Call, []any{job, err})
 	return err == nil
 }
 
@@ -58,7 +58,7 @@ func (a *actor) awaitRewind(r *rewind) {
 		r.Told, r.Tag = int64(job.At), job.Tag()
 		a.commits, a.committed = append(a.commits, r.Told), append(a.committed, r)
 	}
-	a.show(&r.Call, job, err)
+	a.show(&r.Call, []any{job, err})
 }
 
 // cancelRewind cancels a started rewind, or learns that it is too late.
@@ -70,7 +70,7 @@ func (a *actor) cancelRewind(r *rewind) {
 		a.counts["rewind cancelled"]++
 		a.finish(&r.Call, client.ErrRewindCancelled)
 	}
-	if a.show(&r.Call, job, err); errors.Is(err, client.ErrConflict) {
+	if a.show(&r.Call, []any{job, err}); errors.Is(err, client.ErrConflict) {
 		a.awaitRewind(r)
 	}
 }
@@ -119,7 +119,7 @@ func (a *actor) pin(spans []check.Span, at int64, ttl time.Duration) *pin {
 		p.Expires, a.pins = int64(held.Expires), append(a.pins, p)
 		a.counts["pin taken"]++
 	}
-	a.show(&p.Call, p.Pin, err)
+	a.show(&p.Call, p.Pin)
 	return p
 }
 

@@ -29,7 +29,7 @@ func (a *actor) put(tag string, keys ...string) *check.Txn {
 }
 
 // writeEverywhere writes every key, and so in every range that can hold one.
-func (a *actor) writeEverywhere() error { return outcomeOf(&a.put("", keySpace...).Call) }
+func (a *actor) writeEverywhere() error { return a.put("", keySpace...).Err }
 
 func (a *actor) beginTxn(t *check.Txn) {
 	a.begin(&t.Call)
@@ -40,7 +40,7 @@ func (a *actor) finishTxn(t *check.Txn, err error) {
 	if a.finish(&t.Call, err); err == nil {
 		a.commits = append(a.commits, t.At)
 	}
-	a.show(&t.Call, *t, err)
+	a.show(&t.Call, *t)
 }
 
 // txn runs a transaction, and then the reads that it listed.

@@ -6,10 +6,13 @@ import (
 	"strings"
 )
 
+// printable spells out the odd bytes of keySpace, which would make grep take the log for a binary file.
+var printable = strings.NewReplacer("\x00", `\x00`, "\xff", `\xff`)
+
 // logf writes a line to the run's log, if it has one.
 func (c *cluster) logf(who, format string, args ...any) {
 	if c.opts.Log != nil {
-		_, _ = fmt.Fprintf(c.opts.Log, "%10.6f %-7s %s\n", c.world.Now().Seconds(), who, fmt.Sprintf(format, args...))
+		_, _ = fmt.Fprintf(c.opts.Log, "%10.6f %-7s %s\n", c.world.Now().Seconds(), who, printable.Replace(fmt.Sprintf(format, args...)))
 	}
 }
 

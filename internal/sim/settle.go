@@ -122,7 +122,7 @@ func (c *cluster) onEveryReplica(at int64, want check.Outcome) error {
 	for replica := 1; replica <= 3; replica++ {
 		r := &check.Read{Query: check.Scan, Spans: everything, AsOf: at, Expired: want == check.TooOld}
 		if c.admin.read(r, replica); at == 0 || r.Outcome != want && r.Outcome != check.OK {
-			return fmt.Errorf("%v on replica %d has outcome %d", r, replica, r.Outcome)
+			return fmt.Errorf("%v at %d on replica %d: %v", r, at, replica, r.Err)
 		}
 	}
 	return nil
@@ -140,7 +140,7 @@ func (c *cluster) conclude() {
 	c.eventually("pins to be dropped", c.dropPins)
 	c.eventually("a split", func() error { return a.split(pick(c.world, keySpace...) + "+") })
 	c.eventually("a rewind", func() error {
-		return outcomeOf(&a.rewind(rewindOf(everything, a.witness.clock-c.record.Retention/2, "")).Call)
+		return a.rewind(rewindOf(everything, a.witness.clock-c.record.Retention/2, "")).Err
 	})
 	c.eventually("rewinds to end", c.endJobs)
 	for _, key := range keySpace {

@@ -63,6 +63,8 @@ type Call struct {
 	Name              string
 	Invoked, Returned time.Duration
 	Outcome           Outcome
+	// Err is only for reports.
+	Err error
 	// Clock is the highest timestamp anywhere in the cluster when the call returned.
 	Clock int64
 }
