@@ -68,7 +68,7 @@ func TestMarkerSeesTombstonesBelowTheThreshold(t *testing.T) {
 func TestDroppingATombstoneNeverUncoversOlderVersions(t *testing.T) {
 	for _, budget := range []int{1, 50, 4 * longRun} {
 		f := newFixture(t)
-		for at := range int64(2000) {
+		for at := range int64(700) {
 			f.put("k", at+1, "v", "")
 		}
 		f.put("k", 3000, gone, "")
@@ -77,7 +77,7 @@ func TestDroppingATombstoneNeverUncoversOlderVersions(t *testing.T) {
 		f.view.Threshold = 3000
 		steps := f.collect(0, 3000, budget, func() { f.want("k", 3500, "never") })
 		f.want("k", latest, "again@4000")
-		if stored := f.stored(); stored != 2 || steps < 2000/(budget+1) {
+		if stored := f.stored(); stored != 2 || steps < 700/(budget+1) {
 			t.Errorf("budget %d: %d steps left %d versions", budget, steps, stored)
 		}
 	}

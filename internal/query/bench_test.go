@@ -168,8 +168,8 @@ func BenchmarkMillionVersions(tb *testing.B) {
 // BenchmarkCollection overwrites without end while it keeps as many old versions as there are keys.
 // Then it stops writing, collects the rest and waits for the space to come back.
 func BenchmarkCollection(tb *testing.B) {
-	const rounds = 40
-	b, n := newBench(tb), *benchKeys/2
+	const rounds = 32
+	b, n := newBench(tb), *benchKeys
 	b.write(n, "", inOrder)
 	var peak [2]uint64
 	b.report("write", rounds*n/4, func() {
