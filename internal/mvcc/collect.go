@@ -32,7 +32,7 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 	edits.lower, edits.upper = r.view.Space.bounds(r.view.Span)
 	k := collector{edits: edits}
 	var stopped place
-	walk := Walk{Spans: []*pb.Span{{Start: start.key}}, After: since, UpTo: upTo, Budget: budget}
+	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget}
 	stopped.key, err = r.Each(walk, func(c *Cursor) bool {
 		below := int64(math.MaxInt64)
 		if start.below != 0 && string(start.key) == string(c.Key()) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,6 +15,8 @@ import (
 // Walk describes a pass over keys.
 type Walk struct {
 	Spans []*pb.Span // a set
+	// From leaves out the keys below it.
+	From []byte
 	// The pass visits the keys that have a logical version in (After, UpTo].
 	After, UpTo int64
 	Reverse     bool
@@ -25,8 +28,10 @@ type Walk struct {
 // Cursor is a Walk in progress, and the History of the key that it is on.
 type Cursor struct {
 	History
-	walk   Walk
-	spans  []*pb.Span // those not yet begun
+	walk Walk
+	// spans are those not yet begun. The first and the last may reach beyond bounds.
+	spans  []*pb.Span
+	bounds *pb.Span
 	inSpan bool
 	upper  []byte // of the present span, until the scout has been given it
 	newest Version
@@ -57,8 +62,9 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	}
 	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
 	c := &Cursor{walk: w}
-	if w.After < w.UpTo {
-		c.spans = keys.Clip(w.Spans, r.view.Span)
+	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
+		c.bounds = keys.Intersect(from, r.view.Span)
+		c.spans = overlapping(w.Spans, c.bounds)
 	}
 	c.init(it, &r.view)
 	for c.next() {
@@ -71,6 +77,13 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	}
 	c.fail(it.Close())
 	return c.resume, c.err
+}
+
+// overlapping returns the spans of a set that overlap bounds. Unlike keys.Clip it copies nothing,
+// which matters to a pass that takes many steps through 100,000 spans.
+func overlapping(set []*pb.Span, bounds *pb.Span) []*pb.Span {
+	set = set[sort.Search(len(set), func(i int) bool { return keys.Below(bounds.GetStart(), set[i].End) }):]
+	return set[:sort.Search(len(set), func(i int) bool { return !keys.Below(set[i].Start, bounds.GetEnd()) })]
 }
 
 // Newest returns the present key's version as of Walk.UpTo.
@@ -153,7 +166,7 @@ func (c *Cursor) beginSpan() bool {
 	} else {
 		span, c.spans = c.spans[0], c.spans[1:]
 	}
-	lower, upper := c.view.Space.bounds(span)
+	lower, upper := c.view.Space.bounds(keys.Intersect(span, c.bounds))
 	c.work += seekWork
 	c.upper, c.misses = upper, 0
 	c.it.SetBounds(lower, upper)

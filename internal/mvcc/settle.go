@@ -1,11 +1,6 @@
 package mvcc
 
-import (
-	"errors"
-
-	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/pb"
-)
+import "errors"
 
 // maxEditBytes ends a step of settling, whatever its budget, since the store's loop must apply it.
 const maxEditBytes = 1 << 20
@@ -22,7 +17,7 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 	}
 	m := r.view.Markers[0]
 	edits = &Edits{}
-	walk := Walk{Spans: keys.Clip(m.Spans, &pb.Span{Start: from}), After: m.At - 1, UpTo: m.At, Budget: budget}
+	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, Budget: budget}
 	resume, err = r.Each(walk, func(c *Cursor) bool {
 		if edits.Added >= maxEditBytes {
 			return false
