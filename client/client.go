@@ -76,6 +76,7 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 	tag       string
+	contended *contended
 	close     func()
 }
 
@@ -109,7 +110,8 @@ func Open(opts Options) (*Client, error) {
 // Over returns a client on another runtime or network, ignoring the TLS and Token options. It is for
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
-	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, close: func() {}}
+	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag}
+	c.contended, c.close = new(contended), func() {}
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}

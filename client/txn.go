@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/route"
 )
 
 // Txn is a strictly serializable transaction over any keys. If all of If hold, Then is applied, and
@@ -132,61 +131,4 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 		return result, errorf(ErrConditionFailed, "the transaction's conditions did not hold at %v", result.ReadAt)
 	}
 	return result, nil
-}
-
-// Update reads keys, passes their versions to f in the same order, and commits the writes that f
-// returns provided that none of the keys has changed. If one has, it runs f again. It returns the
-// commit timestamp, or f's error.
-//
-// Only the last run of f counts, so f should have no other effects. An earlier run may see versions
-// that were never current together; even an error from f is returned only once they are known to be.
-//
-// Update is optimistic until it first loses a race. From then on it queues for the keys, oldest
-// first, so that no caller starves however hot they are.
-func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
-	at, committed, err := c.attempt(ctx, keys, nil, f)
-	if committed || err != nil {
-		return at, err
-	}
-	ctx, cancel := c.bounded(ctx)
-	defer cancel()
-	claim := &pb.Claim{Owner: c.rt.Uint64() | 1, Age: int64(at)}
-	for !committed && err == nil {
-		at, committed, err = c.attempt(ctx, keys, claim, f)
-	}
-	return at, err
-}
-
-// attempt runs f once. If the keys changed under it, at is when they were read.
-func (c *Client) attempt(ctx context.Context, keys [][]byte, claim *pb.Claim, f func([]Version) ([]Write, error)) (at Timestamp, committed bool, err error) {
-	read, err := c.get(ctx, keys, Current, route.ReadOptions{Separately: true, Claim: claim})
-	if err != nil {
-		return 0, false, err
-	}
-	t := Txn{If: make([]Condition, len(keys)), Tag: c.tag}
-	for i, v := range read.Versions {
-		if t.If[i] = Absent(keys[i]); v.GetExists() {
-			t.If[i].wire.At = v.At
-		}
-	}
-	writes, verdict := f(each(read.Versions, versionOf))
-	if verdict == nil {
-		t.Then = writes
-	}
-	wire, err := t.wire()
-	if err != nil {
-		return 0, false, err
-	}
-	// With nothing to write, the transaction still confirms what f saw, and frees the claim.
-	wire.Claim = claim.GetOwner()
-	result, err := c.commit(ctx, wire)
-	switch {
-	case err != nil:
-		return 0, false, err
-	case !result.Succeeded:
-		return Timestamp(read.At), false, nil
-	case verdict != nil:
-		return 0, false, verdict
-	}
-	return Timestamp(result.At), true, nil
 }

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
+)
+
+// Update reads keys, passes their versions to f in the same order, and commits the writes that f
+// returns provided that none of the keys has changed. If one has, it runs f again. It returns the
+// commit timestamp, or f's error.
+//
+// Only the last run of f counts, so f should have no other effects. An earlier run may see versions
+// that were never current together; even an error from f is returned only once they are known to be.
+//
+// Update is optimistic until it loses a race for a key. From then on it queues for that key, oldest
+// first, so that no caller starves however hot it is.
+func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
+	u := update{c: c, keys: keys, f: f, hot: make([]bool, len(keys))}
+	at, err := u.attempt(ctx)
+	if at != 0 || err != nil {
+		return at, err
+	}
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	for at == 0 && err == nil {
+		at, err = u.attempt(ctx)
+	}
+	return at, err
+}
+
+// update is one call of Update.
+//
+// It claims only the keys that others are after. A claim is short, and while it is held everyone
+// else waits, so all that can be done before it is: the other keys are read first.
+type update struct {
+	c    *Client
+	keys [][]byte
+	f    func([]Version) ([]Write, error)
+
+	// hot marks the keys to claim. It only grows, which bounds the races that can be lost.
+	hot []bool
+	// seen is what the last attempt read.
+	seen []*pb.Version
+	// claim keeps its age across attempts, and so its place in every queue.
+	claim *pb.Claim
+}
+
+// attempt runs f once. It returns 0 if a key changed meanwhile.
+func (u *update) attempt(ctx context.Context) (Timestamp, error) {
+	if err := u.read(ctx); err != nil {
+		return 0, err
+	}
+	writes, verdict := u.f(each(u.seen, versionOf))
+	if verdict != nil {
+		writes = nil // the transaction still confirms what f saw, and frees the claim
+	}
+	t, err := u.txn(writes)
+	if err != nil {
+		return 0, err
+	}
+	result, err := u.c.commit(ctx, t)
+	switch {
+	case err != nil || !result.Succeeded:
+		return 0, err
+	case verdict != nil:
+		return 0, verdict
+	}
+	return Timestamp(result.At), nil
+}
+
+func (u *update) read(ctx context.Context) error {
+	read, err := u.c.get(ctx, u.keys, Current, route.ReadOptions{Separately: true})
+	if err != nil {
+		return err
+	}
+	var hot [][]byte
+	for i, key := range u.keys {
+		if u.seen != nil && u.seen[i].GetAt() != read.Versions[i].GetAt() {
+			u.hot[i] = true
+			u.c.contended.add(key, read.At)
+		}
+		if u.hot[i] = u.hot[i] || u.c.contended.has(key, read.At); u.hot[i] {
+			hot = append(hot, key)
+		}
+	}
+	u.seen = slices.Clone(read.Versions)
+	if len(hot) == 0 {
+		return nil
+	}
+	if u.claim == nil {
+		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: read.At}
+	}
+	if read, err = u.c.get(ctx, hot, Current, route.ReadOptions{Claim: u.claim}); err != nil {
+		return err
+	}
+	claimed := read.Versions
+	for i := range u.keys {
+		if u.hot[i] {
+			u.seen[i], claimed = claimed[0], claimed[1:]
+		}
+	}
+	return nil
+}
+
+func (u *update) txn(writes []Write) (*pb.Txn, error) {
+	t := Txn{If: make([]Condition, len(u.keys)), Then: writes, Tag: u.c.tag}
+	for i, v := range u.seen {
+		if t.If[i] = Absent(u.keys[i]); v.GetExists() {
+			t.If[i] = WrittenAt(u.keys[i], Timestamp(v.At))
+		}
+	}
+	wire, err := t.wire()
+	wire.Claim = u.claim.GetOwner()
+	// The range of the first write commits in one log entry, and every other range takes two.
+	// So the key that others are waiting for goes first.
+	if hot := slices.Index(u.hot, true); hot >= 0 {
+		if i := slices.IndexFunc(wire.Then, func(w *pb.Write) bool { return bytes.Equal(w.Key, u.keys[hot]) }); i > 0 {
+			wire.Then[0], wire.Then[i] = wire.Then[i], wire.Then[0]
+		}
+	}
+	return wire, err
+}
+
+// contended remembers, for a second or two, the keys that an Update has lost a race for, so that the
+// next need not lose one too. A slot holds a key's hash plus the second in which it was added.
+// Forgetting a key, or mistaking one, costs only time.
+type contended [256]atomic.Uint64
+
+func (c *contended) slot(key []byte, now int64) (slot *atomic.Uint64, entry uint64) {
+	hash := xxhash.Sum64(key)
+	return &c[hash%uint64(len(c))], hash + uint64(now)/1e6
+}
+
+func (c *contended) add(key []byte, now int64) {
+	slot, entry := c.slot(key, now)
+	slot.Store(entry)
+}
+
+func (c *contended) has(key []byte, now int64) bool {
+	slot, entry := c.slot(key, now)
+	return entry-slot.Load() <= 1
+}
