@@ -53,6 +53,10 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			c.backOff(maxPause)
 		case elsewhere, again:
 		}
+		// A node that has left the cluster refuses everything but a survey, which names the others.
+		if survey := c.req.GetLookup() != nil && c.req.GetLookup().Span == nil; !survey && resp.Error.Code == pb.Code_WRONG_NODE {
+			c.r.surveySoon()
+		}
 		// The node that answered slowly was most likely waiting for a range. Each other node would too.
 		if resp.Error.Code == pb.Code_UNAVAILABLE {
 			c.backOff(nodePause)

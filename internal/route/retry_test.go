@@ -250,6 +250,22 @@ func TestAnyTriesOtherNodes(t *testing.T) {
 	})
 }
 
+func TestAClientOutlivesTheNodesThatItKnew(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		_, _, err := f.r.Survey(f.ctx)
+		f.succeeds(err)
+		f.nodes = append(f.nodes, &pb.Node{Id: 7, Address: "n7"})
+		f.before = func(node uint32, req *pb.Request) *pb.Response {
+			if node != 7 && req.GetLookup() == nil {
+				return refuse(pb.Code_WRONG_NODE)
+			}
+			return nil
+		}
+		_, err = f.r.Instant(f.within(time.Second), span(0, 1), false)
+		f.succeeds(err)
+	})
+}
+
 func TestANodeServesItselfWithoutTheNetwork(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.r = New(Config{Runtime: f.rt, Network: f, Self: 1, Local: func(req *pb.Request, done func(*pb.Response)) { done(f.serve(1, req)) }})
