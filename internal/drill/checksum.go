@@ -85,8 +85,7 @@ func (d *drill) outliveWindow(ctx context.Context, at client.Timestamp) (outside
 func (d *drill) checksum(ctx context.Context, at client.Timestamp, replica int) (report.Sum, error) {
 	start := time.Now()
 	part := []dataset.Interval{d.data.Fixed().Part(d.Worker, d.Workers), d.data.Issued(d.Worker)}
-	digest, err := d.auditRows(ctx, fmt.Sprintf("the scan of everything as of %v", at), part,
-		func(dataset.Key) bool { return true }, client.ScanOptions{At: at, Replica: replica})
+	digest, err := d.examine(ctx, d.rows("every key", dataset.Any, part, client.ScanOptions{At: at, Replica: replica}))
 	return report.Sum{
 		At: int64(at), Replica: replica, Rows: digest.Count, Checksum: fmt.Sprintf("%016x", digest.Sum), Seconds: report.Seconds(time.Since(start)),
 	}, err
@@ -107,6 +106,6 @@ func (d *drill) verifyEverything(ctx context.Context) error {
 		return err
 	}
 	d.report.Checksums = append(d.report.Checksums, sum)
-	d.tell("Traffic has stopped. Compared all %s with the record.", text.Count(sum.Rows, "key"))
+	d.tell("Traffic has stopped. Checked all %s.", text.Count(sum.Rows, "key"))
 	return d.team.Meet(ctx)
 }

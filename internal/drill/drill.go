@@ -243,6 +243,13 @@ func (d *drill) span(i dataset.Interval) client.Span {
 	return client.Span{Start: d.data.Bytes(i.Start), End: d.data.Bytes(i.End)}
 }
 
+func (d *drill) spans(intervals []dataset.Interval) (spans []client.Span) {
+	for _, i := range intervals {
+		spans = append(spans, d.span(i))
+	}
+	return spans
+}
+
 // everything returns the span of the drill's data. The team's keys follow it.
 func (d *drill) everything() client.Span {
 	return client.Span{Start: []byte(d.Prefix), End: []byte(d.Prefix + "~")}

@@ -36,7 +36,7 @@ func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64
 		return plan, err
 	}
 	plan.To = found.To
-	if err := d.decide(ctx, max(found.Preview.At, found.Diff.At)); err != nil {
+	if err := d.decide(ctx, d.data.Damaged, max(found.Preview.At, found.Diff.At)); err != nil {
 		return plan, err
 	}
 	effect, err := d.effect(ctx, record.Rewind{To: int64(found.To), At: found.Preview.At + 1, Only: record.BadDeploy})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/drill/dataset"
 	"github.com/ebbkv/ebb/internal/drill/record"
 	"github.com/ebbkv/ebb/internal/drill/report"
 	"github.com/ebbkv/ebb/internal/drill/team"
@@ -32,7 +31,7 @@ func (d *drill) incident(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan := client.RewindPlan{Spans: d.damage(), To: before, Reason: "drill: repair the bad deploy"}
+	plan := client.RewindPlan{Spans: d.spans(d.data.Damage()), To: before, Reason: "drill: repair the bad deploy"}
 	if d.Filtered {
 		if plan, err = d.find(ctx, plan, firstBad); err != nil {
 			return err
@@ -56,14 +55,6 @@ func (d *drill) incident(ctx context.Context) error {
 	}
 	d.report.Repair, err = team.Lead(ctx, d.team, func() (report.Repair, error) { return d.report.Repair, nil })
 	return err
-}
-
-func (d *drill) damage() []client.Span {
-	var spans []client.Span
-	for _, i := range d.data.Damage() {
-		spans = append(spans, d.span(i))
-	}
-	return spans
 }
 
 // deploy does the damage, and returns the timestamp of the first bad write.
@@ -104,8 +95,8 @@ func (d *drill) repair(ctx context.Context, plan client.RewindPlan) (rewound, er
 		return done, err
 	}
 	d.enter(report.Verify)
-	received := func(dataset.Key) bool { return d.team.Leads() }
-	if _, err := d.audit(ctx, "the as-of read", int64(plan.To), answer, received, d.record.Rows(d.data.Damaged, int64(plan.To))); err != nil {
+	read := question{name: "the as-of read", at: done.To, in: d.data.Damaged, received: d.ledHere, want: d.record.Rows(d.data.Damaged, done.To)}
+	if _, err := d.audit(ctx, read, answer); err != nil {
 		return done, err
 	}
 	if r.Effect, err = d.verify(ctx, done); err != nil {
@@ -190,7 +181,7 @@ func (d *drill) rewindAndVerify(ctx context.Context, phase string, seconds *floa
 }
 
 func (d *drill) enterInRecord(ctx context.Context, done rewound) error {
-	if err := d.decide(ctx, done.At); err != nil {
+	if err := d.decide(ctx, d.data.Damaged, done.At); err != nil {
 		return err
 	}
 	d.record.Apply(done.Rewind)

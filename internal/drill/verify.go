@@ -15,17 +15,17 @@ import (
 	"github.com/ebbkv/ebb/internal/text"
 )
 
-// decide makes the record definite up to a timestamp that the store has already answered at or
-// committed. It waits for the writes in flight, then learns which of unknown outcome happened.
-func (d *drill) decide(ctx context.Context, upTo int64) error {
-	for ended := d.record.Pending(); !ended(); {
+// decide makes the record of some keys definite up to a timestamp that the store has already
+// answered at or committed. It waits for the writes in flight, then learns which of unknown outcome happened.
+func (d *drill) decide(ctx context.Context, in func(dataset.Key) bool, upTo int64) error {
+	for ended := d.record.Pending(in); !ended(); {
 		if err := traffic.Sleep(ctx, 5*time.Millisecond); err != nil {
 			return err
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bulkWidth)
-	for _, doubt := range d.record.Doubts(upTo) {
+	for _, doubt := range d.record.Doubts(in, upTo) {
 		group.Go(func() error {
 			var shown []record.Version
 			history := d.Client.History(ctx, d.data.Bytes(doubt.Key), client.HistoryOptions{})
@@ -49,11 +49,72 @@ func (d *drill) observe(k dataset.Key, v client.Version) record.Version {
 	return d.record.Observe(k, v.Exists, v.Value, int64(v.At), v.Tag)
 }
 
-// audit judges a long answer about a timestamp, of which each worker has received a part, and returns its digest.
-func (d *drill) audit(ctx context.Context, name string, at int64, answer *record.Answer, received func(dataset.Key) bool, want record.Expected) (record.Digest, error) {
+// question is a request with a long answer, of which each worker may receive a part.
+type question struct {
+	name         string
+	at           int64                  // the answer depends on history up to here
+	in, received func(dataset.Key) bool // the keys that it is about, and those that this worker receives
+	want         record.Expected
+	ask          func(context.Context, *record.Answer) error // for this worker's part
+}
+
+// ledHere is question.received for an answer that only the leader receives.
+func (d *drill) ledHere(dataset.Key) bool { return d.team.Leads() }
+
+// rows asks for the rows of some keys, of which this worker reads one part.
+func (d *drill) rows(name string, in func(dataset.Key) bool, part []dataset.Interval, options client.ScanOptions) question {
+	return question{
+		name: fmt.Sprintf("%s as of %v", name, options.At), at: int64(options.At),
+		in: in, received: func(k dataset.Key) bool { return dataset.Among(part, k) }, want: d.record.Rows(in, int64(options.At)),
+		ask: func(ctx context.Context, answer *record.Answer) (err error) {
+			if len(part) > 0 {
+				_, err = d.store.scan(ctx, d.spans(part), options, func(row traffic.Row) { d.checked.Take(answer, row) })
+			}
+			return err
+		},
+	}
+}
+
+// changes asks for a rewind's own account of what it changed, left alone and discarded.
+func (d *drill) changes(done rewound) question {
+	return question{
+		name: fmt.Sprintf("the changes of rewind %d", done.ID), at: done.At,
+		in: d.data.Damaged, received: d.ledHere, want: d.record.Changes(done.Rewind),
+		ask: func(ctx context.Context, answer *record.Answer) error {
+			if !d.team.Leads() {
+				return nil
+			}
+			return d.listChanges(ctx, done.ID, answer)
+		},
+	}
+}
+
+// examine asks some questions at once, judges the answers, and returns the digest of the last.
+func (d *drill) examine(ctx context.Context, questions ...question) (digest record.Digest, err error) {
+	var answers []*record.Answer
+	group, asking := errgroup.WithContext(ctx)
+	for _, q := range questions {
+		answer := d.record.NewAnswer()
+		answers = append(answers, answer)
+		group.Go(func() error {
+			if err := q.ask(asking, answer); err != nil {
+				return fmt.Errorf("reading %s: %w", q.name, err)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	for i := 0; i < len(questions) && err == nil; i++ {
+		digest, err = d.audit(ctx, questions[i], answers[i])
+	}
+	return digest, err
+}
+
+// audit judges the answer to a question, and returns the digest of all its parts.
+func (d *drill) audit(ctx context.Context, q question, answer *record.Answer) (record.Digest, error) {
 	parts, err := team.Exchange(ctx, d.team, answer.Digests)
 	if err == nil {
-		err = d.decide(ctx, at)
+		err = d.decide(ctx, q.in, q.at)
 	}
 	if err != nil {
 		return record.Digest{}, err
@@ -65,51 +126,23 @@ func (d *drill) audit(ctx context.Context, name string, at int64, answer *record
 			whole.Add(digest)
 		}
 	}
-	d.record.Audit(name, want, answer, received, mine)
+	d.record.Audit(q.name, q.want, answer, q.received, mine)
 	return whole, nil
 }
 
-// auditRows has each worker read its own part of some keys, and judges all the rows.
-func (d *drill) auditRows(ctx context.Context, name string, part []dataset.Interval, in func(dataset.Key) bool, options client.ScanOptions) (record.Digest, error) {
-	var spans []client.Span
-	for _, i := range part {
-		spans = append(spans, d.span(i))
-	}
-	answer := d.record.NewAnswer()
-	if len(part) > 0 {
-		if _, err := d.store.scan(ctx, spans, options, func(row traffic.Row) { d.checked.Take(answer, row) }); err != nil {
-			return record.Digest{}, fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	received := func(k dataset.Key) bool { return dataset.Among(part, k) }
-	return d.audit(ctx, name, int64(options.At), answer, received, d.record.Rows(in, int64(options.At)))
-}
-
-// verify checks that a rewind was atomic and exact: every row just before it and at it, and its own
-// account of what it changed, left alone and discarded.
+// verify checks that a rewind was atomic and exact: its list of changes, and every row just before it and at it.
 func (d *drill) verify(ctx context.Context, done rewound) (record.Effect, error) {
-	defer d.Progress(func() string { return fmt.Sprintf("verifying rewind %d", done.ID) })()
+	start := time.Now()
+	defer d.Progress(func() string { return fmt.Sprintf("verifying rewind %d: %.0f s", done.ID, time.Since(start).Seconds()) })()
 	part := dataset.Share(d.data.Damage(), d.Worker, d.Workers)
-	var rows record.Digest
-	var err error
-	for _, at := range []int64{done.At - 1, done.At} {
-		name := fmt.Sprintf("the scan as of %d, for rewind %d at %d", at, done.ID, done.At)
-		if rows, err = d.auditRows(ctx, name, part, d.data.Damaged, client.ScanOptions{At: client.Timestamp(at)}); err != nil {
-			return record.Effect{}, err
-		}
-	}
-	answer := d.record.NewAnswer()
-	if d.team.Leads() {
-		if err := d.listChanges(ctx, done.ID, answer); err != nil {
-			return record.Effect{}, fmt.Errorf("listing the changes of rewind %d: %w", done.ID, err)
-		}
-	}
-	received := func(dataset.Key) bool { return d.team.Leads() }
-	if _, err := d.audit(ctx, fmt.Sprintf("the changes of rewind %d", done.ID), done.At, answer, received, d.record.Changes(done.Rewind)); err != nil {
+	rows, err := d.examine(ctx, d.changes(done),
+		d.rows(fmt.Sprintf("the spans before rewind %d", done.ID), d.data.Damaged, part, client.ScanOptions{At: client.Timestamp(done.At - 1)}),
+		d.rows(fmt.Sprintf("the spans after rewind %d", done.ID), d.data.Damaged, part, client.ScanOptions{At: client.Timestamp(done.At)}))
+	if err != nil {
 		return record.Effect{}, err
 	}
 	effect, err := d.effect(ctx, done.Rewind)
-	d.tell("Compared %s with the record, and Ebb's list of %s, %s and %s.", text.Count(rows.Count, "row"),
+	d.tell("Checked %s, and Ebb's list of %s, %s and %s.", text.Count(rows.Count, "row"),
 		text.Count(effect.Changed, "change"), text.Count(effect.Conflicts, "conflict"), text.Count(effect.GoodDiscarded, "discarded good write"))
 	return effect, err
 }

@@ -205,3 +205,6 @@ func Among(intervals []Interval, k Key) bool {
 	i := sort.Search(len(intervals), func(i int) bool { return k < intervals[i].End })
 	return i < len(intervals) && intervals[i].Contains(k)
 }
+
+// Any is true of every key.
+func Any(Key) bool { return true }

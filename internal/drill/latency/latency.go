@@ -66,16 +66,18 @@ func (h *Histogram) UnmarshalText(text []byte) (err error) {
 
 // Sample is one finished request.
 type Sample struct {
-	Took   time.Duration // from when it was due
-	Write  bool
-	Inside bool // the damaged spans
-	Failed bool
+	Took     time.Duration // from when it was due
+	Write    bool
+	Transfer bool
+	Inside   bool // the damaged spans
+	Failed   bool
 }
 
 // Stats describes a set of requests. The histograms include those that failed.
 type Stats struct {
 	Reads, Writes   Histogram
 	Inside, Outside Histogram
+	Transfers       Histogram // also among the writes
 	Failed          int64
 }
 
@@ -91,6 +93,9 @@ func (s *Stats) Record(x Sample) {
 	} else {
 		s.Outside.Record(x.Took)
 	}
+	if x.Transfer {
+		s.Transfers.Record(x.Took)
+	}
 	if x.Failed {
 		s.Failed++
 	}
@@ -105,6 +110,7 @@ func (s *Stats) Add(other *Stats) {
 	s.Writes.Add(other.Writes)
 	s.Inside.Add(other.Inside)
 	s.Outside.Add(other.Outside)
+	s.Transfers.Add(other.Transfers)
 	s.Failed += other.Failed
 }
 

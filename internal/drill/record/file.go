@@ -29,7 +29,7 @@ type savedWrite struct {
 // Save writes the record for Restore. No write may be in flight.
 func (r *Record) Save(w io.Writer) error {
 	s := saved{Shape: r.data.Shape, Worker: r.data.Worker, LastWrite: r.lastWrite.Load(), Issued: r.issued.Load()}
-	r.each(func(dataset.Key) bool { return true }, func(h history) {
+	r.each(dataset.Any, func(h history) {
 		v, _ := h.last(h.upTo(math.MaxInt64))
 		s.Newest = append(s.Newest, v)
 	})

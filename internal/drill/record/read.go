@@ -23,7 +23,7 @@ func (r *Record) Floor(k dataset.Key) int64 {
 
 // Newest returns the highest Floor of any key.
 func (r *Record) Newest() (at int64) {
-	r.each(func(dataset.Key) bool { return true }, func(h history) {
+	r.each(dataset.Any, func(h history) {
 		v, _ := h.last(h.entries())
 		at = max(at, v.At)
 	})

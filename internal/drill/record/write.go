@@ -136,22 +136,26 @@ type Doubt struct {
 	writes []dataset.WriteID
 }
 
-// Pending returns a function that reports whether every write now in flight has ended.
-func (r *Record) Pending() (ended func() bool) {
+// Pending returns a function that reports whether the writes now in flight to some keys have ended.
+func (r *Record) Pending(in func(dataset.Key) bool) (ended func() bool) {
 	var writes []*Write
-	r.eachOpen(func(_ dataset.Key, o openWrite) { writes = append(writes, o.Write) })
+	r.eachOpen(func(k dataset.Key, o openWrite) {
+		if in(k) {
+			writes = append(writes, o.Write)
+		}
+	})
 	return func() bool {
 		writes = slices.DeleteFunc(writes, func(w *Write) bool { return w.ended.Load() })
 		return len(writes) == 0
 	}
 }
 
-// Doubts returns the keys whose history up to a timestamp depends on an unknown outcome.
-func (r *Record) Doubts(upTo int64) []*Doubt {
+// Doubts returns those of some keys whose history up to a timestamp depends on an unknown outcome.
+func (r *Record) Doubts(in func(dataset.Key) bool, upTo int64) []*Doubt {
 	var doubts []*Doubt
 	byKey := map[dataset.Key]*Doubt{}
 	r.eachOpen(func(k dataset.Key, o openWrite) {
-		if !o.ended.Load() || o.floor >= upTo {
+		if !in(k) || !o.ended.Load() || o.floor >= upTo {
 			return
 		}
 		d := byKey[k]

@@ -128,19 +128,21 @@ type Mark struct {
 
 // Phase describes the requests sent in all the stretches of one phase.
 type Phase struct {
-	Name       string  `json:"name"`
-	Seconds    float64 `json:"seconds"`
-	Reads      int64   `json:"reads"`
-	Writes     int64   `json:"writes"`
-	Failed     int64   `json:"failed"`
-	P99        float64 `json:"p99_ms"`
-	ReadP50    float64 `json:"read_p50_ms"`
-	WriteP50   float64 `json:"write_p50_ms"`
-	ReadP99    float64 `json:"read_p99_ms"`
-	WriteP99   float64 `json:"write_p99_ms"`
-	OutsideP99 float64 `json:"outside_p99_ms"`
-	InsideMax  float64 `json:"inside_max_ms"`
-	Max        float64 `json:"max_ms"`
+	Name        string  `json:"name"`
+	Seconds     float64 `json:"seconds"`
+	Reads       int64   `json:"reads"`
+	Writes      int64   `json:"writes"`
+	Failed      int64   `json:"failed"`
+	P99         float64 `json:"p99_ms"`
+	ReadP50     float64 `json:"read_p50_ms"`
+	WriteP50    float64 `json:"write_p50_ms"`
+	ReadP99     float64 `json:"read_p99_ms"`
+	WriteP99    float64 `json:"write_p99_ms"`
+	TransferP50 float64 `json:"transfer_p50_ms"`
+	TransferP99 float64 `json:"transfer_p99_ms"`
+	OutsideP99  float64 `json:"outside_p99_ms"`
+	InsideMax   float64 `json:"inside_max_ms"`
+	Max         float64 `json:"max_ms"`
 }
 
 // Second describes the requests that ended in one second.
@@ -194,6 +196,7 @@ func describe(name string, s *latency.Stats) Phase {
 		Name: name, Reads: s.Reads.Count(), Writes: s.Writes.Count(), Failed: s.Failed,
 		P99: s.All().Millis(99), Max: s.All().Millis(100),
 		ReadP50: s.Reads.Millis(50), WriteP50: s.Writes.Millis(50), ReadP99: s.Reads.Millis(99), WriteP99: s.Writes.Millis(99),
+		TransferP50: s.Transfers.Millis(50), TransferP99: s.Transfers.Millis(99),
 		OutsideP99: s.Outside.Millis(99), InsideMax: s.Inside.Millis(100),
 	}
 }

@@ -174,7 +174,7 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	if err != nil {
 		r.firstError.CompareAndSwap(nil, new(err))
 	}
-	sample := latency.Sample{Took: now - j.due, Write: j.IsWrite(), Inside: r.client.inside(j.Request), Failed: err != nil}
+	sample := latency.Sample{Took: now - j.due, Write: j.IsWrite(), Transfer: j.kind == transfer, Inside: r.client.inside(j.Request), Failed: err != nil}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)
