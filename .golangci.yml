@@ -59,7 +59,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(node|control|rewind|placement|meta|store|txn|replica|lease|locks|route)/
+        path-except: internal/(node|control|rewind|placement|meta|store|txn|replica|consensus|closed|lease|hlc|route)/
       - linters: [forbidigo]
         path: _test\.go
       # A method that only satisfies an interface needs no comment.
