@@ -77,7 +77,7 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		routes := l.routes(ctx, req.GetLookup().Span, req.GetLookup().Limit)
 		return &pb.Response{Result: &pb.Response_Lookup{Lookup: &pb.LookupResult{Routes: routes}}}, nil
 	case req.GetListRanges() != nil:
-		states := l.ranges(ctx, req.GetListRanges().Span, req.GetListRanges().Limit)
+		states := l.ranges(ctx, records, req.GetListRanges().Span, req.GetListRanges().Limit)
 		return &pb.Response{Result: &pb.Response_Ranges{Ranges: &pb.RangeList{Ranges: states}}}, nil
 	case req.GetGetStatus() != nil:
 		return &pb.Response{Result: &pb.Response_Status{Status: l.status(ctx)}}, nil

@@ -102,14 +102,18 @@ func TestSilentNodeIsReplacedOnlyAfterTheGracePeriod(t *testing.T) {
 	if err := r.join("d", 4); err != nil {
 		t.Fatal(err)
 	}
-	for ; time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+	for led := state(2, "", "", 1, 1, 1); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
 		r.report(report(2, true))
 		r.report(report(4, true))
-		for _, order := range r.report(report(1, true, state(2, "", "", 1, 1, 1))).Orders {
-			if order.Range == 2 && order.Add == 4 && order.Remove == 3 {
-				if waited := time.Since(began); waited < grace {
-					t.Fatalf("node 3 was replaced after %v", waited)
-				}
+		for _, order := range r.report(report(1, true, led)).Orders {
+			switch waited := time.Since(began); {
+			case order.Range != 2:
+			case waited < grace:
+				t.Fatalf("order %v after only %v", order, waited)
+			case order.Add == 4:
+				led = state(2, "", "", 2, 1, 1)
+				led.Route.Range.Members = append(led.Route.Range.Members, &pb.Member{Node: 4})
+			case order.Remove == 3 && led.Route.Range.Member(4) != nil:
 				return
 			}
 		}

@@ -41,7 +41,7 @@ func (l *leader) run() {
 	}
 	l.Logger.Info("leading the meta range", "term", l.term)
 	tasks.Go(func() {
-		l.nudge(l.ctx, records.Nodes, true)
+		l.nudge(l.ctx, records.Nodes, &pb.Control_Nudge{Wait: true})
 		l.mu.Lock()
 		l.warm = true
 		l.mu.Unlock()
@@ -108,7 +108,7 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 		if records, err := l.recent(); err == nil {
 			nodes, ranges, complete := l.layout(records)
 			if told := l.queue(records, l.planner.Plan(began, nodes, ranges)); len(told) > 0 {
-				tasks.Go(func() { l.nudge(l.ctx, told, false) })
+				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
 			}
 			worked = l.Runtime.Mono() - began
 			if complete {

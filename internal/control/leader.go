@@ -21,6 +21,8 @@ const (
 	roundTimeout = 2 * time.Second
 	// roundWidth is how many nodes are nudged at once.
 	roundWidth = 256
+	// freshListing is the most nodes that are asked for full reports just to list ranges.
+	freshListing = 32
 	// recheck is the pause of a request that waits for something rare and brief.
 	recheck = 20 * time.Millisecond
 )
@@ -192,21 +194,31 @@ func (l *leader) publish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.mu.Lock()
-	now := l.Runtime.Mono()
-	nodes := slices.DeleteFunc(slices.Clone(records.Nodes), func(n *pb.Node) bool { return l.warm && !l.picture.live(now, n) })
-	l.mu.Unlock()
-	l.nudge(ctx, nodes, true)
+	l.nudge(ctx, l.likelyLive(records), &pb.Control_Nudge{Wait: true})
 	return nil
 }
 
-// nudge makes nodes report now. One that misses it reports within a second anyway.
-func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, wait bool) {
-	l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: &pb.Control_Nudge{Wait: wait, Meta: l.route()}}})
+func (l *leader) likelyLive(records *meta.Snapshot) []*pb.Node {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.Runtime.Mono()
+	return slices.DeleteFunc(slices.Clone(records.Nodes), func(n *pb.Node) bool { return l.warm && !l.picture.live(now, n) })
 }
 
-// ranges lists part of the directory, waiting briefly for what is half reported.
-func (l *leader) ranges(ctx context.Context, span *pb.Span, limit uint32) (states []*pb.RangeState) {
+// nudge makes nodes report now. One that misses it reports within a second anyway.
+func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, how *pb.Control_Nudge) {
+	how.Meta = l.route()
+	l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: how}})
+}
+
+// ranges lists part of the directory, waiting briefly for what is half reported. The figures in a
+// small cluster's listing are fetched for it; in a large one's they are as old as the last full reports.
+func (l *leader) ranges(ctx context.Context, records *meta.Snapshot, span *pb.Span, limit uint32) (states []*pb.RangeState) {
+	if nodes := l.likelyLive(records); len(nodes) <= freshListing {
+		brief, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/4)
+		defer cancel()
+		l.nudge(brief, nodes, &pb.Control_Nudge{Wait: true, Full: true})
+	}
 	l.await(ctx, settleTime, func() (settled bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()

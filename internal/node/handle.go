@@ -25,6 +25,10 @@ const (
 func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	m, err := n.admit(req)
 	if err != nil {
+		if way := n.wayOn(req); way != nil {
+			done(&pb.Response{Id: req.Id, Result: &pb.Response_Lookup{Lookup: way}})
+			return
+		}
 		// No clock goes with a refusal: the sender may belong to another cluster.
 		done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})
 		return
@@ -74,6 +78,18 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
 	}
 	return m, check(req)
+}
+
+// wayOn lets a node that was decommissioned while it ran still name the nodes that remain, for it may
+// be the only one that a long-lived client knows.
+func (n *Node) wayOn(req *pb.Request) *pb.LookupResult {
+	m := n.member.Load()
+	if m == nil || m.store == nil || m.self().State != pb.Node_REMOVED ||
+		req.GetLookup() == nil || req.GetLookup().Span != nil || req.Cluster != m.cluster {
+		return nil
+	}
+	way, _ := m.lookup(n.ctx, req.GetLookup()) // it cannot fail without a span
+	return way
 }
 
 // serve gives a request a task, and nine tenths of its time, so that the reason for a failure still reaches the sender.

@@ -24,6 +24,9 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		if route := op.Nudge.GetMeta(); route != nil {
 			m.router.Directory().SetMeta(route)
 		}
+		if op.Nudge.GetFull() {
+			m.resend.Store(true)
+		}
 		if op.Nudge.GetWait() {
 			m.awaitReport(ctx)
 		} else {

@@ -158,6 +158,17 @@ func TestNowCoversEveryWrite(t *testing.T) {
 	})
 }
 
+func TestNowAfterEveryNodeRestarts(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{})
+		written := l.put(c, "k", "v")
+		l.stop(machines...)
+		l.start(machines...)
+		now, err := l.client(machines...).Now(ctx)
+		l.check(err == nil && now >= written, "now is %d (%v) after a write at %d", now, err, written)
+	})
+}
+
 func TestUsersReachEveryNodeAndItsDisk(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(4, client.Settings{})

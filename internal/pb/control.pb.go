@@ -925,6 +925,7 @@ type Control_Nudge struct {
 	// Answer only when that report's result is in force.
 	Wait          bool   `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
 	Meta          *Route `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	Full          bool   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +972,13 @@ func (x *Control_Nudge) GetMeta() *Route {
 		return x.Meta
 	}
 	return nil
+}
+
+func (x *Control_Nudge) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 // Meet swaps addresses, and spreads word of lost nodes, without the meta range.
@@ -1197,16 +1205,17 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xe5\x03\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xf9\x03\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
 	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
-	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1a>\n" +
+	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1aR\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
-	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x1ag\n" +
+	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x1ag\n" +
 	"\x04Meet\x12\"\n" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x18\n" +
