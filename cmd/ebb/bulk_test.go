@@ -1,40 +1,53 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/bulk"
 )
 
-// writeRows writes an export of n rows in scattered order, with 32-byte keys and 256-byte values.
+// generated is a snapshot of that many rows in scattered order, with 32-byte keys and 256-byte values.
 // A tenth of the keys and half of the values are binary.
+type generated int
+
+func (generated) At() client.Timestamp { return 1 }
+
+func (n generated) All() iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		random := rand.NewChaCha8([32]byte{})
+		for i := range int(n) {
+			key, value := fmt.Appendf(nil, "invoice/%02d/%021d", random.Uint64()%100, i), make([]byte, 256)
+			if i%10 == 0 {
+				key = append(key[:28], 0xff, byte(i>>16), byte(i>>8), byte(i))
+			}
+			_, _ = random.Read(value)
+			for j := 0; i%2 == 0 && j < len(value); j++ {
+				value[j] = ' ' + value[j]%95
+			}
+			if !yield(client.Row{Key: key, Value: value}, nil) {
+				return
+			}
+		}
+	}
+}
+
 func (s *shell) writeRows(name string, n int) {
 	s.t.Helper()
 	f, err := os.Create(filepath.Join(s.dir, name))
+	if err == nil {
+		err = errors.Join(bulk.Export(f, bulk.FormatOf(name), generated(n), new(atomic.Int64)), f.Sync(), f.Close())
+	}
 	if err != nil {
-		s.t.Fatal(err)
-	}
-	defer f.Close()
-	w := bulk.NewWriter(f, bulk.FormatOf(name), 1)
-	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 256)
-	for i := range n {
-		key := fmt.Appendf(nil, "invoice/%02d/%021d", random.Uint64()%100, i)
-		if i%10 == 0 {
-			key = append(key[:28], 0xff, byte(i>>16), byte(i>>8), byte(i))
-		}
-		_, _ = random.Read(value)
-		for j := 0; i%2 == 0 && j < len(value); j++ {
-			value[j] = ' ' + value[j]%95
-		}
-		_ = w.Write(key, value, 1)
-	}
-	if err := w.Finish(); err != nil {
 		s.t.Fatal(err)
 	}
 }

@@ -34,7 +34,7 @@ func FormatOf(name string) Format {
 // sealName is the JSON member, and the CSV column, that marks an export.
 const sealName = "ebb_export"
 
-const sealLayout = "end: %d rows; checksum %016x; as of %d"
+const sealLayout = "end: %d rows / checksum %016x / as of %d"
 
 // seal sums rows in a way that ignores their order, so that sorting an export, or joining two, keeps it valid.
 type seal struct{ rows, sum uint64 }
@@ -43,14 +43,25 @@ func (s *seal) add(key, value []byte) {
 	var d xxhash.Digest
 	d.ResetWithSeed(xxhash.Sum64(key))
 	_, _ = d.Write(value)
-	s.rows++
-	s.sum += d.Sum64()
+	s.merge(seal{1, d.Sum64()})
+}
+
+func (s *seal) merge(t seal) {
+	s.rows += t.rows
+	s.sum += t.sum
 }
 
 // audit compares the rows read with what the file's seals claim.
 type audit struct {
 	begun, ended  int
 	read, claimed seal
+}
+
+func (a *audit) merge(b audit) {
+	a.begun += b.begun
+	a.ended += b.ended
+	a.read.merge(b.read)
+	a.claimed.merge(b.claimed)
 }
 
 // end takes in the text of a seal.
@@ -61,8 +72,7 @@ func (a *audit) end(text string) error {
 		return fmt.Errorf("the export's end mark %.80q is damaged", text)
 	}
 	a.ended++
-	a.claimed.rows += s.rows
-	a.claimed.sum += s.sum
+	a.claimed.merge(s)
 	return nil
 }
 

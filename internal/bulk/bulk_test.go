@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
 	"pgregory.net/rapid"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/keys"
 )
 
@@ -26,14 +29,22 @@ var awkward = rapid.Custom(func(t *rapid.T) string {
 	return strings.Join(rapid.SliceOfN(piece, 0, 5).Draw(t, "pieces"), "")
 })
 
-// export returns the export of pairs, which alternate between key and value.
+// pairList is a snapshot of strings, which alternate between key and value.
+type pairList []string
+
+func (pairList) At() client.Timestamp { return 1799154060000000 }
+
+func (p pairList) All() iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		for pair := range slices.Chunk(p, 2) {
+			yield(client.Row{Key: []byte(pair[0]), Value: []byte(pair[1]), At: 1799154000000000}, nil)
+		}
+	}
+}
+
 func export(format Format, pairs ...string) string {
 	var out bytes.Buffer
-	w := NewWriter(&out, format, 1799154060000000)
-	for pair := range slices.Chunk(pairs, 2) {
-		_ = w.Write([]byte(pair[0]), []byte(pair[1]), 1799154000000000)
-	}
-	_ = w.Finish()
+	_ = Export(&out, format, pairList(pairs), new(atomic.Int64))
 	return out.String()
 }
 
@@ -71,6 +82,8 @@ func TestLargestRowSurvives(t *testing.T) {
 
 func TestNoCellIsAFormula(t *testing.T) {
 	formula := regexp.MustCompile(`^[\s"]*[-=+@]`)
+	defer func(n int) { chunkBytes = n }(chunkBytes)
+	chunkBytes = 100
 	pieces := []string{"", "a", "=", "+", "-", "@", "'", `"`, ",", ";", " ", "\t", "\r", "\n", "\xf8"}
 	for i, n := 0, len(pieces); i < n*n*n; i++ {
 		file := export(CSV, "k", pieces[i%n]+pieces[i/n%n]+pieces[i/n/n])
@@ -131,6 +144,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		{file: "\xff\xfek\x00e\x00y\x00\t\x00v\x00a\x00l\x00u\x00e\x00\n\x00a\x00\t\x00\xe9\x00", want: []string{"a", "é"}},
 		{file: "key,value\na,caf\xe9", opts: ReadOptions{Encoding: "windows-1252"}, want: []string{"a", "café"}},
 		{file: "key,value,,\n'a,\"x\ny\",,\n", want: []string{"'a", "x\ny"}},
+		{file: "key,value\na,\"\n\"\"\nb,2\n\"\nc,\"\"\n", want: []string{"a", "\n\"\nb,2\n", "c", ""}},
 		{file: "name,ID,email\nAda,7,a@b", opts: ReadOptions{KeyColumn: "id", ValueColumn: "email"}, want: []string{"7", "a@b"}},
 		{file: "\ufeff{\"value\": {\"n\": 1.50}, \"key\": 12345678901234567890}\r\n\r\n", want: []string{"12345678901234567890", `{"n": 1.50}`}},
 		{file: `{"key_base64":"/w==","value_base64":""}`, want: []string{"\xff", ""}},
@@ -144,20 +158,17 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 func TestBadRowsAreNamedByLine(t *testing.T) {
 	const good = `{"key":"a","value":"1"}` + "\n"
 	for file, want := range map[string]string{
-		"":                                    "no rows",
-		"a,1\nb,2":                            "line 1: expected a header",
-		"key, value\na, 1":                    "line 1: the header has a space",
-		"key,value,Value\na,1,2":              "line 1: two columns",
-		"title\nkey,value\na,\"1\n2\"\nb,1,5": "line 5: field 3 has no name",
-		"key,value\na":                        "line 2: the row has 1",
-		"key,value\n,1":                       "line 2: the key is empty",
-		"key,value\na,\"1\nb,2\n":             "line 2: extraneous or missing",
-		"key,value\na,caf\xe9":                "line 2: the text is not UTF-8",
-		"key,value\na,1\nkey,value":           "line 3: this repeats the header",
-		"key,value,value_base64\na,1,MQ==":    "line 2: both value and",
-		"key,value\na," + strings.Repeat("v", keys.MaxValue+1): "line 2: the value has",
-		"key,value\na," + strings.Repeat("v", maxLine+1<<20):   "line 2: the row is over",
-		good + strings.Repeat(" ", maxLine+1<<20):              "line 2: the row is over",
+		"":                                          "no rows",
+		"a,1\nb,2":                                  "line 1: expected a header",
+		"key, value\na, 1":                          "line 1: the header has a space",
+		"key,value,Value\na,1,2":                    "line 1: two columns",
+		"title\nkey,value\na,\"1\n2\"\nb,1,5":       "line 5: field 3 has no name",
+		"key,value\na":                              "line 2: the row has 1",
+		"key,value\n,1":                             "line 2: the key is empty",
+		"key,value\na,\"1\nb,2\n":                   "line 2: extraneous or missing",
+		"key,value\na,caf\xe9":                      "line 2: the text is not UTF-8",
+		"key,value\na,1\nkey,value":                 "line 3: this repeats the header",
+		"key,value,value_base64\na,1,MQ==":          "line 2: both value and",
 		"[" + good + "]":                            "line 1: this is an array",
 		good + "\n" + `{"key":"b"}`:                 `line 3: there is no "value"`,
 		good + `{"key":"b","value":null}`:           "line 2: \"value\" is null",
@@ -170,6 +181,27 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 	} {
 		_, err := read(file, ReadOptions{})
 		if _, ok := errors.AsType[*InputError](err); !ok || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.60q: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+func TestChunkBoundariesChangeNothing(t *testing.T) {
+	defer func(n int) { chunkBytes = n }(chunkBytes)
+	chunkBytes = 1
+	for _, test := range []func(*testing.T){TestAnyBytesSurvive, TestSeal, TestFilesAsPeopleSaveThem, TestBadRowsAreNamedByLine} {
+		test(t)
+	}
+}
+
+func TestHugeRowsAreRefused(t *testing.T) {
+	huge := strings.Repeat("v", 2*maxLine)
+	for file, want := range map[string]string{
+		"key,value\na," + huge[:keys.MaxValue+1]: "line 2: the value has",
+		"key,value\na,1\nb,\"\n" + huge:          "line 3: the row is over",
+		`{"key":"a","value":"1"}` + "\n" + huge:  "line 2: the row is over",
+	} {
+		if _, err := read(file, ReadOptions{}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.60q: got %v, want %q", file, err, want)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -21,11 +22,11 @@ import (
 const maxLine = 7 * keys.MaxValue
 
 var (
-	errLongLine = fmt.Errorf("the row is over %d MiB, and the limit for a value is %d MiB", maxLine>>20, keys.MaxValue>>20)
+	errLongLine = fmt.Errorf("the row is over %d MiB: it has a stray quote, or a value over the limit of %d MiB", maxLine>>20, keys.MaxValue>>20)
 	errNotUTF8  = errors.New("the text is not UTF-8; save it as UTF-8 or name its encoding, as in --encoding windows-1252")
 )
 
-// Row is a key and value from a file. It owns its bytes.
+// Row is a key and value from a file. Its bytes are never reused.
 type Row struct {
 	Key, Value []byte
 	Line       int
@@ -44,7 +45,7 @@ func (e *InputError) Error() string {
 	return fmt.Sprintf("line %d: %v", e.Line, e.Err)
 }
 
-// ReadOptions describe a file. The zero value reads anything that Writer writes.
+// ReadOptions describe a file. The zero value reads anything that Export writes.
 type ReadOptions struct {
 	Format    Format
 	Encoding  string // for a file without a byte order mark; empty for UTF-8
@@ -70,69 +71,96 @@ func Decode(r io.Reader, encoding string) (io.Reader, error) {
 	return transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(fallback)), nil
 }
 
-// parser is one format's reader. next returns io.EOF after the last row.
-type parser interface{ next() (Row, error) }
-
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
 func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
+	opts.KeyColumn, opts.ValueColumn = cmp.Or(opts.KeyColumn, "key"), cmp.Or(opts.ValueColumn, "value")
+	if opts.Note == nil {
+		opts.Note = func(string) {}
+	}
 	return func(yield func(Row, error) bool) {
-		var a audit
-		p, err := newParser(r, opts, &a)
-		for err == nil {
-			var row Row
-			if row, err = p.next(); err == nil {
-				err = check(row)
-			}
-			if err == nil {
-				a.read.add(row.Key, row.Value)
-				if !yield(row, nil) {
-					return
-				}
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			err = finish(&a, opts)
-		}
-		if err != nil {
+		if err := readAll(r, opts, func(row Row) bool { return yield(row, nil) }); err != nil {
 			yield(Row{}, err)
 		}
 	}
 }
 
-func newParser(r io.Reader, opts ReadOptions, a *audit) (parser, error) {
-	opts.KeyColumn, opts.ValueColumn = cmp.Or(opts.KeyColumn, "key"), cmp.Or(opts.ValueColumn, "value")
-	if opts.Note == nil {
-		opts.Note = func(string) {}
+func readAll(r io.Reader, opts ReadOptions, each func(Row) bool) error {
+	var total audit
+	parts, err := open(r, opts, &total)
+	if err != nil {
+		return err
 	}
+	var ignored []string
+	for c, err := range parts {
+		if err != nil {
+			return err
+		}
+		total.merge(c.audit)
+		for _, name := range c.ignored {
+			if addName(&ignored, name) {
+				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
+			}
+		}
+		for _, row := range c.rows {
+			if !each(row) {
+				return nil
+			}
+		}
+		if bad, ok := errors.AsType[*InputError](c.err); ok && errors.Is(bad.Err, errOpenObject) && total.begun > total.ended {
+			bad.Err = errors.New("the export is cut off in the middle of a row")
+		}
+		if c.err != nil {
+			return c.err
+		}
+	}
+	return finish(&total, opts)
+}
+
+// addName adds to a short list of distinct names, and reports whether it did.
+func addName(names *[]string, name string) bool {
+	if len(*names) == 10 || slices.Contains(*names, name) {
+		return false
+	}
+	*names = append(*names, name)
+	return true
+}
+
+// open finds a file's format, and reads its header if it has one.
+func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error], error) {
 	decoded, err := Decode(r, opts.Encoding)
 	if err != nil {
 		return nil, err
 	}
 	in := bufio.NewReaderSize(decoded, 64<<10)
 	head, err := in.Peek(in.Size())
-	if err != nil && (!errors.Is(err, io.EOF) || len(bytes.TrimSpace(head)) == 0) {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	first := bytes.TrimSpace(head)
-	if opts.Format == JSONLines || opts.Format == "" && len(first) > 0 && (first[0] == '{' || first[0] == '[') {
-		return newJSONParser(in, opts, a), nil
+	if opts.Format == JSONLines || len(first) == 0 || opts.Format == "" && (first[0] == '{' || first[0] == '[') {
+		return chunks(in, jsonSyntax{opts.KeyColumn, opts.ValueColumn}, 1), nil
 	}
-	return newCSVParser(in, head, opts, a)
+	s, headerLine, err := readHeader(in, head, opts)
+	if err != nil {
+		return nil, err
+	}
+	if s.seal >= 0 {
+		total.begun++
+	}
+	return chunks(in, s, headerLine+1), nil
 }
 
 func check(row Row) error {
-	var err error
 	switch {
 	case len(row.Key) == 0:
-		err = errors.New("the key is empty")
+		return errors.New("the key is empty")
 	case len(row.Key) > keys.MaxKey:
-		err = fmt.Errorf("the key has %d bytes, and the limit for a key is %d KiB", len(row.Key), keys.MaxKey>>10)
+		return fmt.Errorf("the key has %d bytes, and the limit for a key is %d KiB", len(row.Key), keys.MaxKey>>10)
 	case len(row.Value) > keys.MaxValue:
-		err = fmt.Errorf("the value has %d bytes, and the limit for a value is %d MiB", len(row.Value), keys.MaxValue>>20)
+		return fmt.Errorf("the value has %d bytes, and the limit for a value is %d MiB", len(row.Value), keys.MaxValue>>20)
 	default:
 		return nil
 	}
-	return &InputError{row.Line, err}
 }
 
 func finish(a *audit, opts ReadOptions) error {

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -11,67 +10,31 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// jsonParser uses jsontext because encoding/json would accept a repeated member, and would
-// replace bad UTF-8 and lone surrogates without a word.
-type jsonParser struct {
-	in      *bufio.Reader
-	text    []byte
-	line    int
-	buf     bytes.Buffer
-	dec     jsontext.Decoder
-	name    []byte
-	opts    ReadOptions
-	audit   *audit
-	ignored map[string]bool
-}
+var errOpenObject = errors.New("the line ends inside its object: the file is cut off, or not one object a line (jq -c makes it so)")
 
-func newJSONParser(in *bufio.Reader, opts ReadOptions, a *audit) *jsonParser {
-	return &jsonParser{in: in, opts: opts, audit: a, ignored: map[string]bool{"at": true, "as_of": true}}
-}
+// jsonSyntax names the members to read.
+type jsonSyntax struct{ key, value string }
 
-func (p *jsonParser) next() (Row, error) {
-	for {
-		line, err := p.readLine()
-		if err != nil {
-			return Row{}, err
+func (jsonSyntax) cut(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
+
+func (s jsonSyntax) parse(c *chunk, text []byte, line int) error {
+	p := jsonParser{jsonSyntax: s, chunk: c}
+	for object := range bytes.Lines(text) {
+		if object = bytes.TrimSpace(object); len(object) > 0 {
+			if err := p.parseLine(object, line); err != nil {
+				return &InputError{line, explainJSON(object, err)}
+			}
 		}
-		if line = bytes.TrimSpace(line); len(line) == 0 {
-			continue
-		}
-		row, isRow, err := p.parse(line)
-		if err != nil {
-			return Row{}, &InputError{p.line, p.explain(line, err)}
-		}
-		if isRow {
-			return row, nil
-		}
+		line++
 	}
+	return nil
 }
 
-// readLine does not use bufio.Scanner, which searches a long line from its start after every small read.
-func (p *jsonParser) readLine() ([]byte, error) {
-	p.line++
-	p.text = p.text[:0]
-	for len(p.text) <= maxLine {
-		part, err := p.in.ReadSlice('\n')
-		p.text = append(p.text, part...)
-		if errors.Is(err, io.EOF) && len(p.text) > 0 {
-			return p.text, nil
-		}
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			return p.text, err
-		}
-	}
-	return nil, &InputError{p.line, errLongLine}
-}
-
-func (p *jsonParser) explain(line []byte, err error) error {
+func explainJSON(line []byte, err error) error {
 	syntax, isSyntax := errors.AsType[*jsontext.SyntacticError](err)
 	switch {
-	case errors.Is(err, io.ErrUnexpectedEOF) && p.audit.begun > p.audit.ended:
-		return errors.New("the export is cut off in the middle of a row")
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("the line ends inside its object: the file is cut off, or not one object a line (jq -c makes it so)")
+		return errOpenObject
 	case !utf8.Valid(line):
 		return errNotUTF8
 	case isSyntax:
@@ -81,30 +44,39 @@ func (p *jsonParser) explain(line []byte, err error) error {
 	}
 }
 
-func (p *jsonParser) parse(line []byte) (row Row, isRow bool, err error) {
+// jsonParser uses jsontext because encoding/json would accept a repeated member, and would
+// replace bad UTF-8 and lone surrogates without a word.
+type jsonParser struct {
+	jsonSyntax
+	chunk *chunk
+	buf   bytes.Buffer
+	dec   jsontext.Decoder
+	name  []byte
+}
+
+func (p *jsonParser) parseLine(line []byte, number int) error {
 	if line[0] == '[' {
-		return row, false, errors.New("this is an array, not one object a line; convert it with jq -c '.[]'")
+		return errors.New("this is an array, not one object a line; convert it with jq -c '.[]'")
 	}
 	if line[0] != '{' {
-		return row, false, fmt.Errorf(`expected an object such as {%q:"k",%q:"v"}`, p.opts.KeyColumn, p.opts.ValueColumn)
+		return fmt.Errorf(`expected an object such as {%q:"k",%q:"v"}`, p.key, p.value)
 	}
-	var mark []byte
-	if row, mark, err = p.members(line); err != nil {
-		return row, false, err
-	}
+	row, mark, err := p.members(line)
 	switch {
+	case err != nil:
+		return err
 	case string(mark) == "begin":
-		p.audit.begun++
-		return row, false, nil
+		p.chunk.audit.begun++
+		return nil
 	case mark != nil:
-		return row, false, p.audit.end(string(mark))
+		return p.chunk.audit.end(string(mark))
 	case row.Key == nil:
-		return row, false, fmt.Errorf("there is no %q; name the member that holds it with --key-column", p.opts.KeyColumn)
+		return fmt.Errorf("there is no %q; name the member that holds it with --key-column", p.key)
 	case row.Value == nil:
-		return row, false, fmt.Errorf("there is no %q; name the member that holds it with --value-column", p.opts.ValueColumn)
+		return fmt.Errorf("there is no %q; name the member that holds it with --value-column", p.value)
 	}
-	row.Line = p.line
-	return row, true, nil
+	row.Line = number
+	return p.chunk.add(row)
 }
 
 func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
@@ -121,17 +93,15 @@ func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
 			break
 		}
 		switch name, binary := bytes.CutSuffix(p.name, []byte("_base64")); string(name) {
-		case p.opts.KeyColumn:
-			err = setField(&row.Key, p.opts.KeyColumn, raw, binary)
-		case p.opts.ValueColumn:
-			err = setField(&row.Value, p.opts.ValueColumn, raw, binary)
+		case p.key:
+			err = setField(&row.Key, p.key, raw, binary)
+		case p.value:
+			err = setField(&row.Value, p.value, raw, binary)
 		case sealName:
 			err = setField(&mark, sealName, raw, binary)
+		case "at", "as_of":
 		default:
-			if !p.ignored[string(p.name)] && len(p.ignored) < 10 {
-				p.ignored[string(p.name)] = true
-				p.opts.Note(fmt.Sprintf("leaving out the member %.80q", p.name))
-			}
+			addName(&p.chunk.ignored, string(p.name))
 		}
 	}
 	if err == nil {
@@ -150,6 +120,11 @@ func setField(field *[]byte, name string, raw jsontext.Value, binary bool) (err 
 		return fmt.Errorf("there is both %s and %s_base64", name, name)
 	case kind == 'n':
 		return fmt.Errorf(`%q is null; write "" for an empty value, or leave the row out`, name)
+	case kind == '"' && bytes.IndexByte(raw, '\\') < 0:
+		*field = raw[1 : len(raw)-1]
+		if !binary {
+			*field = bytes.Clone(*field)
+		}
 	case kind == '"':
 		*field, _ = jsontext.AppendUnquote(make([]byte, 0, len(raw)), raw) // ReadValue has checked it
 	case binary:

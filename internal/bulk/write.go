@@ -1,71 +1,99 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/base64"
 	"encoding/csv"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
+	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/inorder"
 	"github.com/ebbkv/ebb/internal/text"
 )
 
 // AppendJSON appends a row as an object without its closing brace, so that the caller can add members.
-func AppendJSON(dst, key, value []byte, at int64) []byte {
-	dst = text.AppendJSONField(append(dst, '{'), "key", key)
-	dst = text.AppendJSONField(append(dst, ','), "value", value)
-	return append(strconv.AppendInt(append(dst, `,"at":"`...), at, 10), '"')
+func AppendJSON(dst []byte, row client.Row) []byte {
+	dst = text.AppendJSONField(append(dst, '{'), "key", row.Key)
+	dst = text.AppendJSONField(append(dst, ','), "value", row.Value)
+	return append(strconv.AppendInt(append(dst, `,"at":"`...), int64(row.At), 10), '"')
 }
 
-// Writer writes an export. Until Finish has returned nil, the output does not pass for a whole one.
-type Writer struct {
-	out  *bufio.Writer // keeps its first error, so only the last write of a step is checked
-	csv  *csv.Writer   // nil for JSON Lines
-	at   int64
-	seal seal
-	line []byte
+// Snapshot is rows as of one timestamp, which is known once they have begun or ended.
+type Snapshot interface {
+	All() iter.Seq2[client.Row, error]
+	At() client.Timestamp
 }
 
-// NewWriter starts the export of a snapshot as of at.
-func NewWriter(w io.Writer, format Format, at int64) *Writer {
-	e := &Writer{out: bufio.NewWriterSize(w, 256<<10), at: at}
+// RowSize is about how much memory a row takes.
+func RowSize(row client.Row) int { return len(row.Key) + len(row.Value) + rowOverhead }
+
+// Export writes a snapshot, adding to count as it goes. If it fails, the output has no seal.
+func Export(w io.Writer, format Format, snapshot Snapshot, count *atomic.Int64) error {
+	var total seal
+	begun := false
+	write := func(text []byte) error {
+		if !begun {
+			text, begun = append(exportHeader(format, snapshot.At()), text...), true
+		}
+		_, err := w.Write(text)
+		return err
+	}
+	batches := inorder.Batches(snapshot.All(), chunkBytes, RowSize)
+	for part, err := range inorder.Map(batches, func(rows []client.Row) encoded { return encode(format, rows) }) {
+		if err == nil {
+			err = write(part.text)
+		}
+		if err != nil {
+			return err
+		}
+		total.merge(part.seal)
+		count.Add(int64(part.seal.rows))
+	}
+	mark := fmt.Sprintf(sealLayout, total.rows, total.sum, int64(snapshot.At()))
 	if format == CSV {
-		_, _ = e.out.WriteString("\ufeff") // without it, Excel does not read UTF-8
-		e.csv = csv.NewWriter(e.out)
-		_ = e.csv.Write([]string{"key", "value", "key_base64", "value_base64", "at", sealName})
-	} else {
-		_, _ = fmt.Fprintf(e.out, `{"%s":"begin","as_of":"%d"}`+"\n", sealName, at)
+		return write(fmt.Appendf(nil, ",,,,,%s\n", mark))
+	}
+	return write(fmt.Appendf(nil, `{"%s":"%s"}`+"\n", sealName, mark))
+}
+
+func exportHeader(format Format, at client.Timestamp) []byte {
+	if format == CSV { // without the byte order mark, Excel does not read UTF-8
+		return []byte("\ufeffkey,value,key_base64,value_base64,at," + sealName + "\n")
+	}
+	return fmt.Appendf(nil, `{"%s":"begin","as_of":"%s"}`+"\n", sealName, at)
+}
+
+type encoded struct {
+	text []byte
+	seal seal
+}
+
+func encode(format Format, rows []client.Row) (e encoded) {
+	e.text = make([]byte, 0, chunkBytes*3/2)
+	for _, row := range rows {
+		e.seal.add(row.Key, row.Value)
+		if format != CSV {
+			e.text = append(AppendJSON(e.text, row), "}\n"...)
+		}
+	}
+	if format == CSV {
+		buf := bytes.NewBuffer(e.text)
+		w := csv.NewWriter(buf) // it cannot fail on a buffer
+		for _, row := range rows {
+			keyText, keyBinary := cells(row.Key)
+			valueText, valueBinary := cells(row.Value)
+			_ = w.Write([]string{keyText, valueText, keyBinary, valueBinary, row.At.String(), ""})
+		}
+		w.Flush()
+		e.text = buf.Bytes()
 	}
 	return e
-}
-
-// Write adds a row, whose version was written at the given timestamp.
-func (e *Writer) Write(key, value []byte, at int64) error {
-	e.seal.add(key, value)
-	if e.csv != nil {
-		keyText, keyBinary := cells(key)
-		valueText, valueBinary := cells(value)
-		return e.csv.Write([]string{keyText, valueText, keyBinary, valueBinary, strconv.FormatInt(at, 10), ""})
-	}
-	e.line = append(AppendJSON(e.line[:0], key, value, at), "}\n"...)
-	_, err := e.out.Write(e.line)
-	return err
-}
-
-// Finish seals the export and flushes it.
-func (e *Writer) Finish() error {
-	mark := fmt.Sprintf(sealLayout, e.seal.rows, e.seal.sum, e.at)
-	if e.csv != nil {
-		_ = e.csv.Write([]string{"", "", "", "", "", mark})
-		e.csv.Flush()
-	} else {
-		_, _ = fmt.Fprintf(e.out, `{"%s":"%s"}`+"\n", sealName, mark)
-	}
-	return e.out.Flush()
 }
 
 // textMark makes a spreadsheet show a cell as text. Reading an export removes one from the start of a cell.

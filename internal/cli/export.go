@@ -88,7 +88,7 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 		if !isTerminal(w) {
 			defer a.startProgress(func(elapsed time.Duration) string { return "Exported " + showRate(count.Load(), elapsed) }).stop()
 		}
-		return writeExport(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), rows, &count)
+		return bulk.Export(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), rows, &count)
 	}
 	start := time.Now()
 	if f.output == "-" {
@@ -108,26 +108,6 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 
 func showRate(rows int64, elapsed time.Duration) string {
 	return fmt.Sprintf("%s, %s a second", text.Count(rows, "row"), text.Number(int64(float64(rows)/elapsed.Seconds())))
-}
-
-func writeExport(w io.Writer, format bulk.Format, rows *client.Listing[client.Row], count *atomic.Int64) error {
-	var out *bulk.Writer // the timestamp is known only once the scan has begun
-	for row, err := range rows.All() {
-		if err != nil {
-			return err
-		}
-		if out == nil {
-			out = bulk.NewWriter(w, format, int64(rows.At()))
-		}
-		if err := out.Write(row.Key, row.Value, int64(row.At)); err != nil {
-			return err
-		}
-		count.Add(1)
-	}
-	if out == nil {
-		out = bulk.NewWriter(w, format, int64(rows.At()))
-	}
-	return out.Finish()
 }
 
 // writeWhole replaces a file only once write has succeeded and its bytes are on disk.

@@ -50,8 +50,8 @@ earliest readable time. Deletions and rewinds are versions too.
 func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOptions) error {
 	versions := a.client.History(ctx, key, opts)
 	var oldest client.Timestamp
-	n, err := list(a, versions.All(), func(dst []byte, v client.Version) []byte {
-		oldest = v.At
+	size := func(v client.Version) int { oldest = v.At; return versionSize(v) } // called in order
+	n, err := list(a, versions.All(), size, func(dst []byte, v client.Version) []byte {
 		if a.json {
 			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/inorder"
 	"github.com/ebbkv/ebb/internal/text"
 )
 
@@ -16,23 +17,37 @@ import (
 
 const discardedPrefix = "\tdiscarded\t"
 
-// list prints each item on a line, and returns how many there were.
-func list[T any](a *app, items iter.Seq2[T, error], appendItem func([]byte, T) []byte) (n int, err error) {
-	var line []byte
-	for item, err := range items {
-		if err != nil && n > 0 {
+// list prints each item on a line, and returns how many there were. It calls appendItem from several goroutines.
+func list[T any](a *app, items iter.Seq2[T, error], size func(T) int, appendItem func([]byte, T) []byte) (n int, err error) {
+	const batchBytes = 256 << 10
+	batches := inorder.Batches(items, batchBytes, func(item T) int { n++; return size(item) })
+	for lines, err := range inorder.Map(batches, func(batch []T) []byte {
+		lines := make([]byte, 0, batchBytes*3/2)
+		for _, item := range batch {
+			lines = append(appendItem(lines, item), '\n')
+		}
+		return lines
+	}) {
+		if err == nil {
+			_, err = a.stdout.Write(lines)
+		} else if n > 0 {
 			err = fmt.Errorf("the output is incomplete, and stops after %s: %w", text.Count(n, "item"), err)
 		}
 		if err != nil {
 			return n, err
 		}
-		line = append(appendItem(line[:0], item), '\n')
-		if _, err := a.stdout.Write(line); err != nil {
-			return n, err
-		}
-		n++
 	}
 	return n, nil
+}
+
+func versionSize(v client.Version) int { return len(v.Value) + 64 }
+
+func changeSize(c client.Change) int {
+	n := len(c.Key) + versionSize(c.Before) + versionSize(c.After)
+	for _, v := range c.Discarded {
+		n += versionSize(v)
+	}
+	return n
 }
 
 // appendKey appends a first column, which readKeys must not take for JSON.
@@ -45,7 +60,7 @@ func appendKey(dst, key []byte) []byte {
 
 func (a *app) appendRow(dst []byte, row client.Row) []byte {
 	if a.json {
-		return append(appendTagJSON(bulk.AppendJSON(dst, row.Key, row.Value, int64(row.At)), row.Tag), '}')
+		return append(appendTagJSON(bulk.AppendJSON(dst, row), row.Tag), '}')
 	}
 	return text.AppendValue(append(appendKey(dst, row.Key), '\t'), row.Value)
 }
@@ -138,9 +153,9 @@ func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
 
 func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeStyle) (int, error) {
 	if a.json {
-		return list(a, changes, style.appendJSON)
+		return list(a, changes, changeSize, style.appendJSON)
 	}
-	return list(a, changes, func(dst []byte, c client.Change) []byte {
+	return list(a, changes, changeSize, func(dst []byte, c client.Change) []byte {
 		dst = append(append(appendKey(dst, c.Key), '\t'), style.kind(c)...)
 		dst = appendVersionValue(append(dst, '\t'), c.Before)
 		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)

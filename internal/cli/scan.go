@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/bulk"
 	"github.com/ebbkv/ebb/internal/text"
 )
 
@@ -65,7 +66,7 @@ func (a *app) scan(ctx context.Context, f *scanFlags) error {
 		appendRow = a.appendRowKey
 	}
 	rows := a.client.Scan(ctx, spans, client.ScanOptions{At: at, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
-	n, err := list(a, rows.All(), appendRow)
+	n, err := list(a, rows.All(), bulk.RowSize, appendRow)
 	if err == nil {
 		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), why)
 	}
