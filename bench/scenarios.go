@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -110,7 +111,8 @@ func (t *trial) etcdClient(ctx context.Context) error {
 	defer store.close()
 	c := &traffic.Client{Store: store, Data: t.data, Record: t.checked.Record}
 	if err := c.Get(ctx, 0); status.Code(err) == codes.Unimplemented {
-		return nil // a build from before it spoke the protocol
+		log.Print("  this build does not speak etcd's protocol")
+		return nil
 	}
 	peak, err := t.climb(ctx, "etcd-client", c, traffic.Plain)
 	return t.reportPeak(what, peak, err)

@@ -13,7 +13,7 @@ const (
 	plotWidth, plotHeight = 900, 500
 	plotLeft, plotRight   = 80, 880
 	panelHeight           = 160
-	upperTop, lowerTop    = 95, 295
+	upperTop, lowerTop    = 100, 300
 	plotBottom            = lowerTop + panelHeight
 )
 

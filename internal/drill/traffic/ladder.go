@@ -39,27 +39,35 @@ func (s Step) Good() bool {
 	return s.Failed == 0 && s.Served >= 0.95*s.Offered && s.P99 <= float64(LatencyLimit.Milliseconds())
 }
 
+// swamped reports whether a step was far from good: not just its tail, but half of its requests were late.
+func (s Step) swamped() bool { return s.Failed > 0 || s.P50 > float64(LatencyLimit.Milliseconds()) }
+
 // Climb searches for the highest rate that is Good. From the first rate it goes up, or down, by
-// half at a time until it has one good rate and one bad, then narrows the gap to under 6%.
-// It returns every step tried, and the best good one (zero if there is none).
+// half at a time until it has one good rate and one bad, then narrows the gap to under 6%. On the way
+// up it looks one step past a bad rate, so that a single hiccup far below the peak does not end the
+// search. No rate is tried twice. It returns every step, and the best good one (zero if there is none).
 func Climb(first float64, try func(rate float64) (Step, error)) (steps []Step, peak Step, err error) {
 	const factor, precision, lowest = 1.5, 1.06, 100
-	bad := math.Inf(1)
+	bad, rising := math.Inf(1), true // bad is the lowest bad rate above the peak
 	for rate := first; rate >= min(first, lowest) && bad > peak.Offered*precision; {
 		step, err := try(rate)
 		if err != nil {
 			return steps, peak, err
 		}
-		if steps = append(steps, step); step.Good() {
+		switch steps = append(steps, step); {
+		case !step.Good():
+			rising = rising && rate < bad && !step.swamped()
+			bad = min(bad, rate)
+		case rising:
+			peak, bad = step, math.Inf(1)
+		default:
 			peak = step
-		} else {
-			bad = rate
 		}
 		switch {
-		case math.IsInf(bad, 1):
+		case rising:
 			rate = math.Ceil(rate * factor)
 		case peak.Offered == 0:
-			rate = math.Floor(rate / factor)
+			rate = math.Floor(bad / factor)
 		default:
 			rate = math.Sqrt(peak.Offered * bad)
 		}

@@ -189,12 +189,12 @@ func TestMixesHaveTheirSharesAndSkew(t *testing.T) {
 func TestClimbFindsThePeakFromEitherSide(t *testing.T) {
 	for _, limit := range []float64{0, 700, 5000, 123_456} {
 		steps, peak, err := Climb(5000, func(rate float64) (Step, error) {
-			if rate > limit {
+			if hiccup := rate == 7500; rate > limit || hiccup {
 				return Step{Offered: rate, Served: rate, P99: 21}, nil
 			}
 			return Step{Offered: rate, Served: rate, P99: 20}, nil
 		})
-		if err != nil || peak.Offered > limit || peak.Offered < limit/1.06 || len(steps) > 13 || limit > 0 && !slices.Contains(steps, peak) {
+		if err != nil || peak.Offered > limit || peak.Offered < limit/1.06 || len(steps) > 14 || limit > 0 && !slices.Contains(steps, peak) {
 			t.Errorf("limit %v: peak %v after %d steps (%v)", limit, peak.Offered, len(steps), err)
 		}
 	}
