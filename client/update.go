@@ -80,9 +80,13 @@ func (u *update) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An attempt that failed with nothing changed has yielded to a claim, on a key that it cannot tell.
+	same := func(a, b *pb.Version) bool { return a.GetAt() == b.GetAt() }
+	yielded := u.seen != nil && slices.EqualFunc(u.seen, read.Versions, same)
 	var hot [][]byte
 	for i, key := range u.keys {
-		if u.seen != nil && u.seen[i].GetAt() != read.Versions[i].GetAt() {
+		u.hot[i] = u.hot[i] || yielded
+		if u.seen != nil && !same(u.seen[i], read.Versions[i]) {
 			u.hot[i] = true
 			u.c.contended.add(key, read.At)
 		}
@@ -117,7 +121,7 @@ func (u *update) txn(writes []Write) (*pb.Txn, error) {
 		}
 	}
 	wire, err := t.wire()
-	wire.Claim = u.claim.GetOwner()
+	wire.Claim, wire.Yields = u.claim.GetOwner(), true
 	// The range of the first write commits in one log entry, and every other range takes two.
 	// So the key that others are waiting for goes first.
 	if hot := slices.Index(u.hot, true); hot >= 0 {

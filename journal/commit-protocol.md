@@ -26,6 +26,10 @@ The cost is that a fence needs the meta range to end.
 
 **Hot keys.** Optimistic retries on one account starve the unlucky. After a conflict the client *claims* the next turn at
 the key. Claims live in the leader's memory and give only order; the conditions still give safety.
+At first every writer waited for a claim. On a busy machine the drill's transfers then collapsed, with 686 timeouts at only 100
+transfers a second: a transfer that had locked one account waited for a claim on the other, whose owner waited for that lock,
+and each such circle cost 50 to 100 ms. Now nothing that holds a lock waits for a claim. An update that meets another's claim
+fails at once and joins the queue.
 
 **Readers and the client's clock.** A current read answers at or above the highest timestamp that the client has seen. I
 first made it wait for the range's safe time to get there, then saw that on a busy range this queues nearly every reader

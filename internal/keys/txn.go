@@ -65,7 +65,7 @@ func OfTxn(t *pb.Txn) []*pb.Span {
 func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	part := &pb.Txn{
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent,
-		Tag: t.Tag, Claim: t.Claim,
+		Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
 		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
 	}
 	for _, c := range t.Conditions {

@@ -91,7 +91,9 @@ type Lock struct {
 	Txn    *Txn   `protobuf:"bytes,6,opt,name=txn,proto3" json:"txn,omitempty"`
 	Anchor []byte `protobuf:"bytes,7,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// Set instead of txn for a rewind.
-	Fence         *Fence `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *Fence `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The conditions in this range did not hold, so txn has no then-branch.
+	Failed        bool `protobuf:"varint,9,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *Lock) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Lock) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
 }
 
 // Fence is a prepared rewind. Its decision is the job's record in the meta range.
@@ -1124,7 +1133,7 @@ const file_commit_proto_rawDesc = "" +
 	"data.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xea\x01\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\x82\x02\n" +
 	"\x04Lock\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x1a\n" +
@@ -1133,7 +1142,8 @@ const file_commit_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
 	"\x03txn\x18\x06 \x01(\v2\v.ebb.v1.TxnR\x03txn\x12\x16\n" +
 	"\x06anchor\x18\a \x01(\fR\x06anchor\x12#\n" +
-	"\x05fence\x18\b \x01(\v2\r.ebb.v1.FenceR\x05fence\"^\n" +
+	"\x05fence\x18\b \x01(\v2\r.ebb.v1.FenceR\x05fence\x12\x16\n" +
+	"\x06failed\x18\t \x01(\bR\x06failed\"^\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +

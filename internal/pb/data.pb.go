@@ -1021,9 +1021,12 @@ type Txn struct {
 	Then      []*Write `protobuf:"bytes,7,rep,name=then,proto3" json:"then,omitempty"`
 	Otherwise []*Write `protobuf:"bytes,8,rep,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// Spans that the sender will read as of TxnResult.read_at. They are serialized with the transaction.
-	Reads         []*Span `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
-	Tag           string  `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
-	Claim         uint64  `protobuf:"fixed64,11,opt,name=claim,proto3" json:"claim,omitempty"`
+	Reads []*Span `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
+	Tag   string  `protobuf:"bytes,10,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The owner of the claims that the transaction uses up.
+	Claim uint64 `protobuf:"fixed64,11,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The sender can claim a turn, so if another has one at any of the keys, the conditions fail.
+	Yields        bool `protobuf:"varint,12,opt,name=yields,proto3" json:"yields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1136,13 @@ func (x *Txn) GetClaim() uint64 {
 		return x.Claim
 	}
 	return 0
+}
+
+func (x *Txn) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
 }
 
 type TxnResult struct {
@@ -2212,7 +2222,7 @@ const file_data_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
-	"\vDELETE_SPAN\x10\x02\"\xcc\x02\n" +
+	"\vDELETE_SPAN\x10\x02\"\xe4\x02\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2227,7 +2237,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05reads\x18\t \x03(\v2\f.ebb.v1.SpanR\x05reads\x12\x10\n" +
 	"\x03tag\x18\n" +
 	" \x01(\tR\x03tag\x12\x14\n" +
-	"\x05claim\x18\v \x01(\x06R\x05claim\"R\n" +
+	"\x05claim\x18\v \x01(\x06R\x05claim\x12\x16\n" +
+	"\x06yields\x18\f \x01(\bR\x06yields\"R\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +

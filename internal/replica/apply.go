@@ -10,9 +10,6 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-// versionOverhead is roughly what a version costs beyond its key and value.
-const versionOverhead = 24
-
 // Apply takes a committed entry. Every replica must reach the same state from it.
 func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChange) {
 	r := o.Replica
@@ -71,13 +68,12 @@ func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) 
 	space := Space(r.desc.Id)
 	for _, w := range writes {
 		exists := w.Kind == pb.Write_PUT
-		r.env.Batch.Write(space, w.Key, at, mvcc.Stored{
-			Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share,
-		})
+		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share}
+		r.env.Batch.Write(space, w.Key, at, stored)
 		if r.lead != nil {
 			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, at, exists, tag, w.Value)
 		}
-		r.applied.Bytes += uint64(len(w.Key) + len(w.Value) + versionOverhead)
+		r.applied.Bytes += mvcc.Size(w.Key, stored)
 	}
 	r.noteWrite(at)
 }

@@ -18,7 +18,8 @@ type access struct {
 	reads bool
 	// holds: readers that are choosing a timestamp.
 	holds bool
-	// claims: other owners' claims. owner is the request's own.
+	// claims: claims other than owner's, and those who wait for them. A claimant may be waiting for
+	// a lock, so a request that holds locks never waits for claims.
 	claims bool
 	owner  uint64
 	// holding says that the request's attempt may have locks in other ranges.
@@ -29,6 +30,7 @@ type access struct {
 type obstacle struct {
 	why   string
 	older bool
+	claim bool
 }
 
 func (o *obstacle) add(why string, age int64, q *Request) {
@@ -44,7 +46,7 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 	if a.holding && o.older && r.now()-q.arrived >= grace {
 		return false, q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d is waiting for %s", r.desc.Id, o.why))
 	}
-	q.queued = true
+	q.queued, q.behindClaim = true, o.claim
 	return false, q.wait(o.why)
 }
 
@@ -52,6 +54,9 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	// Only a request that may have to give way needs to know more than the first thing in its way.
 	settled := func() bool { return o.why != "" && (o.older || !a.holding) }
 
+	if a.claims && r.claimedByOther(q, a.owner) {
+		return obstacle{why: "another client's turn at the key", claim: true}
+	}
 	for _, l := range r.locks {
 		if keys.Meet(l.Spans, q.keys()) {
 			if o.add(describe(l.Lock), l.Age, q); settled() {
@@ -68,30 +73,26 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 			}
 		}
 	}
-	claimed := false
 	for _, h := range r.lead.holds {
-		if r.now() >= h.expires || !keys.Meet(h.spans, q.keys()) {
-			continue
-		}
-		switch {
-		case h.owner == 0 && a.holds:
+		if a.holds && h.owner == 0 && r.now() < h.expires && keys.Meet(h.spans, q.keys()) {
 			o.add("a read across ranges", h.age, q)
-		case h.owner != 0 && h.owner == a.owner:
-			claimed = true
-		case h.owner != 0 && a.claims:
-			o.add("another client's turn at the key", h.age, q)
 		}
 	}
 	for _, w := range r.waiters {
 		if w.age > q.age || settled() {
 			break
 		}
-		// Those who wait for a claim must not keep its owner from using it.
-		if w.queued && (!claimed || w.isFence()) && keys.Meet(w.keys(), q.keys()) {
+		if w.queued && (a.claims || !w.behindClaim && w.GetGet().GetClaim() == nil) && keys.Meet(w.keys(), q.keys()) {
 			o.add("older requests for the same keys", w.age, q)
+			o.claim = w.behindClaim
 		}
 	}
 	return o
+}
+
+// writeAccess returns what a transaction's part must wait for.
+func writeAccess(t *pb.Txn, reads, holding bool) access {
+	return access{reads: reads, holds: true, claims: !holding && !t.GetYields() && t != nil, holding: holding}
 }
 
 // changes reports whether a command in flight writes or locks any of a request's keys, or leaves a receipt there.

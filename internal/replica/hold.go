@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -54,6 +55,19 @@ func (r *Replica) claim(q *Request, c *pb.Claim) {
 	if c.Owner != 0 {
 		r.addHold(hold{owner: c.Owner, spans: q.keys(), age: c.Age, expires: r.now() + claimLife})
 	}
+}
+
+func (r *Replica) claimedByOther(q *Request, owner uint64) bool {
+	return slices.ContainsFunc(r.lead.holds, func(h hold) bool {
+		return h.owner != 0 && h.owner != owner && r.now() < h.expires && keys.Meet(h.spans, q.keys())
+	})
+}
+
+// takeTurn uses up a transaction's claims, and reports whether it may go on or must yield to another's.
+func (r *Replica) takeTurn(q *Request, t *pb.Txn) bool {
+	ok := !t.GetYields() || !r.claimedByOther(q, t.Claim)
+	r.unclaim(t.GetClaim())
+	return ok
 }
 
 func (r *Replica) unclaim(owner uint64) {

@@ -12,31 +12,27 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	existing := r.lock(asked.Id)
-	if existing == nil {
-		a := access{reads: true, holds: true, claims: asked.Fence == nil, owner: asked.Txn.GetClaim(), holding: p.Holding}
-		if ok, answered := r.admit(q, a); !ok {
-			return answered
-		}
-		r.unclaim(a.owner)
+	if l := r.lock(asked.Id); l != nil {
+		return q.reply(prepareResponse(l.Stamp, !l.Failed))
+	}
+	if ok, answered := r.admit(q, writeAccess(asked.Txn, true, p.Holding)); !ok {
+		return answered
 	}
 
 	e := evaluator{r: r}
 	defer e.close()
 	succeeded, err := e.holds(asked.Txn.GetConditions())
-	switch {
-	case err != nil:
+	if err != nil {
 		return q.fail(err)
-	case existing != nil:
-		return q.reply(prepareResponse(existing.Stamp, succeeded))
-	case !succeeded && p.FailFast:
+	}
+	if succeeded = r.takeTurn(q, asked.Txn) && succeeded; !succeeded && p.FailFast {
 		if at, ok := r.readTime(q, safe); ok {
 			return q.reply(prepareResponse(at, false))
 		}
 		return q.wait("earlier writes to replicate")
 	}
 
-	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence}
+	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
 	if l.Fence != nil {
 		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
 	} else if err = r.checkRoom(); err == nil {

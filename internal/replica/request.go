@@ -30,6 +30,7 @@ type Request struct {
 	why string
 	// queued makes conflicting younger requests wait behind this one.
 	queued       bool
+	behindClaim  bool
 	awaitsLeader bool
 }
 
@@ -168,7 +169,7 @@ func (r *Replica) retryWaiters() {
 
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
-	q.queued, q.awaitsLeader = false, false
+	q.queued, q.behindClaim, q.awaitsLeader = false, false, false
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}

@@ -66,7 +66,7 @@ func (r *Replica) divide(right *state) {
 	for _, l := range slices.Clone(r.locks) {
 		r.dropLock(b, l)
 		for _, half := range halves {
-			part := &pb.Lock{Id: l.Id, Stamp: l.Stamp, Deadline: l.Deadline, Age: l.Age, Anchor: l.Anchor, Fence: l.Fence}
+			part := &pb.Lock{Id: l.Id, Stamp: l.Stamp, Deadline: l.Deadline, Age: l.Age, Anchor: l.Anchor, Fence: l.Fence, Failed: l.Failed}
 			if l.Txn != nil {
 				part.Txn = keys.ClipTxn(l.Txn, half.desc.Span)
 			}

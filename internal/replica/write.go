@@ -28,11 +28,10 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	}
 	// A commit without writes in this range is reported as a read, so it must not overtake any.
 	reads := t.Attempt > 0 || !isBlind(t) || !c.PreparedSucceeded
-	a := access{reads: reads, holds: true, claims: true, owner: t.Claim, holding: c.Id != nil}
-	if ok, answered := r.admit(q, a); !ok {
+	if ok, answered := r.admit(q, writeAccess(t, reads, c.Id != nil)); !ok {
 		return answered
 	}
-	r.unclaim(t.Claim)
+	turn := r.takeTurn(q, t)
 
 	e := evaluator{r: r}
 	defer e.close()
@@ -47,7 +46,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	if err != nil {
 		return q.fail(err)
 	}
-	succeeded = succeeded && c.PreparedSucceeded
+	succeeded = succeeded && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		at, ok := r.readTime(q, safe)

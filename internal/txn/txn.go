@@ -97,15 +97,17 @@ type attempt struct {
 
 func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error) {
 	t, d := a.txn, a.decision
-	// With nothing to read or write on failure, one false condition is the whole answer. A retry must
-	// still ask the anchor, since its own earlier try may be what made the condition false.
-	failFast := len(t.Otherwise) == 0 && len(t.Reads) == 0
 	d.Outcome = &pb.Outcome{} // only this attempt's Commit can make it anything else
-	failed, err := a.prepare(ctx, failFast && t.Attempt == 0)
+	// With nothing to read or write on failure, one false condition is the whole answer.
+	failFast := len(t.Otherwise) == 0 && len(t.Reads) == 0
+	// A retry must still ask the anchor, since its own earlier try may be what made the condition
+	// false. So must a claimant, to give its turn back.
+	early := failFast && t.Attempt == 0 && t.Claim == 0
+	failed, err := a.prepare(ctx, early)
 	if err != nil {
 		return nil, err
 	}
-	if failed != nil && failFast && t.Attempt == 0 {
+	if failed != nil && early {
 		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp}, nil
 	}
 
