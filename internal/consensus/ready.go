@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -13,6 +14,9 @@ import (
 
 // ownHeartbeat marks a heartbeat that the follower made up to move its commit index.
 var ownHeartbeat = []byte("commit")
+
+// nobody is the sender of such a heartbeat when there is no leader. No member is on node 0.
+const nobody = 1 << 32
 
 // Advance does one round of Raft's work: it appends to the log, sends, and applies. It reports
 // whether there may be more.
@@ -113,13 +117,17 @@ func (g *Group) Committed(index, term uint64) {
 // Raft must have no Ready pending, so that its log and g.log agree.
 func (g *Group) catchUp() bool {
 	c := g.committed
-	if c.index <= g.applied || g.state != raft.StateFollower || g.lead == 0 || !g.has(c) {
+	if c.index <= g.applied || g.state == raft.StateLeader || !g.has(c) {
 		return false
 	}
 	g.committed = position{}
 	g.step(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(g.lead), Term: new(g.term), Commit: &c.index, Context: ownHeartbeat,
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(cmp.Or(g.lead, nobody)), Term: new(g.term), Commit: &c.index, Context: ownHeartbeat,
 	})
+	if g.lead == 0 {
+		_ = g.raw.ForgetLeader() // a follower never refuses
+		g.observe()
+	}
 	return true
 }
 

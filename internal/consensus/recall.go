@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -61,23 +62,33 @@ func Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied u
 
 // unapplied returns the descriptors of the membership changes in a log after applied.
 func unapplied(log *raftlog.Group, applied uint64) (descriptors []*pb.Range) {
-	first, _ := log.FirstIndex()
-	first = max(first, applied+1)
-	last, _ := log.LastIndex()
-	if first > last {
-		return nil
-	}
-	entries, err := log.Entries(first, last+1, math.MaxUint64)
-	if err != nil {
-		panic("consensus: reading unapplied entries: " + err.Error())
-	}
-	for _, e := range entries {
-		var commands pb.Commands
-		if change := changeIn(e); change != nil && commands.UnmarshalVT(change.Context) == nil {
-			descriptors = append(descriptors, commands.Commands[0].Range)
-		}
+	for _, desc := range changes(log, applied) {
+		descriptors = append(descriptors, desc)
 	}
 	return descriptors
+}
+
+// changes yields the membership changes in a log after applied, and the descriptor that each makes.
+func changes(log *raftlog.Group, applied uint64) iter.Seq2[position, *pb.Range] {
+	return func(yield func(position, *pb.Range) bool) {
+		first, _ := log.FirstIndex()
+		first = max(first, applied+1)
+		last, _ := log.LastIndex()
+		if first > last {
+			return
+		}
+		entries, err := log.Entries(first, last+1, math.MaxUint64)
+		if err != nil {
+			panic("consensus: reading unapplied entries: " + err.Error())
+		}
+		for _, e := range entries {
+			var commands pb.Commands
+			change := changeIn(e)
+			if change != nil && commands.UnmarshalVT(change.Context) == nil && !yield(position{e.GetTerm(), e.GetIndex()}, commands.Commands[0].Range) {
+				return
+			}
+		}
+	}
 }
 
 // BornFresh reports whether a split at index was first committed in this life of the node.

@@ -18,6 +18,7 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 			g.owner.Removed(desc)
 			return
 		}
+		g.hearApplied(desc)
 	}
 	g.owner.Wake()
 	switch {
@@ -45,6 +46,19 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 	case g.recall.done:
 		g.receiveRaft(peer, m)
+	}
+}
+
+// hearApplied commits the change that made a descriptor which another node has applied. The member
+// that it removed no longer votes, so replicas that still count on it might never elect a leader to tell them.
+func (g *Group) hearApplied(desc *pb.Range) {
+	if desc.Generation <= g.desc.Generation {
+		return
+	}
+	for at, logged := range changes(g.log, g.applied) {
+		if logged.Generation == desc.Generation && at.term == desc.Term {
+			g.Committed(at.index, at.term)
+		}
 	}
 }
 

@@ -143,7 +143,7 @@ func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
 	if p.proposed < len(p.inflight) {
 		r.mustPropose(r.group.Propose(p.seal(math.MaxInt)))
 	}
-	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members}
+	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members, Term: r.lead.term}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
 	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal(math.MaxInt)))

@@ -132,6 +132,9 @@ func (s *Store) receiveStrays() {
 			s.send(consensus.Witness(m, s.log.Find(m.Range), tombstone, 0))
 		default:
 			if reply := consensus.Missing(m); reply != nil {
+				if tombstone != nil {
+					reply.Descriptors = []*pb.Range{tombstone} // the sender may not know that the removal committed
+				}
 				s.send(reply)
 			}
 		}
