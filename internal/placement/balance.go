@@ -12,6 +12,7 @@ import (
 // These bound the work of one Plan. What one does not look at, a later one will.
 const (
 	visitsPerPlan    = 200
+	partingsPerPlan  = 50
 	replicasPerVisit = 12
 	strangersPerTry  = 4
 )
@@ -31,6 +32,7 @@ type balancer struct {
 
 func (p *Planner) balance() {
 	b := balancer{Planner: p, relayLooks: relayLooksPerPlan}
+	var crowded []*node
 	var replicasUneven, leadersUneven bool
 	for _, n := range p.listed {
 		if !b.takesPart(n) {
@@ -40,20 +42,36 @@ func (p *Planner) balance() {
 		if n.deviation(replicas, 0) < -tolerance[replicas] {
 			b.hungry = append(b.hungry, n)
 		}
-		n.chooseClosing()
-		replicasUneven = replicasUneven || n.closing != nil || n.uneven(replicas, leaders)
+		if n.chooseClosing(); n.closing != nil {
+			crowded = append(crowded, n)
+		}
+		replicasUneven = replicasUneven || n.uneven(replicas, leaders)
 		leadersUneven = leadersUneven || n.uneven(leaders, measures)
+	}
+	for n := range sample(p.rng, crowded, partingsPerPlan) {
+		b.part(n)
 	}
 	for visits, idle := 0, 0; visits < visitsPerPlan && idle < len(b.ready); visits++ {
 		p.cursor++
 		n := b.ready[p.cursor%len(b.ready)]
 		idle++
-		if replicasUneven && (b.shedReplica(n) || b.exchange(n, replicaTrade)) {
+		if replicasUneven && (b.shedReplica(n, n.shards) || b.exchange(n, replicaTrade)) {
 			idle = 0
 		}
 		if leadersUneven && (b.shedLeader(n) || b.relay(n) || b.exchange(n, leaderTrade)) {
 			idle = 0
 		}
+	}
+}
+
+// part takes a range off the link that a node is closing, from either end.
+func (b *balancer) part(n *node) {
+	shared := slices.DeleteFunc(slices.Clone(n.shards), func(s *shard) bool { return !slices.Contains(s.voters, n.closing) })
+	if b.shedReplica(n, shared) || b.takesPart(n.closing) && b.shedReplica(n.closing, shared) {
+		return
+	}
+	if n.traffic.copies == 0 && slices.ContainsFunc(shared, (*shard).movable) { // it was not for want of a turn
+		n.partingsFailed++
 	}
 }
 
@@ -65,16 +83,16 @@ func (s *shard) movable() bool {
 		len(s.voters) == userVoters && s.liveVoters() == userVoters && s.leader.canCopy(s, balancePace)
 }
 
-// shedReplica moves the replica whose going helps most, if any does.
-func (b *balancer) shedReplica(from *node) bool {
+// shedReplica moves the replica, of one of shards, whose going helps most, if any does.
+func (b *balancer) shedReplica(from *node, shards []*shard) bool {
 	var best *shard
 	var target choice
-	for s := range sample(b.rng, from.shards, replicasPerVisit) {
+	for s := range sample(b.rng, shards, replicasPerVisit) {
 		if !s.movable() {
 			continue
 		}
 		relief := from.replicaGain(s, -1)
-		if slices.ContainsFunc(s.voters, func(n *node) bool { return parting(from, n) }) {
+		if s.binds(from) {
 			relief += partingGain
 		}
 		for to := range b.destinations(s, from) {
@@ -83,7 +101,7 @@ func (b *balancer) shedReplica(from *node) bool {
 				continue
 			}
 			opened, neighbours := strain(s.voters, from, to)
-			if neighbours > neighbourLimit(from, to) {
+			if neighbours > neighbourLimit(s, from, to) {
 				continue
 			}
 			if from == s.leader {
@@ -128,12 +146,18 @@ func (b *balancer) accepts(s *shard, from, to *node) bool {
 		(to.zone == from.zone || zoneMates(s.voters, to) <= zoneMates(s.voters, from))
 }
 
-// neighbourLimit is the most neighbours that a move between two nodes may leave anyone with.
-func neighbourLimit(from, to *node) int {
+// neighbourLimit is the most neighbours that moving s between two nodes may leave anyone with.
+func neighbourLimit(s *shard, from, to *node) int {
 	if math.Max(from.deviation(replicas, 0), -to.deviation(replicas, 0)) > countLimit {
 		return stretchedNeighbours
 	}
-	return maxNeighbours
+	limit := maxNeighbours
+	for _, n := range s.voters {
+		if parting(from, n) { // a node with too many may pass one on to a node that has fewer
+			limit = max(limit, len(from.links)-1, len(n.links)-1)
+		}
+	}
+	return limit
 }
 
 // sample yields all the items if there are at most count, or else count of them at random.

@@ -1,12 +1,17 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Nodes that share a range are neighbours, and exchange heartbeats. The limit on their number is soft: repair
 // ignores it and a large imbalance may stretch it, after which a node parts from the neighbours it shares least with.
 const (
 	maxNeighbours       = 16
 	stretchedNeighbours = 20
+	partingTries        = 4
+	partingLaps         = 8
 )
 
 // link is a neighbour, and the number of ranges shared with it.
@@ -43,21 +48,23 @@ func (n *node) share(other *node, ranges int) {
 	}
 }
 
-// chooseClosing picks the neighbour to part from, if there are too many.
+// chooseClosing picks the neighbour to part from, if there are too many: the one that it shares least with.
+// If that keeps failing it tries the others in turn, but only for a few laps, since it may undo its own work.
 func (n *node) chooseClosing() {
 	if len(n.links) <= maxNeighbours {
+		n.partingsFailed = 0
 		return
 	}
-	thinnest := n.links[0]
-	for _, l := range n.links {
-		if l.shared < thinnest.shared || l.shared == thinnest.shared && l.to.Id < thinnest.to.Id {
-			thinnest = l
-		}
-	}
-	n.closing = thinnest.to
+	slices.SortFunc(n.links, func(a, b link) int { return cmp.Or(cmp.Compare(a.shared, b.shared), cmp.Compare(a.to.Id, b.to.Id)) })
+	n.closing = n.links[min(n.partingsFailed/partingTries, partingLaps*maxNeighbours)%maxNeighbours].to
 }
 
 func parting(a, b *node) bool { return a.closing == b || b.closing == a }
+
+// binds reports whether the range ties n to a neighbour that it is parting from.
+func (s *shard) binds(n *node) bool {
+	return slices.ContainsFunc(s.voters, func(other *node) bool { return parting(n, other) })
+}
 
 // strain says what it does to the neighbours if to joins the voters and from (or nil) leaves: how many links
 // it opens, and the most neighbours that a node at either end of one would then have.

@@ -34,8 +34,9 @@ type Node struct {
 // node is a Node, and what it will hold once the moves in flight have finished.
 type node struct {
 	Node
-	zone       *zone
-	restsUntil time.Duration
+	zone           *zone
+	restsUntil     time.Duration
+	partingsFailed int // since it last had few enough neighbours
 
 	has, fair amounts
 	links     []link
@@ -92,7 +93,8 @@ func (p *Planner) Plan(now time.Duration, nodes []Node, ranges []*pb.RangeState)
 
 func (p *Planner) observeNodes(nodes []Node) {
 	for _, n := range p.nodes {
-		*n = node{Node: unlisted(n.Id), zone: &zone{}, restsUntil: n.restsUntil, has: n.has, links: n.links, shards: n.shards[:0]}
+		n.Node, n.zone, n.closing = unlisted(n.Id), &zone{}, nil
+		n.fair, n.traffic, n.shards = amounts{}, traffic{}, n.shards[:0]
 	}
 	p.listed = p.listed[:0]
 	for _, seen := range nodes {
