@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -64,7 +65,11 @@ func ownCluster(t *testing.T, settings *pb.Settings, splits ...int) (space, *dev
 		t.Skip("starts a cluster of its own")
 	}
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{Settings: settings})
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := devtest.Start(t, devcluster.Options{Binary: self, Settings: settings})
 	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints()[:1], Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)

@@ -57,8 +57,9 @@ type call struct {
 	// sequence and start identify a transaction across its tries.
 	sequence uint64
 	start    int64
-	// doubts counts the tries that may have had an effect.
+	// doubts counts the tries that may have had an effect, and doubt is the latest.
 	doubts uint32
+	doubt  cause
 
 	timeouts, backoffs, stales int
 	causes                     []cause
@@ -69,6 +70,8 @@ type cause struct {
 	from target
 	err  *pb.Error
 }
+
+func (c cause) String() string { return fmt.Sprintf("%v: %s", c.from, c.err.Message) }
 
 func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 	c.r, c.ctx, c.txn = r, ctx, req.GetTxn()
@@ -116,17 +119,13 @@ func (c *call) timeLeft() time.Duration {
 	return min(left, c.tryLimit())
 }
 
-// reserve returns the least time worth giving to the retry of a change. With less, a sure "nothing was
-// written" would often turn into "outcome unknown". A refusal comes at once, and needs only a round
-// trip; a node that has made the write wait will do so again, until shortly before the end.
+// reserve returns the least time worth giving to the retry of a change. A try that time runs out on
+// turns a sure "nothing was written" into "outcome unknown".
 func (c *call) reserve() time.Duration {
-	switch {
-	case c.doubts > 0 || c.timeouts+c.backoffs == 0 || !c.hasEffect():
+	if c.doubts > 0 || c.timeouts+c.backoffs == 0 || !c.hasEffect() {
 		return 0
-	case c.timeouts > 0:
-		return min(c.budget/8, lastTry)
 	}
-	return min(c.budget/100, lastTry)
+	return min(c.budget/8, lastTry)
 }
 
 func (c *call) tryLimit() time.Duration {
@@ -238,7 +237,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 	case pb.Code_INTERRUPTED, pb.Code_UNKNOWN_OUTCOME, pb.Code_UNAVAILABLE:
 		c.timeouts++
 		if e.Code != pb.Code_UNAVAILABLE && c.hasEffect() {
-			c.doubts++
+			c.doubts, c.doubt = c.doubts+1, cause{from, e}
 		}
 		if c.req.GetCommit() != nil {
 			return stop
@@ -291,10 +290,13 @@ func (c *call) backOff(limit time.Duration) { sched.Sleep(c.ctx, c.r.rt, c.nextP
 
 // fail returns the error that ends the call. A refusal of one try says nothing of an earlier one.
 func (c *call) fail(e *pb.Error) error {
-	if c.doubts > 0 {
+	switch {
+	case c.doubts == 0:
+		return e
+	case strings.Contains(e.Message, c.doubt.err.Message):
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied: %s", e.Message)
 	}
-	return e
+	return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied (%v), and then: %s", c.doubt, e.Message)
 }
 
 // expire is fail for a call that has run out of time. what names whoever should have answered.
@@ -302,7 +304,7 @@ func (c *call) expire(what string) error {
 	code := pb.Code_UNAVAILABLE
 	var reasons []string
 	for _, cause := range c.causes {
-		reasons = append(reasons, fmt.Sprintf("%v: %s", cause.from, cause.err.Message))
+		reasons = append(reasons, cause.String())
 		if cause.err.Code == pb.Code_OVERLOADED {
 			code = pb.Code_OVERLOADED
 		}

@@ -46,6 +46,8 @@ type fake struct {
 	retention time.Duration
 	pins      map[string]*pb.Pin
 	pageRows  int
+	// latency is the most that a message takes.
+	latency time.Duration
 
 	// before may answer a request in a node's place, and lose may drop a response.
 	before func(node uint32, req *pb.Request) *pb.Response
@@ -64,6 +66,7 @@ func run(t *testing.T, seed uint64, ranges int, test func(f *fake)) uint64 {
 	f := &fake{
 		T: t, w: world.New(seed), ctx: context.Background(), down: map[uint32]bool{}, versions: map[string][]*pb.Version{},
 		applied: map[[2]uint64]int64{}, pins: map[string]*pb.Pin{}, retention: 24 * time.Hour, pageRows: 4, lastID: pb.MetaRange,
+		latency: time.Millisecond,
 	}
 	f.rt = f.w.NewProcess(&world.Clock{})
 	for n := range uint32(6) {
@@ -211,11 +214,11 @@ func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 		done(refuse(pb.Code_UNREACHABLE))
 		return
 	}
-	f.rt.After(f.w.Between(100*time.Microsecond, time.Millisecond), func() {
+	f.rt.After(f.w.Between(f.latency/10, f.latency), func() {
 		f.delivered = append(f.delivered, req)
 		resp := f.serve(uint32(i+1), req)
 		resp.Clock = f.now()
-		delay := f.w.Between(100*time.Microsecond, time.Millisecond)
+		delay := f.w.Between(f.latency/10, f.latency)
 		if f.lose != nil && f.lose(req, resp) {
 			resp, delay = refuse(pb.Code_INTERRUPTED), min(400*time.Millisecond, time.Duration(req.TimeoutMs)*time.Millisecond)
 		}

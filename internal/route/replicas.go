@@ -124,6 +124,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		route := seg.route.Load()
 		timeout := c.timeLeft()
 		if timeout == 0 {
+			if c.sound(s, want.first) {
+				continue
+			}
 			return nil, c.expire(describe(route.Range))
 		}
 		node := s.next(route, c.r.cfg.Self)
@@ -140,6 +143,21 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			return nil, c.fail(resp.Error)
 		}
 	}
+}
+
+// sound spends a write's reserve of time polling for a leader with a read, which can run out of time
+// harmlessly. It reports whether there is a leader now, and so whether the write gets one more try.
+func (c *call) sound(s *search, key []byte) bool {
+	if c.txn == nil || c.req.Meta || !s.parked || c.timeouts > 0 || c.backoffs == 0 || c.ctx.Err() != nil {
+		return false
+	}
+	c.resign(s)
+	if _, err := c.r.getOnce(c.ctx, [][]byte{key}, 0, &ReadOptions{}); err != nil {
+		return false
+	}
+	s.newRound()
+	c.backoffs = 0
+	return true
 }
 
 func describe(rg *pb.Range) string {

@@ -58,6 +58,17 @@ func TestOutcomeOfAFailedWrite(t *testing.T) {
 	}
 }
 
+// However slowly the replicas refuse it, time must not run out on the write itself.
+func TestAWriteWithoutALeaderSurelyFails(t *testing.T) {
+	for seed := range seeds(50) {
+		run(t, seed, 1, func(f *fake) {
+			f.succeeds(f.get(f.ctx, key(0)))
+			f.down[1], f.latency = true, 50*time.Millisecond
+			f.fails(f.put(f.within(1500*time.Millisecond), key(0)), pb.Code_UNAVAILABLE)
+		})
+	}
+}
+
 func TestWriteInFlightWhenTheCallerLeaves(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.succeeds(f.get(f.ctx, key(0)))
