@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,4 +59,34 @@ func BenchmarkHotKey(b *testing.B) {
 	}
 	measure("update", s.increment)
 	measure("plain", plain)
+}
+
+// BenchmarkScan delivers 200,000 rows of 256 bytes from 20 ranges.
+func BenchmarkScan(b *testing.B) {
+	const ranges, each = 20, client.MaxTxnOps
+	s := newSpace(b, c)
+	key := func(r, i int) []byte { return fmt.Appendf(s.key(r), "/%05d", i) }
+	var at client.Timestamp
+	for r := range ranges {
+		s.ok(s.Split(ctx, s.key(r)))
+		var txn client.Txn
+		for i := range each {
+			value := make([]byte, 256)
+			_, _ = rand.Read(value) // it never fails
+			txn.Then = append(txn.Then, client.Put(key(r, i), value))
+		}
+		result, err := s.Txn(ctx, txn)
+		s.ok(err)
+		at = result.At
+	}
+	for b.Loop() {
+		n := 0
+		for _, err := range s.Scan(ctx, s.all(), client.ScanOptions{At: at}).All() {
+			if n++; err != nil {
+				b.Fatal(err)
+			}
+		}
+		s.same(n, ranges*each)
+	}
+	b.ReportMetric(float64(b.N*ranges*each)/b.Elapsed().Seconds(), "rows/s")
 }

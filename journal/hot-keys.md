@@ -1,0 +1,32 @@
+# Read-modify-write on a hot key
+
+A transaction is one request, so read-modify-write is a read and then a conditional write. On a hot key most of those
+writes fail, and the winner is whoever is nearest, so some callers lose for seconds.
+
+A *claim* is a read that also takes the next turn at a key, oldest first, for at most 100 ms. It is only a courtesy:
+the conditions keep the answer right. The question was how the client should use it.
+
+The table is from three whole nodes in the simulator's virtual time (0.1 to 0.4 ms a message, syncs free). 32 callers on four
+clients made 2,000 updates, each of one shared key and one of its own, nearly always in another range.
+
+| The client | Updates a second | Median | Worst | Runs of the function |
+|---|---|---|---|---|
+| Reads and retries, with no claims | 308 | 3.6 ms | 3,853 ms | 49,157 |
+| Claims all its keys after one lost race | 400 | 81 ms | 94 ms | 3,998 |
+| Claims only the keys that changed (A), and remembers such keys for a second or two | 452 | 71 ms | 130 ms | 2,094 |
+| A, and puts the hot key's write first | 531 | 60 ms | 114 ms | 3,998 |
+| **A with both, as built** | **532** | **60 ms** | **114 ms** | **2,062** |
+
+In A the other keys are read before the claim. The median without claims is low because a few callers win again and again.
+
+- Claiming every key was the first design. It puts the reads of later keys inside the turn at the hot one, and a claim on an earlier
+  key can expire while its owner queues.
+- The first write's range commits in one log entry, and every other range takes a prepare and a resolve. So the order of
+  the writes, which means nothing to the user, decides how long the hot key is held.
+- Remembering hot keys adds no throughput, since the lost race is run outside the turn. It halves the work. The memory is 256 atomic words.
+
+The first read is one round, with no snapshot: the commit's conditions check it anyway, and a linearizable read across ranges takes
+two. The price is that the function can see versions that never coexisted. So its error, such as "insufficient funds", is returned only
+after a transaction without writes has confirmed them.
+
+`BenchmarkHotKey` in `client` makes the same comparison on real processes.
