@@ -97,6 +97,34 @@ func TestFailedImportSaysWhatItWrote(t *testing.T) {
 	s.run("ebb scan --all").prints("big/0\told\n")
 }
 
+// Pipes hold each command at a known point, so that the leader dies in the middle of its work.
+func TestLeaderDiesDuringImportAndExport(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	s.writeRows("in.jsonl", 200_000)
+	s.run("mkfifo gate")
+	index := nodeIndex(s, cluster)
+	interrupt := func(line string) (killed int) {
+		s.eventually("ebb status --check")
+		killed = index[s.run("ebb ranges --key invoice/ --json").field("leader")]
+		running := s.onTerminal("bash -o pipefail -c '%s'", line).answer("halfway", "")
+		cluster.Kill(killed)
+		s.run("echo > gate")
+		running.exits(0).says("200,000 rows")
+		return killed
+	}
+	const halfway = "echo halfway >&2; read < gate"
+	killed := interrupt("(head -n 110000 in.jsonl; " + halfway + "; tail -n +110001 in.jsonl) | ebb import --timeout 1m")
+	s.holds("in.jsonl")
+	if err := cluster.Restart(killed); err != nil {
+		t.Fatal(err)
+	}
+	s.eventually("ebb nodes --json | grep -c '\"live\":true' | grep 3")
+	interrupt("ebb export --all --timeout 1m | (head -c 1000000; " + halfway + "; cat) > out.jsonl")
+	s.run("ebb import --dry-run out.jsonl")
+	s.holds("out.jsonl")
+}
+
 // BenchmarkRoundTrip imports three million keys into a new three-node cluster, exports them, and
 // checks that they are the same. Run it with -benchtime 1x.
 func BenchmarkRoundTrip(b *testing.B) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/bulk"
@@ -74,12 +75,21 @@ func (a *app) report(err error) int {
 	if err == nil {
 		return 0
 	}
-	a.notef("ebb: %s", strings.Replace(err.Error(), context.Canceled.Error(), "interrupted", 1))
-	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
+	code, message := exitCode(err), err.Error()
+	cause, fromCluster := errors.AsType[*client.Error](err)
+	if fromCluster && code == exitFailure && errors.Is(err, context.Canceled) {
+		// The client names what it was waiting for, which reads like a fault.
+		message = strings.Replace(message, cause.Error(), context.Canceled.Error(), 1)
+	}
+	a.notef("ebb: %s", strings.Replace(message, context.Canceled.Error(), "interrupted", 1))
+	switch {
+	case fromCluster && cause.Earliest > 0:
 		if _, offset := a.clock().Zone(); offset != 0 { // the message has it in UTC
-			a.notef("Here, the earliest readable time is %s.", a.showTime(e.Earliest))
+			a.notef("Here, the earliest readable time is %s.", a.showTime(cause.Earliest))
 		}
 		a.notef("To keep more history from expiring: %s", a.command("pin", "add", "NAME"))
+	case code == exitUnavailable && strings.Contains(message, syscall.ECONNREFUSED.Error()) && slices.Equal(a.endpoints(), []string{defaultEndpoint}):
+		a.notef("Name your cluster with --endpoints or EBB_ENDPOINTS, or start a local one with `ebb dev`.")
 	}
-	return exitCode(err)
+	return code
 }
