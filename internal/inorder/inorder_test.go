@@ -37,9 +37,7 @@ func TestReadsOnlyALittleAhead(t *testing.T) {
 			read++
 		}
 	}
-	for range Map(endless, func(i int) int { return i }) {
-		break
-	}
+	Map(endless, func(i int) int { return i })(func(int, error) bool { return false })
 	if read > 8 {
 		t.Errorf("read %d items to yield one", read)
 	}
