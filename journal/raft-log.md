@@ -7,7 +7,7 @@ three times, once on each replica. One fsync has to cover all groups, and an idl
 
 The rival kept the same log in a Pebble of its own: a key for each entry and hard state, 64 MiB memtables, no
 compression, range deletions to truncate, and the same buffer swap between the loop and the syncing task. It is
-`internal/raftlog/rival_test.go` in commit `f011993`, and the commit after that removed it. It had only the write path.
+`internal/raftlog/rival_test.go` in commit `f011993`, and `51f2ca8` removed it. It had only the write path.
 
 1,000 groups, 320-byte entries at a fixed rate, 64 MiB kept, `GOMAXPROCS=2`, ext4. Three runs of 8 s each, in turn:
 `go test ./internal/raftlog -run - -bench Steady -benchtime 8s -cpu 2`. Process CPU in µs for each entry, lowest to highest:
@@ -23,7 +23,7 @@ The VM was shared and busy (load average 13 to 44 on 32 cores), so trust the CPU
 lower rates the waits followed the other users of the disk: the medians of one case ran from 0.5 to 4.6 ms.
 
 At low rates the cost is the sync and its wake-ups, and the choice hardly matters. At high rates Pebble pays to sort and
-rewrite entries that are nearly never read. Files won at every rate in each run. They cost about 900 lines.
+rewrite entries that are nearly never read. Files took less CPU at every rate in each run. They cost about 1,100 lines.
 
 The loop itself pays about 230 ns for an entry, with no allocation but the index's growth. Opening 256 MiB takes 0.3-0.4 s.
 

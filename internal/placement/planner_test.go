@@ -182,6 +182,7 @@ func TestBytesAndLoad(t *testing.T) {
 
 // One range is hotter than a whole node should be, so the load can never be even, and every report is off by up to a third.
 func TestNoiseAndAHotRangeMoveNothingForEver(t *testing.T) {
+	skipIfShort(t)
 	c := skewed(t)
 	c.edit(9).Load = 100_000
 	base := slices.Clone(c.ranges)

@@ -22,10 +22,14 @@ func upheaval(t testing.TB, nodes int, zones []string, ranges int) {
 	}
 }
 
-func TestLargeClusters(t *testing.T) {
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow under the race detector, and the planner has no concurrency")
 	}
+}
+
+func TestLargeClusters(t *testing.T) {
+	skipIfShort(t)
 	for _, nodes := range []int{300, 1000} {
 		eachZoning(t, func(t *testing.T, zones []string) { upheaval(t, nodes, zones, 10*nodes) })
 	}
@@ -33,6 +37,7 @@ func TestLargeClusters(t *testing.T) {
 
 // Every range starts on the first three nodes, which must not end up the neighbours of all.
 func TestGrowFromOneRange(t *testing.T) {
+	skipIfShort(t)
 	eachZoning(t, func(t *testing.T, zones []string) {
 		c := newCluster(t, 100, zones, 1)
 		for len(c.ranges) < 2000 {
