@@ -22,8 +22,8 @@ const (
 	maxGap = 150 * time.Millisecond
 )
 
-// SendPacket queues a packet for an address. It never blocks. Packets arrive in order, but are
-// dropped when the queue is full or the address is unreachable.
+// SendPacket queues a packet for an address. It never blocks. Packets are dropped when the queue is
+// full or the address is unreachable, and keep their order except when a connection is replaced.
 func (p *Pool) SendPacket(address string, packet *pb.Packet) {
 	if size := packet.SizeVT(); size <= MaxRequest && p.ctx.Err() == nil {
 		entry(&p.neighbours, address, p, newNeighbour).send(packet, size)

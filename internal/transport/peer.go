@@ -6,15 +6,11 @@ import (
 	"math"
 	"net"
 	"runtime"
-	"strconv"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/ebbkv/ebb/internal/pb"
 )
@@ -32,9 +28,6 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// sizeHeader announces a Call's size, so that the node can refuse it without reading it.
-const sizeHeader = "ebb-size"
-
 var errIdle = errors.New("the connection was idle")
 
 // call is a request that awaits its response.
@@ -43,12 +36,6 @@ type call struct {
 	began, expires time.Duration
 	bytes          int
 	abort          context.CancelFunc // of a bulk call under way
-}
-
-// bulkCall is an encoded request that will go by Call.
-type bulkCall struct {
-	id   uint64
-	body []byte
 }
 
 // peer is the calls to one address. Whoever takes a call out of calls answers it.
@@ -269,52 +256,6 @@ func (p *peer) read(l *link) error {
 		clear(batch.Responses)
 		dones, batch.Responses = dones[:0], batch.Responses[:0]
 	}
-}
-
-// callBulk makes one Call. The link's pings watch over it.
-func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulkCall) {
-	ctx, abort := context.WithCancel(l.ctx)
-	defer abort()
-	p.mu.Lock()
-	c, waiting := p.calls[b.id]
-	if waiting {
-		c.abort = abort
-		p.calls[b.id] = c
-	}
-	p.mu.Unlock()
-	if !waiting {
-		return
-	}
-	resp := p.invoke(ctx, client, b.body)
-	p.mu.Lock()
-	_, waiting = p.take(b.id)
-	p.mu.Unlock()
-	if waiting {
-		p.pool.permits.Learn(resp)
-		c.done(resp)
-	}
-}
-
-func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), body []byte) *pb.Response {
-	var stream grpc.ClientStream
-	conn, err := client()
-	if err == nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.Itoa(len(body)))
-		stream, err = conn.NewStream(ctx, new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
-	}
-	if err != nil {
-		return pb.Failure(p.pool.refusal(p.address, err))
-	}
-	_ = stream.SendMsg(mem.SliceBuffer(body)) // RecvMsg says why it failed
-	resp := new(pb.Response)
-	if err := stream.RecvMsg(resp); err != nil {
-		refusal := p.pool.refusal(p.address, err)
-		if status.Code(err) != codes.Unauthenticated {
-			refusal.Code = pb.Code_INTERRUPTED
-		}
-		return pb.Failure(refusal)
-	}
-	return resp
 }
 
 func (p *peer) busy() bool {

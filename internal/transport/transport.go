@@ -43,7 +43,7 @@ type Config struct {
 	Token string
 	// Source, if set, is the IP address that connections come from.
 	Source net.IP
-	// Node says that the pool is a node's. It proves nothing; the certificate in TLS does that.
+	// Node says that the pool is a node's. It proves nothing: the certificate in TLS does that.
 	Node bool
 }
 
