@@ -15,7 +15,7 @@ clients made 2,000 updates, each of one shared key and one of its own, nearly al
 | Claims all its keys after one lost race | 400 | 81 ms | 94 ms | 3,998 |
 | Claims only the keys that changed (A), and remembers such keys for a second or two | 452 | 71 ms | 130 ms | 2,094 |
 | A, and puts the hot key's write first | 531 | 60 ms | 114 ms | 3,998 |
-| **A with both, as built** | **532** | **60 ms** | **114 ms** | **2,062** |
+| **A with both, which was kept** | **532** | **60 ms** | **114 ms** | **2,062** |
 
 In A the other keys are read before the claim. The median without claims is low because a few callers win again and again.
 
@@ -28,5 +28,8 @@ In A the other keys are read before the claim. The median without claims is low 
 The first read is one round, with no snapshot: the commit's conditions check it anyway, and a linearizable read across ranges takes
 two. The price is that the function can see versions that never coexisted. So its error, such as "insufficient funds", is returned only
 after a transaction without writes has confirmed them.
+
+Since those runs, an update's transaction also *yields*: it fails at once on another's claim instead of waiting with a lock held elsewhere. An update
+that fails with nothing changed cannot tell which key was claimed, and then claims them all.
 
 `BenchmarkHotKey` in `client` makes the same comparison on real processes.

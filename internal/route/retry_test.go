@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -282,5 +283,22 @@ func TestANodeServesItselfWithoutTheNetwork(t *testing.T) {
 		f.r = New(Config{Runtime: f.rt, Network: f, Self: 1, Local: func(req *pb.Request, done func(*pb.Response)) { done(f.serve(1, req)) }})
 		f.succeeds(f.get(f.ctx, key(0)))
 		f.require(len(f.delivered) == 0, "%d requests went over the network", len(f.delivered))
+	})
+}
+
+// Each try copies the transaction field by field, so a new field is easily left behind.
+func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		writes := []*pb.Write{{Key: key(0)}}
+		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.GetTxn() != nil && req.GetTxn().Attempt == 0 }
+		_, err := f.r.Txn(f.ctx, &pb.Txn{
+			Conditions: []*pb.Condition{{Key: key(0)}}, Then: writes, Otherwise: writes, Reads: span(0, 1), Tag: "t", Claim: 1, Yields: true,
+		})
+		f.succeeds(err)
+		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })
+		sent := f.delivered[last].GetTxn().ProtoReflect()
+		for fields, i := sent.Descriptor().Fields(), 0; i < fields.Len(); i++ {
+			f.require(sent.Has(fields.Get(i)), "%s was not sent", fields.Get(i).Name())
+		}
 	})
 }
