@@ -48,7 +48,7 @@ type member struct {
 	// resend makes its next report a full one.
 	resend     atomic.Bool
 	introduced atomic.Bool
-	metaDown   atomic.Bool // the last report failed
+	metaDown   atomic.Bool // reports have been failing for a while
 	stopping   atomic.Bool
 
 	// known is replaced under mu, and never modified.

@@ -83,6 +83,21 @@ func TestGrowFromOneNodeAndShrink(t *testing.T) {
 	})
 }
 
+func TestIdleClientOutlivesEveryNodeThatItKnew(t *testing.T) {
+	inLab(t, func(l *lab) {
+		old, idle := l.cluster(3, client.Settings{}, "k")
+		c := l.client(l.add(3, old[0].address)...)
+		l.healthy(c, active(6)...)
+		for id := range uint32(3) {
+			l.must(c.SetNodeState(ctx, id+1, client.Decommissioning))
+		}
+		l.healthy(c, append(slices.Repeat([]client.NodeState{client.Removed}, 3), active(3)...)...)
+		l.driver.Sleep(2 * time.Second)
+		l.status(idle)
+		l.expect(idle, "k", "k")
+	})
+}
+
 // The only other holder of the newest write is away when a node returns without it.
 func TestForgetfulNodeServesNothingStale(t *testing.T) {
 	for _, wiped := range []bool{true, false} {

@@ -108,8 +108,8 @@ func (n *Node) Router() *route.Router {
 	return nil
 }
 
-// Ready reports whether the node should be sent requests: it is a member, has tried once to reach
-// the meta leader, and is not stopping.
+// Ready reports whether the node should be sent requests: it is a member, has reached the meta
+// leader or found it down, and is not stopping.
 func (n *Node) Ready() bool {
 	m, err := n.active()
 	return err == nil && m.introduced.Load() && !m.stopping.Load()

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +20,11 @@ const (
 	idlePoll = 250 * time.Millisecond
 	busyPoll = 25 * time.Millisecond
 	busyFor  = time.Second
+	// downAfter is how long reports must fail before the meta range counts as down, not as changing leader.
+	downAfter = 2 * time.Second
+	// After a failure a node pauses for retryPause, and retryShare more for each node, up to reportEvery.
+	retryPause = 50 * time.Millisecond
+	retryShare = 2 * time.Millisecond
 	// reportGap is the least time between reports, however often the node is nudged.
 	reportGap = 5 * time.Millisecond
 )
@@ -24,19 +32,20 @@ const (
 // reporter is the task that talks to the meta leader, and that keeps what it learns on disk.
 type reporter struct {
 	*member
-	// term is that of the meta leader that has all but the changes.
+	// term is that of the meta leader that has all but the changes. While it is 0, reports carry no
+	// ranges: a thousand nodes that look for a leader must not send their lists to every candidate.
 	term    uint64
 	changes []*pb.RangeState
 	// reported holds the routes sent since the last full report, to tell a new route from a new size.
 	reported map[uint64]*pb.Route
 
 	due, fullDue, busyUntil time.Duration
+	failingSince            time.Duration // 0 if the last report arrived
 	saved                   *pb.Known
 	saveFailed              bool
 }
 
 func newReporter(m *member) *reporter {
-	m.resend.Store(true)
 	return &reporter{member: m, saved: m.known.Load(), reported: map[uint64]*pb.Route{}}
 }
 
@@ -66,7 +75,7 @@ func (r *reporter) run() {
 
 // collect takes the store's changes, and reports whether a route is among them.
 func (r *reporter) collect() (rerouted bool) {
-	if r.resend.Load() {
+	if r.term == 0 {
 		return false
 	}
 	states, err := r.store.Led(r.ctx, false)
@@ -100,20 +109,58 @@ func (r *reporter) round() {
 	if again {
 		_, err = r.report()
 	}
-	r.due = r.rt.Mono() + reportEvery - sched.Jitter(r.rt, reportEvery/10)
-	if wasDown := r.metaDown.Swap(err != nil); err != nil && r.ctx.Err() == nil {
-		if !wasDown && r.known.Load().Edition != nil {
-			r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
-		}
-		r.resend.Store(true)
-		r.due = r.rt.Mono() + sched.Jitter(r.rt, idlePoll)
-		r.findPeers()
-	} else if wasDown {
-		r.log.Info("reporting to the meta range")
-	}
-	r.introduced.Store(true)
 	for _, w := range waiting {
 		w.Notify()
+	}
+	if err != nil {
+		r.failed(err)
+		return
+	}
+	r.due, r.failingSince = r.rt.Mono()+reportEvery-sched.Jitter(r.rt, reportEvery/10), 0
+	r.introduced.Store(true)
+	if r.metaDown.Swap(false) {
+		r.log.Info("the meta range is back")
+	}
+}
+
+// failed arranges the next attempt. It need not be soon, for a new meta leader nudges every node.
+func (r *reporter) failed(err error) {
+	known := r.known.Load()
+	r.term, r.failingSince = 0, cmp.Or(r.failingSince, r.rt.Mono())
+	if r.rt.Mono()-r.failingSince > downAfter && r.ctx.Err() == nil && known.Edition != nil && !r.metaDown.Swap(true) {
+		r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
+		r.introduced.Store(true)
+	}
+	pause := min(retryPause+time.Duration(len(known.Nodes))*retryShare, reportEvery)
+	if r.metaDown.Load() {
+		pause = max(pause, idlePoll)
+	}
+	if known.Edition != nil || r.rt.Mono()-r.failingSince > downAfter {
+		r.findPeers()
+	}
+	r.due = r.rt.Mono() + sched.Jitter(r.rt, pause)
+}
+
+// submit tries each replica of the meta range once, the leader first.
+func (r *reporter) submit(ctx context.Context, report *pb.Report) (*pb.ReportResult, error) {
+	req, cache := &pb.Request{Meta: true, Op: &pb.Request_Report{Report: report}}, r.router.Directory()
+	var failures []error
+	for tried := []uint32{0}; ; {
+		route := cache.Meta()
+		candidates := []uint32{route.Leader}
+		for _, member := range route.Range.Members {
+			candidates = append(candidates, member.Node)
+		}
+		i := slices.IndexFunc(candidates, func(id uint32) bool { return !slices.Contains(tried, id) })
+		if i < 0 {
+			return nil, errors.Join(failures...)
+		}
+		resp, err := r.router.Node(ctx, candidates[i], req)
+		if err == nil {
+			return resp.GetReport(), nil
+		}
+		cache.Learn(pb.AsError(err).Routes...)
+		tried, failures = append(tried, candidates[i]), append(failures, fmt.Errorf("node %d: %w", candidates[i], err))
 	}
 }
 
@@ -125,11 +172,10 @@ func (r *reporter) report() (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	resp, err := r.router.Meta(ctx, &pb.Request{Op: &pb.Request_Report{Report: report}})
+	result, err := r.submit(ctx, report)
 	if err != nil {
 		return false, err
 	}
-	result := resp.GetReport()
 	if result.Meta != nil {
 		r.router.Directory().SetMeta(result.Meta)
 	}
@@ -150,7 +196,7 @@ func (r *reporter) report() (again bool, err error) {
 }
 
 func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
-	if r.resend.Swap(false) || r.rt.Mono() >= r.fullDue {
+	if r.term != 0 && (r.resend.Swap(false) || r.rt.Mono() >= r.fullDue) {
 		if report, err = r.fullReport(ctx); err != nil {
 			return nil, err
 		}

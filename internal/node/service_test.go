@@ -24,7 +24,17 @@ func TestNewClientsAreServedWhileMetaIsDown(t *testing.T) {
 					down = append(down, member.Node)
 					l.stop(machines[member.Node-1])
 				}
-				l.driver.Sleep(time.Duration(540/nodes) * time.Second)
+				l.driver.Sleep(5 * time.Second)
+				requests := 0
+				l.network.Watch = func(_, _ string, message any) {
+					if _, ok := message.(*pb.Request); ok {
+						requests++
+					}
+				}
+				outage := 540 / nodes
+				l.driver.Sleep(time.Duration(outage) * time.Second)
+				l.check(requests < 100*nodes*outage, "each node sends %d requests a second in search of the meta range", requests/nodes/outage)
+				t.Logf("%d requests a second from each node", requests/nodes/outage)
 
 				// A node that restarts now has no routes at all.
 				door := machines[nodes-1]
