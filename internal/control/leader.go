@@ -155,8 +155,9 @@ func (l *leader) recordNews(ctx context.Context, r *pb.Report) (*meta.Snapshot, 
 		return nil, err
 	}
 	for _, id := range r.Lost {
-		// CONFLICT means that the node had been removed, which serves as well.
-		if err := l.Meta.SetNodeState(ctx, id, pb.Node_LOST); err != nil && !pb.Is(err, pb.Code_CONFLICT) {
+		// A node that has been removed, or never was, is as good as lost.
+		err := l.Meta.SetNodeState(ctx, id, pb.Node_LOST)
+		if err != nil && !pb.Is(err, pb.Code_CONFLICT) && !pb.Is(err, pb.Code_NOT_FOUND) {
 			return nil, err
 		}
 	}

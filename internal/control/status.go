@@ -223,7 +223,8 @@ func (d *diagnosis) history(f Facts) {
 		}
 		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "pin %q (owner %q) holds history from %s until %s", pin.Name, pin.Owner, hlc.Format(pin.At), until)
 	}
-	if behind := micros(f.Now - f.Policy.GetSettings().GetRetention() - horizon); behind > worryingHorizon && !f.metaDown {
+	retention := micros(f.Policy.GetSettings().GetRetention())
+	if behind := micros(f.Now-horizon) - retention; behind > max(worryingHorizon, retention/4) && !f.metaDown {
 		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "%v more history is kept than retention asks for, after a stop or a jump of the clocks; "+
 			"it is let go at the pace of real time", behind.Round(time.Second))
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
+// RewindPinPrefix starts the name of the pin that a rewind holds while it runs.
+const RewindPinPrefix = "rewind/"
+
 // Every node holds every pin, so a pin of more spans than this is widened to fewer.
 const maxPinSpans = 256
 

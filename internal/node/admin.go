@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/control"
@@ -33,11 +34,7 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 		pin, err := m.putPin(ctx, op.PutPin, req.User)
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
 	case *pb.Request_DropPin:
-		err := m.records.DropPin(ctx, op.DropPin.GetName())
-		if !op.DropPin.GetNoWait() {
-			err = m.publish(ctx, err)
-		}
-		return &pb.Response{}, err
+		return &pb.Response{}, m.dropPin(ctx, op.DropPin)
 	case *pb.Request_SetNode:
 		return &pb.Response{}, m.setNode(ctx, op.SetNode.GetNode(), op.SetNode.GetState())
 	case *pb.Request_PutUser:
@@ -95,6 +92,9 @@ func (m *member) currentPolicy(ctx context.Context) *pb.Response {
 
 func (m *member) putPin(ctx context.Context, put *pb.PutPin, user string) (*pb.Pin, error) {
 	pin := &pb.Pin{Name: put.Pin.Name, Spans: put.Pin.Spans, At: put.Pin.At, Owner: cmp.Or(put.Pin.Owner, user)}
+	if err := checkPinName(pin.Name); err != nil {
+		return nil, err
+	}
 	pins := m.known.Load().Policy.Pins
 	if len(pins) >= maxPins && !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return p.Name == pin.Name }) {
 		return nil, pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d pins", maxPins)
@@ -105,6 +105,24 @@ func (m *member) putPin(ctx context.Context, put *pb.PutPin, user string) (*pb.P
 		err = m.publish(ctx, err)
 	}
 	return stored, err
+}
+
+func (m *member) dropPin(ctx context.Context, drop *pb.DropPin) error {
+	if err := checkPinName(drop.GetName()); err != nil {
+		return err
+	}
+	err := m.records.DropPin(ctx, drop.GetName())
+	if !drop.GetNoWait() {
+		err = m.publish(ctx, err)
+	}
+	return err
+}
+
+func checkPinName(name string) error {
+	if strings.HasPrefix(name, meta.RewindPinPrefix) {
+		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to rewinds, and end with them; cancel the rewind to release one", meta.RewindPinPrefix)
+	}
+	return nil
 }
 
 func (m *member) setNode(ctx context.Context, id uint32, state pb.Node_State) error {

@@ -105,6 +105,7 @@ func TestWindowAndPins(t *testing.T) {
 		}
 		_, err := c.Pin(ctx, "incident", []client.Span{client.Prefix([]byte("a"))}, old, 20*time.Second)
 		l.must(err)
+		l.refused(c.Unpin(ctx, "rewind/1"), client.ErrInvalid)
 		l.driver.Sleep(5 * time.Second)
 		_, err = c.Configure(ctx, client.Settings{Retention: 2 * time.Second})
 		l.must(err)

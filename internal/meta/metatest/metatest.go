@@ -54,7 +54,7 @@ func (r *Range) Jump(d time.Duration) {
 func (r *Range) Meta(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.last = max(r.last+1, time.Now().Add(r.offset).UnixMicro())
+	r.last = max(r.last+1, sched.Real.Wall().Add(r.offset).UnixMicro())
 	switch op := req.Op.(type) {
 	case *pb.Request_Get:
 		result := &pb.GetResult{At: cmp.Or(op.Get.At, r.last)}
@@ -124,7 +124,8 @@ func (r *Range) txn(t *pb.Txn) *pb.TxnResult {
 }
 
 func (r *Range) holds(c *pb.Condition) bool {
-	v, order := r.version(string(c.Key), r.last), 0
+	var order int
+	v := r.version(string(c.Key), r.last)
 	switch {
 	case c.Target == pb.Condition_UNCHANGED_SINCE:
 		return !slices.ContainsFunc(r.keysIn(keys.OfCondition(c)), func(key string) bool { return r.version(key, r.last).At > c.At })

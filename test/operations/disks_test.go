@@ -1,0 +1,68 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+)
+
+func TestEmptyDisk(t *testing.T) { testForgetting(t, 0, true) }
+
+// testForgetting brings node b back with a copy of its disk that is age old, or with an empty one if
+// age is 0. With alone set, the newest writes are only on a and b, and a is cut off when b returns.
+func testForgetting(t *testing.T, age time.Duration, alone bool) {
+	const a, b, c = 0, 1, 2
+	s := newSite(t, devcluster.Options{})
+	traffic := s.load("--invoices", "20000", "--ranges", "12", "--rate", "1000")
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	if age > 0 {
+		s.Pause(b)
+		s.must(os.CopyFS(backup, os.DirFS(s.DataDir(b))))
+		s.Resume(b)
+		time.Sleep(age)
+	}
+	if alone {
+		s.Pause(c)
+		time.Sleep(2 * time.Second) // until nothing more is sent to wait in its sockets
+	}
+	_, err := s.client.Put(s.ctx, []byte("witness"), []byte("newest"))
+	s.must(err)
+	if alone {
+		s.Pause(a)
+	}
+	s.Kill(b)
+	s.must(os.RemoveAll(s.DataDir(b)))
+	if age > 0 {
+		s.must(os.Rename(backup, s.DataDir(b)))
+	}
+	s.must(s.Restart(b))
+	if alone {
+		s.Resume(c)
+		pair := s.connect(4*time.Second, s.Endpoints()[b:]...)
+		if v, err := pair.Get(s.ctx, []byte("witness")); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("two nodes that both lack the newest write answer %q, %v", v.Value, err)
+		}
+		s.Resume(a)
+	}
+
+	took := s.await(time.Minute, func(status client.Status) error {
+		if age == 0 && status.Nodes[b].State != client.Lost {
+			return fmt.Errorf("the node whose disk is gone is %v", status.Nodes[b].State)
+		}
+		return healthy(3)(status)
+	})
+	t.Logf("healed in %v", took)
+	// Only a real replica on b lets the other two carry on without a.
+	s.Kill(a)
+	if v, err := s.client.Get(s.ctx, []byte("witness")); err != nil || string(v.Value) != "newest" {
+		t.Fatalf("after healing: %q, %v", v.Value, err)
+	}
+	traffic.finish()
+}

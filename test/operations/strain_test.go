@@ -1,0 +1,105 @@
+//go:build long
+
+package operations
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/route"
+	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// Each node gets one core, so that one machine can offer three times what the cluster serves.
+func TestOverload(t *testing.T) {
+	const memory = 512 << 20
+	s := newSite(t, devcluster.Options{
+		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=1"} },
+		NodeArgs: func(int) []string { return []string{"--memory", fmt.Sprint(memory)} },
+	})
+	data := []string{"--invoices", "200000", "--ranges", "30", "--record", t.TempDir() + "/record"}
+	// The peak is the most that any step of the ladder was served, whatever its latency.
+	var peak float64
+	for _, step := range s.load(slices.Concat(data, []string{"--ladder", "--rate", "20000", "--duration", "1s"})...).wait().Ladder {
+		peak = max(peak, step.Served)
+	}
+	r := s.load(slices.Concat(data, []string{"--rate", fmt.Sprint(3 * peak), "--duration", "30s"})...).wait()
+	t.Logf("the peak is %.0f operations a second; offered %.0f, the cluster served %.0f (%.0f%%)", peak, 3*peak, r.OpsPerS, 100*r.OpsPerS/peak)
+	if r.OpsPerS < 0.8*peak {
+		t.Error("that is under 80%")
+	}
+	for _, n := range r.Nodes {
+		t.Logf("node %d peaked at %d MiB", n.ID, n.PeakMemory>>20)
+		if n.PeakMemory > memory {
+			t.Errorf("that is over its %d MiB", memory>>20)
+		}
+	}
+}
+
+// metaMajority returns three of the meta range's five nodes, no two of which share another range.
+func (s *site) metaMajority() []uint32 {
+	pool := transport.NewPool(transport.Config{})
+	defer pool.Close()
+	found, _, err := route.New(route.Config{Runtime: sched.Real, Network: pool, Seeds: s.Endpoints()}).Survey(s.ctx)
+	s.must(err)
+	shared := map[[2]uint32]bool{}
+	for r, err := range s.client.Ranges(s.ctx, client.All()) {
+		s.must(err)
+		for i, id := range r.Voters {
+			next := r.Voters[(i+1)%len(r.Voters)]
+			shared[[2]uint32{id, next}], shared[[2]uint32{next, id}] = true, true
+		}
+	}
+	members := found.Meta.Range.Members
+	for i, a := range members {
+		for j, b := range members[:i] {
+			for _, c := range members[:j] {
+				if !shared[[2]uint32{a.Node, b.Node}] && !shared[[2]uint32{a.Node, c.Node}] && !shared[[2]uint32{b.Node, c.Node}] {
+					return []uint32{a.Node, b.Node, c.Node}
+				}
+			}
+		}
+	}
+	s.t.Fatal("no three of the meta range's nodes can stop without another range stopping")
+	return nil
+}
+
+func TestMetaDownForAMinute(t *testing.T) {
+	s := newSite(t, devcluster.Options{Nodes: 12, NodeArgs: smallNodes})
+	traffic := s.load("--invoices", "20000", "--ranges", "4", "--rate", "2000")
+	time.Sleep(20 * time.Second) // for the ranges to spread
+	down := s.metaMajority()
+	for _, id := range down {
+		s.Kill(int(id) - 1)
+	}
+	var slowest time.Duration
+	for began, i := time.Now(), 0; time.Since(began) < time.Minute; i++ {
+		time.Sleep(time.Second)
+		if door := i % 12; !slices.Contains(down, uint32(door+1)) {
+			fresh, start := s.connect(10*time.Second, s.Endpoints()[door]), time.Now()
+			_, err := fresh.Put(s.ctx, fmt.Appendf(nil, "new/%d", i), nil)
+			s.must(err)
+			_, _, err = fresh.Count(s.ctx, []client.Span{client.All()}, client.AsOfNow)
+			s.must(err)
+			slowest = max(slowest, time.Since(start))
+		}
+	}
+	t.Logf("a new client's first write and count took at most %v", slowest.Round(time.Millisecond))
+	status, err := s.client.Status(s.ctx)
+	if s.must(err); !strings.Contains(status.Problems[0].Message, "meta range") {
+		t.Errorf("status begins with %v", status.Problems[0])
+	}
+	for _, id := range down {
+		s.must(s.Restart(int(id) - 1))
+	}
+	s.await(30*time.Second, healthy(12))
+	if r := traffic.finish(); r.Failed > 0 {
+		t.Fatalf("%d requests failed, the first with: %s", r.Failed, r.FirstError)
+	}
+}
