@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -72,6 +73,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 
 	flags.StringVar(&f.Mix, "mix", f.Mix, "billing or plain")
 	flags.Float64Var(&f.Rate, "rate", f.Rate, "operations offered a second, by all workers together")
+	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "length of the traffic before the calm")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
 	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
 	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate with p99 <= 20 ms, starting from --rate")
@@ -82,6 +84,8 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.DeployRate, "deploy-rate", f.DeployRate, "invoices damaged a second; 0 for no limit")
 	flags.BoolVar(&f.Filtered, "filtered", false, "find the bad deploy by its tag, and undo only its writes")
 	flags.BoolVar(&f.Kill, "kill", false, "kill a node during the as-of read, and the coordinator during the rewind")
+	flags.BoolVar(&f.Split, "split", false, "split damaged ranges during the rewind")
+	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
@@ -154,6 +158,9 @@ func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
 	f.Timeout = a.timeout
 	if err := f.Check(); err != nil {
 		return usagef("%w", err)
+	}
+	if _, err := os.Stat(filepath.Dir(f.plot)); err != nil { // now, rather than after a long run
+		return usagef("--plot: %w", err)
 	}
 	story := &story{app: a}
 	f.Tell, f.Progress = story.tell, story.progress

@@ -24,6 +24,8 @@ const (
 func (d *drill) pin(ctx context.Context) (at client.Timestamp, unpin func(), err error) {
 	name := fmt.Sprintf("drill-%d", d.Seed)
 	at, err = team.Lead(ctx, d.team, func() (client.Timestamp, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute) // outlasts a failover, whatever the requests' timeout
+		defer cancel()
 		now, err := d.Client.Now(ctx)
 		if err == nil {
 			_, err = d.Client.Pin(ctx, name, []client.Span{d.everything()}, now, pinTTL)

@@ -25,7 +25,7 @@ func (d *drill) onOwnCluster(ctx context.Context) (err error) {
 			return err
 		}
 		defer func() {
-			if crash != nil || d.record != nil && d.record.Verdict().Wrong > 0 {
+			if crash != nil || d.record.Verdict().Wrong > 0 {
 				d.tell("The nodes' data and logs are kept in %s.", options.Dir)
 			} else {
 				err = errors.Join(err, os.RemoveAll(options.Dir))

@@ -35,6 +35,7 @@ type Config struct {
 	HotKeyCap  float64
 	DeployRate float64       // keys a second; 0 for no limit
 	Timeout    time.Duration // for each request
+	Warmup     time.Duration // lets connections open and caches fill
 	Duration   time.Duration // of the calm traffic
 
 	// LadderStep, if set, first finds the peak rate by trying each rate that long, from Rate.
@@ -44,7 +45,10 @@ type Config struct {
 
 	Filtered bool // repair only the bad deploy's writes
 	Kill     bool // kill a node during the as-of read, and the coordinator during the rewind
+	Split    bool // split damaged ranges during the rewind
 	Checksum bool // read the whole dataset as of one time, from each replica, under traffic
+	// RewindAt, if set, holds the rewind until then, so that a fault from outside can be timed to meet it.
+	RewindAt time.Time
 
 	// Tell receives each line of the story. Progress may call status, from any goroutine, until it is stopped.
 	Tell     func(line string)
@@ -57,7 +61,7 @@ func Default() Config {
 		Cluster: devcluster.Options{Nodes: 3},
 		Shape:   dataset.Shape{Prefix: "drill/", Invoices: 200_000, Corrupt: 100_000, Spans: 1, ValueSize: 256, Workers: 1},
 		Ranges:  200,
-		Mix:     "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
+		Mix:     "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Warmup: time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
 		Tell: func(string) {}, Progress: func(func() string) func() { return func() {} },
 	}
 }
@@ -86,10 +90,10 @@ func (c Config) Check() error {
 		return errors.New("the hot-key cap must be 0 or more, and the deploy's rate 0 or at least 100")
 	case !within(c.OfPeak, 0.01, 2):
 		return errors.New("the share of the peak must be 0.01 to 2")
-	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0:
+	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
-	case c.Corrupt == 0 && (c.Kill || c.Filtered):
-		return errors.New("killing nodes and filtering are parts of the incident, and this run has none")
+	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.Split || !c.RewindAt.IsZero()):
+		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")
 	}
 	return c.checkCluster()
 }

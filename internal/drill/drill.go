@@ -28,20 +28,18 @@ import (
 	"github.com/ebbkv/ebb/internal/text"
 )
 
-// warmup lets connections open and caches fill before latency counts as calm.
-const warmup = time.Second
-
 // drill is one worker's run.
 type drill struct {
 	Config
-	cluster *devcluster.Cluster // nil if the drill did not start it
-	store   Store
-	team    *team.Team
-	data    *dataset.Set
-	record  *record.Record
-	checked *traffic.Client
-	usage   *usage
-	began   time.Time
+	cluster  *devcluster.Cluster // nil if the drill did not start it
+	store    Store
+	team     *team.Team
+	data     *dataset.Set
+	record   *record.Record
+	restored bool // from RecordFile
+	checked  *traffic.Client
+	usage    *usage
+	began    time.Time
 
 	traffic *traffic.Run
 	report  report.Report
@@ -56,6 +54,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	d := &drill{Config: config, began: time.Now()}
 	var err error
 	if d.data, err = dataset.New(d.Shape, d.Worker); err != nil {
+		return nil, err
+	}
+	if err := d.openRecord(); err != nil {
 		return nil, err
 	}
 	if d.Client == nil {
@@ -118,7 +119,7 @@ func (d *drill) run(ctx context.Context) error {
 // story is everything that happens while traffic runs.
 func (d *drill) story(ctx, interrupt context.Context) error {
 	d.tell("%s traffic is running at %s operations a second.", map[string]string{"billing": "Billing", "plain": "Plain"}[d.Mix], report.Rate(d.Rate))
-	_ = traffic.Sleep(interrupt, min(warmup, d.Duration))
+	_ = traffic.Sleep(interrupt, d.Warmup)
 	before, start := d.usage.sample(ctx), time.Now()
 	d.enter(report.Calm)
 	stop := d.Progress(func() string {
@@ -204,9 +205,6 @@ func (d *drill) enter(phase string) {
 
 // withWrongAnswers keeps a drill that cannot finish from hiding the wrong answers that it has seen.
 func (d *drill) withWrongAnswers(err error) error {
-	if d.record == nil {
-		return err
-	}
 	if v := d.record.Verdict(); v.Wrong > 0 {
 		return fmt.Errorf("%w\nby then there were %s, the first: %s", err, text.Count(v.Wrong, "wrong answer"), v.Examples[0])
 	}

@@ -20,7 +20,7 @@ import (
 func small(t *testing.T) Config {
 	c := Default()
 	c.Seed, c.Invoices, c.Corrupt, c.Ranges = 1, 2000, 1000, 8
-	c.Rate, c.Duration, c.Timeout = 600, 200*time.Millisecond, 30*time.Second
+	c.Rate, c.Warmup, c.Duration, c.Timeout = 600, 100*time.Millisecond, 200*time.Millisecond, 30*time.Second
 	c.Tell = func(line string) { t.Log(line) }
 	return c
 }
@@ -65,7 +65,7 @@ func TestThreeWorkersRepairOnlyTheTag(t *testing.T) {
 	for worker := range reports {
 		c := small(t)
 		c.Client, c.Worker, c.Workers = connect(t, cluster), worker, 3
-		c.Filtered, c.Checksum, c.Spans, c.Corrupt = true, true, 10, 500
+		c.Filtered, c.Checksum, c.Split, c.Spans, c.Corrupt = true, true, true, 10, 500
 		workers.Go(func() { reports[worker], errs[worker] = Run(t.Context(), c) })
 	}
 	workers.Wait()

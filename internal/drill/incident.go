@@ -82,6 +82,9 @@ func (d *drill) repair(ctx context.Context, plan client.RewindPlan) (rewound, er
 	if _, err := team.Lead(ctx, d.team, func() (bool, error) { return true, d.readDamage(ctx, plan, answer) }); err != nil {
 		return rewound{}, err
 	}
+	if err := d.awaitRewindTime(ctx); err != nil {
+		return rewound{}, err
+	}
 	done, err := d.rewind(ctx, report.Rewind, &r.RewindS, "Rewound", plan, record.Rewind{To: int64(plan.To), Only: record.ParseTag(plan.OnlyTag)})
 	if err != nil {
 		return done, err
@@ -152,7 +155,12 @@ func (d *drill) rewind(ctx context.Context, phase string, seconds *float64, verb
 		if d.Kill && phase == report.Rewind {
 			run, revive = d.killDuringRewind(ctx)
 		}
+		stopSplitting := func() {}
+		if d.Split && phase == report.Rewind {
+			stopSplitting = d.splitDamage(ctx)
+		}
 		job, err := timed(seconds, func() (client.Rewind, error) { return run(ctx, plan) })
+		stopSplitting()
 		if err != nil {
 			return rewound{}, fmt.Errorf("%s: %w", phase, err)
 		}

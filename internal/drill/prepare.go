@@ -26,19 +26,15 @@ const bulkWidth = 64
 
 // prepare leaves the cluster with the drill's ranges and data, and the record in step with it.
 func (d *drill) prepare(ctx context.Context) error {
-	restored, err := d.restoreRecord()
-	if err != nil {
-		return err
-	}
 	d.checked = &traffic.Client{Store: d.store, Data: d.data, Record: d.record}
-	all, err := team.Exchange(ctx, d.team, agreement{d.shared(), restored})
+	all, err := team.Exchange(ctx, d.team, agreement{d.shared(), d.restored})
 	if err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(all, func(a agreement) bool { return a != all[0] }); i >= 0 {
 		return fmt.Errorf("workers must have the same options, and all or none a saved record:\nworker 0 has %+v\nworker %d has %+v", all[0], i, all[i])
 	}
-	if !restored {
+	if !d.restored {
 		if err := d.clear(ctx); err != nil {
 			return err
 		}
@@ -46,11 +42,24 @@ func (d *drill) prepare(ctx context.Context) error {
 	if _, err := team.Lead(ctx, d.team, func() (bool, error) { return true, d.split(ctx) }); err != nil {
 		return err
 	}
-	if restored {
+	if d.restored {
 		d.tell("Carrying on from the record in %s.", d.RecordFile)
+		if err := d.learnRoutes(ctx); err != nil {
+			return err
+		}
 		return os.Remove(d.RecordFile) // it is out of date from the first write, until it is saved again
 	}
 	return d.load(ctx)
+}
+
+// learnRoutes fills the client's directory, as a load would have.
+func (d *drill) learnRoutes(ctx context.Context) error {
+	for _, k := range d.data.Splits(d.Ranges, d.OtherRanges) {
+		if _, err := d.Client.Locate(ctx, d.data.Bytes(k)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type agreement struct {
@@ -159,19 +168,26 @@ func (d *drill) bulk(verb string, rate float64) (_ traffic.Bulk, stop func()) {
 	}, d.Progress(func() string { return text.Count(done.Load(), "key") + " " + verb })
 }
 
-func (d *drill) restoreRecord() (restored bool, err error) {
-	d.record = record.New(d.data)
+// openRecord starts a record, or restores the saved one. If it could not be saved later, it says so now.
+func (d *drill) openRecord() error {
+	if d.record = record.New(d.data); d.RecordFile == "" {
+		return nil
+	}
 	file, err := os.Open(d.RecordFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		if err := os.WriteFile(d.RecordFile, nil, 0o644); err != nil {
+			return err
+		}
+		return os.Remove(d.RecordFile)
 	} else if err != nil {
-		return false, err
+		return err
 	}
 	defer func() { _ = file.Close() }()
 	if d.record, err = record.Restore(d.data, bufio.NewReader(file)); err != nil {
-		return false, fmt.Errorf("%s: %w", d.RecordFile, err)
+		return fmt.Errorf("%s: %w", d.RecordFile, err)
 	}
-	return true, nil
+	d.restored = true
+	return nil
 }
 
 func (d *drill) saveRecord() error {

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/drill/traffic"
 )
 
-// The phases of a run. The incident is every phase but Warmup, Calm, Checksum and Verify, which is the drill's own work.
+// The phases of a run. The incident is every phase but Warmup, Calm, Checksum, Wait and Verify, which is the drill's own work.
 const (
 	Warmup      = "warmup"
 	Calm        = "calm"
@@ -19,6 +19,7 @@ const (
 	Deploy      = "deploy"
 	Find        = "find"
 	Read        = "read"
+	Wait        = "wait"
 	Rewind      = "rewind"
 	Settle      = "settle"
 	Verify      = "verify"
@@ -95,6 +96,7 @@ type Repair struct {
 	ScanS         float64 `json:"asof_scan_s"`
 	RewindS       float64 `json:"rewind_s"`
 	RepairS       float64 `json:"repair_s"`
+	Splits        int64   `json:"splits_during_rewind,omitempty"`
 	SettleS       float64 `json:"settle_s,omitempty"` // zero if the drill stopped waiting
 	UndoS         float64 `json:"undo_s"`
 	RewindAgainS  float64 `json:"rewind_again_s"`

@@ -75,6 +75,9 @@ func (r *Report) repairLines(line func(label, format string, args ...any)) {
 	} else {
 		line("Good writes", "%s discarded", text.Number(r.GoodDiscarded))
 	}
+	if r.Splits > 0 {
+		line("Split", "%s during the rewind", text.Count(r.Splits, "range"))
+	}
 	for _, k := range r.Kills {
 		landed := "inside"
 		if !k.Inside {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/drill/dataset"
 	"github.com/ebbkv/ebb/internal/drill/report"
 	"github.com/ebbkv/ebb/internal/drill/traffic"
 	"github.com/ebbkv/ebb/internal/text"
@@ -133,4 +137,41 @@ func (d *drill) problem(ctx context.Context, id uint32) error {
 		return errors.New(status.Problems[0].Message)
 	}
 	return err
+}
+
+// splitDamage splits the damaged spans at random keys until stop, and reports how many splits had finished by then.
+func (d *drill) splitDamage(ctx context.Context) (stop func()) {
+	const splitters = 8
+	ctx, cancel := context.WithCancel(ctx)
+	spans := d.data.Damage()
+	var splits atomic.Int64
+	var splitting sync.WaitGroup
+	for n := range uint64(splitters) {
+		splitting.Go(func() {
+			for random := rand.New(rand.NewPCG(d.Seed, n)); ctx.Err() == nil; _ = traffic.Sleep(ctx, 5*time.Millisecond) {
+				span := spans[random.IntN(len(spans))]
+				if d.Client.Split(ctx, d.data.Bytes(span.Start+dataset.Key(random.Uint64N(uint64(span.End-span.Start))))) == nil {
+					splits.Add(1)
+				}
+			}
+		})
+	}
+	return func() {
+		d.report.Splits = splits.Load()
+		cancel()
+		splitting.Wait()
+	}
+}
+
+// awaitRewindTime waits for RewindAt. A time that has passed is an error, as the fault would miss the rewind.
+func (d *drill) awaitRewindTime(ctx context.Context) error {
+	if d.RewindAt.IsZero() {
+		return nil
+	}
+	if late := time.Since(d.RewindAt); late > 0 {
+		return fmt.Errorf("the drill was ready to rewind %v after --rewind-at", late.Round(time.Millisecond))
+	}
+	d.enter(report.Wait)
+	d.tell("Waiting until %s to rewind.", d.RewindAt.Format(time.RFC3339Nano))
+	return traffic.Sleep(ctx, time.Until(d.RewindAt))
 }
