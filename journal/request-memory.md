@@ -16,7 +16,7 @@ Three things about gRPC and protobuf shaped the rest.
 - **A unary request is read whole before any handler runs.** So `Call` is served as a stream, which is the same on the
   wire, and the caller announces the size in a header. A refusal then costs no memory.
 - **Sending returns before the bytes leave.** The first version gave a response's memory back when `SendMsg` returned.
-  gRPC's source shows that a stream's first message is queued at once, whatever its size. The memory is now given back
+  But gRPC queues a stream's first message at once, whatever its size. The memory is now given back
   when gRPC returns the buffer to its pool, or the connection closes.
 - **Size on the wire does not bound size in memory.** Ten million empty writes are 20 MiB on the wire and would be over a
   gigabyte decoded, before any limit on transactions is checked. A large request's parts are now counted before it is decoded.

@@ -21,7 +21,7 @@ like a look into the past, and that node is seldom the one that picked the times
 
 When a node picks a timestamp for a user who lacks `history`, it adds 64 bits of an HMAC over the timestamp. The
 transport keeps these as a browser keeps cookies, and attaches one to any read at that timestamp. The router and the
-client know nothing of it. Users with `history`, and single-range gets, cost nothing.
+client know nothing of it. Gets need no permit, and nor does a user with `history` over every key.
 
 - The HMAC key covers the user's grants. Otherwise a hoarded permit would open the past of a prefix granted later. The
   price is that changing a user's rights ends its scans in progress.

@@ -9,7 +9,7 @@ was sent.
 
 ## Options
 
-These were ruled out by reading, not by trial.
+These were ruled out by reasoning, not by trial.
 
 | Option | Why not |
 |---|---|

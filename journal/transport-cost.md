@@ -2,7 +2,7 @@
 
 ## The problem
 
-Operations per server core is the figure that Ebb is judged by, and a cached read costs the store about a
+Operations per server core is the figure that Ebb is judged by, and a cached read should cost the store about a
 microsecond. Whatever the transport spends on it is most of the total. Early probes had put a unary gRPC call at
 18 µs of server CPU and a request in a batched stream at 1.6 µs, so small requests share one stream.
 

@@ -108,10 +108,10 @@ func (out sink) store(s *pb.StoreState) {
 	out.add("collection_backlog_replicas", "Replicas with expired versions waiting to be collected.", float64(s.CollectionBacklog))
 	out.add("reads_total", "Reads served.", float64(s.Reads))
 	out.add("writes_total", "Writes committed as leader.", float64(s.Writes))
-	out.add("elections_total", "Elections that this node's replicas stood in.", float64(s.Elections))
+	out.add("elections_total", "Elections that this node won.", float64(s.Elections))
 	out.add("packets_sent_total", "Replication packets sent.", float64(s.PacketsSent))
 	out.add("log_syncs_total", "Syncs of the Raft log.", float64(s.LogSyncs))
-	out.add("snapshots_total", "Replicas copied by snapshot.", float64(s.Snapshots))
+	out.add("snapshots_total", "Snapshots installed on this node.", float64(s.Snapshots))
 	out.add("collected_bytes_total", "Bytes of expired versions collected.", float64(s.CollectedBytes))
 }
 
