@@ -82,6 +82,15 @@ func TestThreeWorkersRepairOnlyTheTag(t *testing.T) {
 	}
 }
 
+// Ebb lists at most 4 MiB of one key's discarded versions, and counts the rest.
+func TestDiscardedVersionsThatAreOnlyCounted(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Cluster.Binary, c.Cluster.Nodes = devtest.Binary(t), 1
+	c.Invoices, c.Corrupt, c.Ranges, c.ValueSize, c.Rate = 20, 10, 1, 2<<20, 20
+	mustPass(t, c) // the second rewind discards three versions of each key
+}
+
 func TestOnARunningCluster(t *testing.T) {
 	t.Parallel()
 	c := small(t)

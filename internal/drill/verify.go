@@ -163,11 +163,27 @@ func (d *drill) listChanges(ctx context.Context, id uint64, answer *record.Answe
 		}
 		answer.Add(record.Fact{Key: k, Kind: kind, Version: d.observe(k, c.Before)})
 		answer.Add(record.Fact{Key: k, Kind: record.Restored, Version: record.Version{Write: d.observe(k, c.After).Write}})
-		for _, v := range c.Discarded {
+		rest, err := d.omitted(ctx, c)
+		if err != nil {
+			return err
+		}
+		for _, v := range append(c.Discarded, rest...) {
 			answer.Add(record.Fact{Key: k, Kind: record.Discarded, Version: d.observe(k, v)})
 		}
 	}
 	return nil
+}
+
+// omitted fetches the discarded versions that a change only counts, as it does past 4 MiB of one key.
+func (d *drill) omitted(ctx context.Context, c client.Change) ([]client.Version, error) {
+	if c.Omitted == 0 {
+		return nil, nil
+	}
+	from := c.Before.At
+	if len(c.Discarded) > 0 {
+		from = c.Discarded[len(c.Discarded)-1].At - 1
+	}
+	return d.Client.History(ctx, c.Key, client.HistoryOptions{At: from, Limit: int(c.Omitted)}).Collect()
 }
 
 // effect returns what a rewind does, by the records of all workers.
