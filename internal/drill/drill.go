@@ -13,6 +13,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -42,6 +43,7 @@ type drill struct {
 	began    time.Time
 
 	traffic *traffic.Run
+	calmCPU float64
 	report  report.Report
 }
 
@@ -127,7 +129,7 @@ func (d *drill) story(ctx, interrupt context.Context) error {
 	})
 	_ = traffic.Sleep(interrupt, d.Duration)
 	stop()
-	d.report.CalmOpsPerCPU = traffic.PerCPU(d.Rate*time.Since(start).Seconds(), d.usage.sample(ctx).CPUSeconds-before.CPUSeconds)
+	d.calmCPU = d.usage.sample(ctx).CPUSeconds - before.CPUSeconds
 	if d.Checksum {
 		if err := d.checksums(ctx); err != nil {
 			return err
@@ -142,6 +144,7 @@ func (d *drill) story(ctx, interrupt context.Context) error {
 // measured is what a worker brings back from a stretch of traffic.
 type measured struct {
 	Log        *latency.Log
+	Took       time.Duration // until the last answer, which under overload is long after the last request was due
 	FirstError string
 }
 
@@ -159,16 +162,15 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 		d.traffic.Stop()
 		return measured{}, err
 	}
-	mine := measured{Log: d.traffic.Stop()}
+	mine := measured{Log: d.traffic.Stop(), Took: d.traffic.Elapsed()}
 	if err := d.traffic.FirstError(); err != nil {
 		mine.FirstError = err.Error()
 	}
 	all, err := team.Exchange(ctx, d.team, mine)
 	sum := measured{Log: &latency.Log{}}
 	for _, m := range all {
-		if sum.Log.Add(m.Log); sum.FirstError == "" {
-			sum.FirstError = m.FirstError
-		}
+		sum.Log.Add(m.Log)
+		sum.Took, sum.FirstError = max(sum.Took, m.Took), cmp.Or(sum.FirstError, m.FirstError)
 	}
 	return sum, err
 }
@@ -180,20 +182,14 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	before := d.usage.sample(ctx)
 	stopSampling := every(2*time.Second, func() { d.usage.sample(ctx) }) // or a node's restart would lose its counters
 	defer stopSampling()
-	m, err := d.offer(ctx, d.Rate, func() error {
-		defer func() { r.DurationS = report.Seconds(d.traffic.Elapsed()) }()
-		return f()
-	})
+	m, err := d.offer(ctx, d.Rate, f)
 	if err != nil {
 		return err
 	}
 	r.Usage, r.Nodes = since(before, d.usage.sample(ctx)), d.usage.nodes()
-	r.FirstError = m.FirstError
+	r.DurationS, r.FirstError = report.Seconds(m.Took), m.FirstError
 	r.SetTraffic(m.Log)
-	// So far it counts the requests offered.
-	if calm := m.Log.Phase(report.Calm); calm.Failed > 0 {
-		r.CalmOpsPerCPU *= float64(calm.Served()) / float64(calm.Served()+calm.Failed)
-	}
+	r.CalmOpsPerCPU = traffic.PerCPU(float64(m.Log.Phase(report.Calm).Ended), d.calmCPU)
 	return nil
 }
 

@@ -79,6 +79,9 @@ type Stats struct {
 	Inside, Outside Histogram
 	Transfers       Histogram // also among the writes
 	Failed          int64
+	// Ended counts the requests that succeeded during a phase, whenever they were sent. Under overload it is far
+	// below the number sent, and it is what to divide by the phase's time or CPU.
+	Ended int64
 }
 
 // Record counts one request.
@@ -112,6 +115,7 @@ func (s *Stats) Add(other *Stats) {
 	s.Outside.Add(other.Outside)
 	s.Transfers.Add(other.Transfers)
 	s.Failed += other.Failed
+	s.Ended += other.Ended
 }
 
 // All returns the latencies of reads and writes together.

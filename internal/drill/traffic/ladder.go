@@ -22,7 +22,7 @@ type Step struct {
 
 // NewStep describes the requests sent during some time, in which the servers used some CPU-seconds.
 func NewStep(offered float64, s *latency.Stats, took time.Duration, cpu float64) Step {
-	all, served := s.All(), float64(s.Served())
+	all, served := s.All(), float64(s.Ended)
 	return Step{math.Round(offered), math.Round(served / took.Seconds()), all.Millis(50), all.Millis(99), s.Failed, PerCPU(served, cpu)}
 }
 

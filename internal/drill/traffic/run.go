@@ -178,6 +178,9 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)
+	if err == nil && r.stopAt.Load() == 0 {
+		l.log.Phase(*r.phase.Load()).Ended++
+	}
 	return now
 }
 
