@@ -25,7 +25,7 @@ type options struct {
 	systems                      string
 	cores                        string
 	runs                         int
-	scale                        float64
+	scale, from                  float64
 	step, soak                   time.Duration
 
 	dir       string   // for binaries and data
@@ -43,6 +43,7 @@ func main() {
 	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system")
 	flag.Float64Var(&o.scale, "scale", 1, "multiplies the amount of data; below 1 only to try things out")
+	flag.Float64Var(&o.from, "from", 5000, "the first `rate` of each ladder; one near the peak saves time")
 	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")
 	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
 	flag.Usage = usage
@@ -69,8 +70,8 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 {
-		return errors.New("-runs and -step must be positive, and -scale from 0.01 to 100")
+	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || !(o.from >= 1) {
+		return errors.New("-runs, -step and -from must be positive, and -scale from 0.01 to 100")
 	}
 	if o.nodeCores, err = claimCores(o.cores); err != nil {
 		return err

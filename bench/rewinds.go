@@ -36,7 +36,7 @@ func typicalRewind(r *report.Report) float64 {
 
 func (t *trial) incident(ctx context.Context) error {
 	r, err := t.drill(ctx, 3_000_000, func(c *drill.Config) {
-		c.Rate, c.LadderStep, c.Duration = max(c.Rate, 0.8*t.system.lastPeak["incident"]), t.step, 2*t.step
+		c.Rate, c.LadderStep, c.Duration = max(t.from, 0.8*t.system.lastPeak["incident"]), t.step, 2*t.step
 	})
 	if err != nil {
 		return err

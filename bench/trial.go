@@ -155,7 +155,7 @@ func offered(mix traffic.Mix, rate float64) traffic.Load {
 
 // climb finds the peak of a mix through a client.
 func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix traffic.Mix) (traffic.Step, error) {
-	_, peak, err := traffic.Climb(max(5000, 0.8*t.system.lastPeak[name]), func(rate float64) (traffic.Step, error) {
+	_, peak, err := traffic.Climb(max(t.from, 0.8*t.system.lastPeak[name]), func(rate float64) (traffic.Step, error) {
 		run := c.Start(ctx, offered(mix, rate), "warmup")
 		_ = traffic.Sleep(ctx, t.step/4)
 		run.SetPhase("measured")
