@@ -80,7 +80,7 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		states := l.ranges(ctx, records, req.GetListRanges().Span, req.GetListRanges().Limit)
 		return &pb.Response{Result: &pb.Response_Ranges{Ranges: &pb.RangeList{Ranges: states}}}, nil
 	case req.GetGetStatus() != nil:
-		return &pb.Response{Result: &pb.Response_Status{Status: l.status(ctx)}}, nil
+		return &pb.Response{Result: &pb.Response_Status{Status: l.status(ctx, records)}}, nil
 	case req.GetControl().GetPublish() != nil:
 		return &pb.Response{}, l.publish(ctx)
 	case req.GetControl().GetReserve() != nil:

@@ -21,8 +21,8 @@ const (
 	roundTimeout = 2 * time.Second
 	// roundWidth is how many nodes are nudged at once.
 	roundWidth = 256
-	// freshListing is the most nodes that are asked for full reports just to list ranges.
-	freshListing = 32
+	// freshNodes is the most nodes that are asked to report just for a status or a listing.
+	freshNodes = 32
 	// recheck is the pause of a request that waits for something rare and brief.
 	recheck = 20 * time.Millisecond
 )
@@ -207,19 +207,31 @@ func (l *leader) likelyLive(records *meta.Snapshot) []*pb.Node {
 }
 
 // nudge makes nodes report now. One that misses it reports within a second anyway.
-func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, how *pb.Control_Nudge) {
+func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, how *pb.Control_Nudge) []*pb.Response {
 	how.Meta = l.route()
-	l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: how}})
+	return l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: how}})
 }
 
-// ranges lists part of the directory, waiting briefly for what is half reported. The figures in a
-// small cluster's listing are fetched for it; in a large one's they are as old as the last full reports.
-func (l *leader) ranges(ctx context.Context, records *meta.Snapshot, span *pb.Span, limit uint32) (states []*pb.RangeState) {
-	if nodes := l.likelyLive(records); len(nodes) <= freshListing {
-		brief, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/4)
-		defer cancel()
-		l.nudge(brief, nodes, &pb.Control_Nudge{Wait: true, Full: true})
+// freshen has a small cluster report for an operator who is looking, and returns the nodes that
+// surely could not be asked. A large cluster is shown as its periodic reports have left it.
+func (l *leader) freshen(ctx context.Context, records *meta.Snapshot, full bool) (unreachable []uint32) {
+	nodes := l.likelyLive(records)
+	if len(nodes) > freshNodes {
+		return nil
 	}
+	ctx, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/3)
+	defer cancel()
+	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true, Full: full}) {
+		if code := answer.GetError().GetCode(); code == pb.Code_UNREACHABLE || code == pb.Code_WRONG_NODE {
+			unreachable = append(unreachable, nodes[i].Id)
+		}
+	}
+	return unreachable
+}
+
+// ranges lists part of the directory, waiting briefly for what is half reported.
+func (l *leader) ranges(ctx context.Context, records *meta.Snapshot, span *pb.Span, limit uint32) (states []*pb.RangeState) {
+	l.freshen(ctx, records, true)
 	l.await(ctx, settleTime, func() (settled bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -243,7 +255,8 @@ func (l *leader) routes(ctx context.Context, span *pb.Span, limit uint32) []*pb.
 	return Routes(states)
 }
 
-func (l *leader) status(ctx context.Context) *pb.Status {
+func (l *leader) status(ctx context.Context, records *meta.Snapshot) *pb.Status {
+	unreachable := l.freshen(ctx, records, false)
 	l.await(ctx, roundTimeout, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -253,6 +266,6 @@ func (l *leader) status(ctx context.Context) *pb.Status {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.picture.status(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck,
+		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck, unreachable: unreachable,
 	})
 }

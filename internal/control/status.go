@@ -28,7 +28,9 @@ type Facts struct {
 	Meta   *pb.Route
 	// metaDown says that the other facts are the last ones known.
 	metaDown bool
-	Problems []*pb.Problem
+	// unreachable holds nodes that have just refused a call, whatever their last reports said.
+	unreachable []uint32
+	Problems    []*pb.Problem
 }
 
 // status sums up the picture, worst problems first.
@@ -40,7 +42,7 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 	}
 	for _, n := range f.Nodes {
 		h := p.heardFrom(now, n.Id)
-		d.live[n.Id] = p.live(now, n)
+		d.live[n.Id] = p.live(now, n) && !slices.Contains(f.unreachable, n.Id)
 		d.node(n, h.status, now-h.at, f)
 	}
 	d.metaRange(f)
@@ -113,9 +115,16 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 		return
 	}
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
+	s.Starting, s.Stopping = last.GetStarting(), last.GetStopping()
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch {
+	case s.Live && last.Stopping:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is stopping", n.Id, n.Address)
 	case s.Live:
+		if last.Starting {
+			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has started, but %d of its replicas have not yet heard from a leader; stop no other node",
+				n.Id, n.Address, s.Store.GetLeaderless())
+		}
 		for _, p := range s.Store.GetProblems() {
 			// The longer reason is the more particular.
 			if p.Kind == pb.Problem_RANGE_UNAVAILABLE && len(p.Message) > len(d.reasons[p.Range]) {

@@ -51,28 +51,30 @@ func (c *Controller) surveyed(nodes []*pb.Node) *picture {
 	answers := c.AskAll(c.ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}})
 	p := newPicture()
 	for _, answer := range answers {
-		if answer.GetSurvey() != nil {
-			p.take(0, answer.Survey)
+		if report := answer.GetControl().GetSurvey(); report != nil {
+			p.take(0, report)
 		}
 	}
 	c.survey.picture, c.survey.expires = p, rt.Mono()+surveyGoodFor+time.Duration(len(nodes))*surveyGoodForNode
 	return p
 }
 
-// AskAll sends one request to each node that has not gone, once and with a short deadline.
-// The answer of a node that gives none is nil.
-func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.ControlResult {
+// AskAll sends one request to each of nodes, once and with a short deadline. The response is nil for a node that has gone.
+func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
 	return c.cfg.askAll(ctx, nodes, op)
 }
 
-func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.ControlResult {
+func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	answers := make([]*pb.ControlResult, len(nodes))
+	answers := make([]*pb.Response, len(nodes))
 	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {
-		if !meta.Gone(nodes[i]) {
-			resp, _ := cfg.Call(ctx, nodes[i].Id, &pb.Request{Op: &pb.Request_Control{Control: op}})
-			answers[i] = resp.GetControl()
+		if meta.Gone(nodes[i]) {
+			return
+		}
+		var err error
+		if answers[i], err = cfg.Call(ctx, nodes[i].Id, &pb.Request{Op: &pb.Request_Control{Control: op}}); err != nil {
+			answers[i] = pb.Failure(err)
 		}
 	})
 	return answers

@@ -193,7 +193,7 @@ func (m *member) awaitLeaders(ctx context.Context, ranges int) error {
 		status, leaders, silent := resp.GetStatus(), 0, 0
 		for _, n := range status.GetNodes() {
 			leaders += int(n.Store.GetLeaders())
-			if n.Store == nil {
+			if n.Store == nil || n.Starting {
 				silent++
 			}
 		}

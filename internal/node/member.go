@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/control"
 	"github.com/ebbkv/ebb/internal/hlc"
@@ -50,6 +51,9 @@ type member struct {
 	introduced atomic.Bool
 	metaDown   atomic.Bool // reports have been failing for a while
 	stopping   atomic.Bool
+	// rejoined is set once every replica has had a leader. Until then, stopping another node would stall ranges.
+	rejoined atomic.Bool
+	started  time.Duration
 
 	// known is replaced under mu, and never modified.
 	known atomic.Pointer[pb.Known]
@@ -69,7 +73,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	cfg := n.cfg
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
-		wake: cfg.Runtime.NewSignal(), reserving: turn.New(cfg.Runtime),
+		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: turn.New(cfg.Runtime),
 	}
 	m.known.Store(known)
 	if m.self().GetToken() != id.Token {
@@ -164,7 +168,12 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &pb.NodeStatus{Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load()}
+	if state.Leaderless == 0 && !m.rejoined.Swap(true) {
+		m.wake.Notify()
+	}
+	s := &pb.NodeStatus{
+		Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load(), Starting: !m.rejoined.Load(),
+	}
 	if usage := m.node.cfg.Usage; usage != nil {
 		s.CpuSeconds, s.PeakMemory = usage()
 	}

@@ -132,6 +132,27 @@ func TestForgetfulNodeServesNothingStale(t *testing.T) {
 	}
 }
 
+// An operator may trust either a clean status or readiness before stopping the next node.
+func TestRollingRestart(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, alphabet()...)
+		for i := range 6 {
+			m, next := machines[i%3], machines[(i+1)%3]
+			l.stop(m)
+			l.start(m)
+			for i < 3 && len(l.status(c).Problems) > 0 || i >= 3 && !m.node.Ready() {
+				l.driver.Sleep(time.Millisecond)
+			}
+			l.stop(next)
+			for _, key := range alphabet() {
+				l.put(c, key, "v")
+			}
+			l.start(next)
+			l.driver.Sleep(10 * time.Second)
+		}
+	})
+}
+
 func TestDeclareLostWhileMetaIsDown(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(3, client.Settings{}, "k")

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,11 +109,15 @@ func (n *Node) Router() *route.Router {
 	return nil
 }
 
-// Ready reports whether the node should be sent requests: it is a member, has reached the meta
-// leader or found it down, and is not stopping.
+// rejoinPatience is how long replicas without a leader keep a node from being ready. Past it, their
+// ranges are probably down, and the node's others are still worth serving.
+const rejoinPatience = 10 * time.Second
+
+// Ready reports whether the node should be sent requests: it is a member, its replicas are back in
+// their ranges, it has reached the meta leader or found it down, and it is not stopping.
 func (n *Node) Ready() bool {
 	m, err := n.active()
-	return err == nil && m.introduced.Load() && !m.stopping.Load()
+	return err == nil && m.introduced.Load() && !m.stopping.Load() && (m.rejoined.Load() || m.rt.Mono()-m.started > rejoinPatience)
 }
 
 // Users returns the users as last heard, or nil if the node has never heard. The caller must not modify them.

@@ -75,6 +75,9 @@ func (r *reporter) run() {
 
 // collect takes the store's changes, and reports whether a route is among them.
 func (r *reporter) collect() (rerouted bool) {
+	if !r.rejoined.Load() {
+		_, _ = r.status(r.ctx) // which notices when it has
+	}
 	if r.term == 0 {
 		return false
 	}

@@ -1698,7 +1698,9 @@ type NodeStatus struct {
 	PeakMemory uint64                 `protobuf:"varint,5,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
 	Version    string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	// The process is shutting down, and takes no leaderships.
-	Stopping      bool `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// Some replica has not heard from a leader since the process started.
+	Starting      bool `protobuf:"varint,8,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1778,6 +1780,13 @@ func (x *NodeStatus) GetVersion() string {
 func (x *NodeStatus) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *NodeStatus) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -2144,7 +2153,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tsnapshots\x18\x18 \x01(\x04R\tsnapshots\x12'\n" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\"\xe4\x01\n" +
+	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\"\x80\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2155,7 +2164,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vpeak_memory\x18\x05 \x01(\x04R\n" +
 	"peakMemory\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1a\n" +
-	"\bstopping\x18\a \x01(\bR\bstopping\"\x9a\x02\n" +
+	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1a\n" +
+	"\bstarting\x18\b \x01(\bR\bstarting\"\x9a\x02\n" +
 	"\x06Status\x12+\n" +
 	"\bproblems\x18\x01 \x03(\v2\x0f.ebb.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.ebb.v1.NodeStatusR\x05nodes\x12&\n" +

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/drill/report"
 	"github.com/ebbkv/ebb/internal/route"
 	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -24,14 +25,24 @@ func TestOverload(t *testing.T) {
 		NodeArgs: func(int) []string { return []string{"--memory", fmt.Sprint(memory)} },
 	})
 	data := []string{"--invoices", "200000", "--ranges", "30", "--record", t.TempDir() + "/record"}
-	// The peak is the most that any step of the ladder was served, whatever its latency.
-	var peak float64
-	for _, step := range s.load(slices.Concat(data, []string{"--ladder", "--rate", "20000", "--duration", "1s"})...).wait().Ladder {
-		peak = max(peak, step.Served)
+	// offer counts only what is served while the rate is offered, after a second's warm-up, and not the backlog afterwards.
+	offer := func(rate float64, seconds int) (served float64, r *report.Report) {
+		r = s.load(slices.Concat(data, []string{"--rate", fmt.Sprint(rate), "--duration", fmt.Sprint(seconds, "s")})...).wait()
+		for _, second := range r.Timeline[1 : 1+seconds] {
+			served += float64(second.Ops) / float64(seconds)
+		}
+		return served, r
 	}
-	r := s.load(slices.Concat(data, []string{"--rate", fmt.Sprint(3 * peak), "--duration", "30s"})...).wait()
-	t.Logf("the peak is %.0f operations a second; offered %.0f, the cluster served %.0f (%.0f%%)", peak, 3*peak, r.OpsPerS, 100*r.OpsPerS/peak)
-	if r.OpsPerS < 0.8*peak {
+	// The peak is the most that is served at any rate, whatever the latency.
+	var peak float64
+	for rate := 40_000.0; rate < 1.5*peak || peak == 0; rate *= 1.25 {
+		served, _ := offer(rate, 4)
+		t.Logf("offered %.0f a second, served %.0f", rate, served)
+		peak = max(peak, served)
+	}
+	served, r := offer(3*peak, 30)
+	t.Logf("the peak is %.0f operations a second; offered %.0f, the cluster served %.0f (%.0f%%)", peak, 3*peak, served, 100*served/peak)
+	if served < 0.8*peak {
 		t.Error("that is under 80%")
 	}
 	for _, n := range r.Nodes {

@@ -1,0 +1,31 @@
+# The horizon, pins and clocks that jump
+
+**Problem.** History below the horizon may be collected unless a pin holds it. A pin and the horizon must not race. And
+if every wall clock jumps two days ahead, cluster time follows, so "now minus retention" would erase the whole window
+and every expiring pin in one step.
+
+**Racing.** A pin's transaction has the condition `horizon < at + 1`, on the record's big-endian value. The plainer condition,
+that the record is unchanged, is as safe, but the horizon moves every second, and a rewind's large transaction would have
+to be sent again each time it lost. A pin below the horizon must be covered by other pins, and depends on those instead.
+Every consistent reading in which the horizon has passed a pin therefore contains the pin. That is why nodes take the
+policy only whole, and why an old policy from disk is still safe.
+
+**Jumps.** The horizon moves at most twice as fast as the leader's monotonic clock. For pins there were three candidates:
+
+| Rule | Flaw |
+|---|---|
+| The leader times each pin on its own monotonic clock | Each change of leader starts a three-day pin afresh. |
+| A second record, paced time, follows now under the same speed limit; a pin goes when that passes its expiry | After a jump of a day, the 30 s pin of a dead scan lasts half a day. |
+| The same, but each pin stores paced time plus its lifetime, and both deadlines must pass | A jump can halve what is left of a pin's life. |
+
+The third is built. The first two were rejected on paper.
+
+**A side effect.** To the horizon, a cluster that was stopped for a weekend looks like a jump. It keeps the extra history,
+readable, and catches up over as long again. After an outage that is what one wants, and status says so if it is much.
+
+**Wide pins.** Every node holds every pin, and a rewind may have 100,000 spans. A pin is widened to at most 256, which can
+only keep more. Below the horizon the widening is clipped to what other pins have kept.
+
+**Measured.** With 30 s of retention and 117 MiB of overwrites a minute, a node's peak disk use in each of ten minutes was 323, 529,
+438, 432, 487, 486, 446, 437, 529 and 462 MiB, of which up to 256 MiB is the Raft log. The pin of a killed export went 27 s after its owner,
+and its history 2 s later.

@@ -1,0 +1,29 @@
+# Founding, joining and leaving
+
+**Problem.** `ebb init` touches up to a thousand disks and can die after any of them. Running it again must finish the
+job. It must never hand a wiped node its first replicas a second time, and never start a second cluster beside the first.
+
+**Options.** A plan file on the node that leads the work ties the repeat to that node and its disk. Starting with one
+node and letting the rest join needs no plan, but then places 240,000 replicas by snapshot. Neither was built.
+
+**What is built.** The plan is a pure function of the founders and the split keys, and the cluster's id is a hash of their
+tokens and those keys. Any founder can work the plan out again and see that it is the same. A wiped founder has a new
+token, so it no longer fits. The registry is written last, and joining needs the registry, so a founder that is still
+empty cannot join by mistake and miss its replicas. In the simulator, 1,000 nodes with 80,000 ranges serve 2.0 s of
+virtual time after init begins; that figure leaves out CPU and disk.
+
+Init refuses if any address in `--join` is silent. Skipping it would be friendlier, but a wiped node whose peers are down
+looks exactly like that.
+
+**Lost disks.** A new token at a registered address declares the old node lost. That makes a mistyped `--advertise`
+dangerous, so the meta leader first calls the address and checks that the newcomer is who answers. The same rule must work
+without the meta range, whose own replicas may be waiting for the lost node's word. So each node also probes its silent
+neighbours, and excuses one for as long as another disk answers there. Inviting that empty node in was considered and
+dropped: a cluster would swallow any unrelated node that reused a port.
+
+**Addresses.** If every node returns at a new address, the registry that would say so cannot elect a leader. Each entry
+therefore has a revision, and nodes that cannot report swap the entries that have moved or gone with a few others.
+The same exchange carries `ebb nodes lost` while the meta range is down.
+
+**What the tests found.** Growing from 3 nodes to 12 and decommissioning the first 7 stranded an idle client: every node that
+it knew answered "removed, serves nothing". A node that is removed while it runs now still names the nodes that remain.
