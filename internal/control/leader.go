@@ -212,21 +212,22 @@ func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, how *pb.Control_Nu
 	return l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: how}})
 }
 
-// freshen has a small cluster report for an operator who is looking, and returns the nodes that
-// surely could not be asked. A large cluster is shown as its periodic reports have left it.
-func (l *leader) freshen(ctx context.Context, records *meta.Snapshot, full bool) (unreachable []uint32) {
+// freshen has a small cluster report for an operator who is looking, and returns why some
+// nodes have not. A large cluster is shown as its periodic reports have left it.
+func (l *leader) freshen(ctx context.Context, records *meta.Snapshot, full bool) map[uint32]pb.Code {
 	nodes := l.likelyLive(records)
 	if len(nodes) > freshNodes {
 		return nil
 	}
 	ctx, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/3)
 	defer cancel()
+	failures := map[uint32]pb.Code{}
 	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true, Full: full}) {
-		if code := answer.GetError().GetCode(); code == pb.Code_UNREACHABLE || code == pb.Code_WRONG_NODE {
-			unreachable = append(unreachable, nodes[i].Id)
+		if err := answer.GetError(); err != nil {
+			failures[nodes[i].Id] = err.Code
 		}
 	}
-	return unreachable
+	return failures
 }
 
 // ranges lists part of the directory, waiting briefly for what is half reported.
@@ -256,7 +257,7 @@ func (l *leader) routes(ctx context.Context, span *pb.Span, limit uint32) []*pb.
 }
 
 func (l *leader) status(ctx context.Context, records *meta.Snapshot) *pb.Status {
-	unreachable := l.freshen(ctx, records, false)
+	failures := l.freshen(ctx, records, false)
 	l.await(ctx, roundTimeout, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -266,6 +267,6 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) *pb.Status 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.picture.status(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck, unreachable: unreachable,
+		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck, failures: failures,
 	})
 }

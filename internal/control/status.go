@@ -28,9 +28,9 @@ type Facts struct {
 	Meta   *pb.Route
 	// metaDown says that the other facts are the last ones known.
 	metaDown bool
-	// unreachable holds nodes that have just refused a call, whatever their last reports said.
-	unreachable []uint32
-	Problems    []*pb.Problem
+	// failures holds the nodes that have just failed to report when asked. Their last reports may be an earlier life's.
+	failures map[uint32]pb.Code
+	Problems []*pb.Problem
 }
 
 // status sums up the picture, worst problems first.
@@ -42,7 +42,7 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 	}
 	for _, n := range f.Nodes {
 		h := p.heardFrom(now, n.Id)
-		d.live[n.Id] = p.live(now, n) && !slices.Contains(f.unreachable, n.Id)
+		d.live[n.Id] = p.live(now, n) && f.failures[n.Id] != pb.Code_UNREACHABLE && f.failures[n.Id] != pb.Code_WRONG_NODE
 		d.node(n, h.status, now-h.at, f)
 	}
 	d.metaRange(f)
@@ -117,7 +117,9 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
 	s.Starting, s.Stopping = last.GetStarting(), last.GetStopping()
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
-	switch {
+	switch _, failed := f.failures[n.Id]; {
+	case s.Live && failed:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is slow to answer", n.Id, n.Address)
 	case s.Live && last.Stopping:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is stopping", n.Id, n.Address)
 	case s.Live:

@@ -139,7 +139,7 @@ func (m *member) setNode(ctx context.Context, id uint32, state pb.Node_State) er
 // The nodes are then told directly, and pass it on when they can next report.
 func (m *member) declareLost(ctx context.Context, id uint32) error {
 	if meta.FindNode(m.known.Load().Nodes, id) == nil {
-		m.awaitReport(ctx)
+		_ = m.awaitReport(ctx) // in case it has only just joined
 	}
 	n := meta.FindNode(m.known.Load().Nodes, id)
 	if n == nil {
@@ -173,7 +173,7 @@ func (m *member) split(ctx context.Context, req *pb.Request) (*pb.Response, erro
 		return nil, pb.Errorf(pb.Code_INTERRUPTED, "the split did not finish in time")
 	}
 	if resp.Error == nil && !m.metaDown.Load() {
-		m.awaitReport(ctx)
+		_ = m.awaitReport(ctx) // the split stands either way
 	}
 	return resp, nil
 }

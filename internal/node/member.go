@@ -60,8 +60,7 @@ type member struct {
 	mu    sync.Mutex
 	// excused holds the neighbours at whose address some other disk answers at present.
 	excused []uint32
-	// waiting is notified when a report that has yet to start has ended.
-	waiting []sched.Signal
+	waiting []*waiter
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           turn.Turn

@@ -28,10 +28,9 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 			m.resend.Store(true)
 		}
 		if op.Nudge.GetWait() {
-			m.awaitReport(ctx)
-		} else {
-			m.wake.Notify()
+			return &pb.ControlResult{}, m.awaitReport(ctx)
 		}
+		m.wake.Notify()
 		return &pb.ControlResult{}, nil
 	case *pb.Control_Meet_:
 		m.hear(op.Meet)

@@ -113,7 +113,8 @@ func (r *reporter) round() {
 		_, err = r.report()
 	}
 	for _, w := range waiting {
-		w.Notify()
+		w.err = err
+		w.ended.Notify()
 	}
 	if err != nil {
 		r.failed(err)
@@ -249,12 +250,21 @@ func (r *reporter) save() {
 	r.saveFailed = err != nil
 }
 
-// awaitReport returns when a report that starts after the call has ended, or when ctx has.
-func (m *member) awaitReport(ctx context.Context) {
-	ended := m.rt.NewSignal()
+// waiter is told how a report that has yet to start ends.
+type waiter struct {
+	ended sched.Signal
+	err   error
+}
+
+// awaitReport makes the node report, and returns when the answer is in force.
+func (m *member) awaitReport(ctx context.Context) error {
+	w := &waiter{ended: m.rt.NewSignal()}
 	m.mu.Lock()
-	m.waiting = append(m.waiting, ended)
+	m.waiting = append(m.waiting, w)
 	m.mu.Unlock()
 	m.wake.Notify()
-	ended.Wait(ctx, callTimeout)
+	if !w.ended.Wait(ctx, callTimeout) || w.err != nil {
+		return pb.Errorf(pb.Code_UNAVAILABLE, "node %d has not managed to report", m.id)
+	}
+	return nil
 }
