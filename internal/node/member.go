@@ -93,7 +93,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, Fatal: cfg.Fatal,
-		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence,
+		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
 	})
 	if err != nil {
 		m.jobs.Close()

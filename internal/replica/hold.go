@@ -57,6 +57,11 @@ func (r *Replica) claim(q *Request, c *pb.Claim) {
 	}
 }
 
+// hasTurn reports whether a request is part of a transaction that holds a claim.
+func (q *Request) hasTurn() bool {
+	return q.GetTxn().GetClaim()|q.GetCommit().GetTxn().GetClaim()|q.GetPrepare().GetLock().GetTxn().GetClaim() != 0
+}
+
 func (r *Replica) claimedByOther(q *Request, owner uint64) bool {
 	return slices.ContainsFunc(r.lead.holds, func(h hold) bool {
 		return h.owner != 0 && h.owner != owner && r.now() < h.expires && keys.Meet(h.spans, q.keys())

@@ -26,6 +26,8 @@ type pipeline struct {
 	bytes, gathered int
 	// preparing counts the commands that take a lock.
 	preparing int
+	// urgent says that others are likely to be queueing behind a gathered command.
+	urgent bool
 }
 
 type proposal struct {
@@ -53,6 +55,7 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if c.Lock != nil {
 		p.preparing++
 	}
+	p.urgent = p.urgent || q != nil && (q.hasTurn() || q.isFence() || c.Resolve != nil && len(r.waiters) > 0)
 	r.env.Host.Wake(r)
 }
 
@@ -63,6 +66,10 @@ func (r *Replica) propose() (did bool) {
 	}
 	p := &r.lead.pipeline
 	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.gathered >= entryBytes) {
+		if r.env.Gather && !p.urgent && p.gathered < entryBytes {
+			r.env.Host.Gathering(r)
+			break
+		}
 		r.mustPropose(r.group.Propose(p.seal(entryBytes)))
 		did = true
 	}
@@ -83,6 +90,7 @@ func (p *pipeline) seal(limit int) []byte {
 	p.entries = append(p.entries, len(entry.Commands))
 	p.proposed += len(entry.Commands)
 	p.gathered -= size
+	p.urgent = p.urgent && p.gathered > 0
 	return encode(&entry)
 }
 

@@ -35,6 +35,8 @@ type Env struct {
 	Window Window
 	// PageLimits bounds the size and the work of one page.
 	PageLimits query.Limits
+	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
+	Gather bool
 	// DiskFull and Overloaded make leaders refuse users' writes.
 	DiskFull, Overloaded bool
 	// Reads, Writes, Refused and Collected (bytes) are counters.
@@ -47,6 +49,8 @@ type Env struct {
 type Host interface {
 	// Wake asks for Advance in this turn, and for Tick until that returns false.
 	Wake(*Replica)
+	// Gathering asks for Advance in the next turn that has Env.Gather unset.
+	Gathering(*Replica)
 	// Republish asks for Publish before the next heartbeat.
 	Republish(*Replica)
 	// Reader opens a view of everything applied so far.

@@ -21,6 +21,7 @@ func (h host) Wake(r *replica.Replica) {
 }
 
 func (h host) Republish(r *replica.Replica) { h.changed.add(r) }
+func (h host) Gathering(r *replica.Replica) { h.beat.gathering.add(r) }
 func (h host) Later(f func())               { h.later(f) }
 func (h host) Fatal(err error)              { h.fail(err) }
 

@@ -65,6 +65,9 @@ func (s *Store) untilDue() time.Duration {
 	if len(s.awake.replicas) > 0 {
 		due = min(due, s.timers.tick)
 	}
+	if len(s.beat.gathering.replicas) > 0 {
+		due = min(due, s.now()+s.untilBeat())
+	}
 	return max(0, due-s.now())
 }
 
@@ -83,11 +86,13 @@ func (s *Store) turn(m *mail) {
 		s.dispatch(q)
 	}
 	s.runTimers()
+	s.keepBeat()
 	s.advance()
 	s.receiveStrays()
 	if s.now() >= s.timers.heartbeat {
 		s.timers.heartbeat = s.now() + lease.Interval
 		s.heartbeat()
+		s.adjustBeat()
 	}
 
 	s.seal()

@@ -54,6 +54,8 @@ type Config struct {
 	Router    *route.Router
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
+	// Usage, if set, measures the process.
+	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// Fatal is told of a failure after which the store serves nothing.
 	Fatal func(error)
 	// NewRangeID returns an id that no range has had.
@@ -87,6 +89,7 @@ type Store struct {
 	// ready have work for this turn; awake need ticks; changed have news for the closed set.
 	ready, awake, changed worklist
 	timers                timers
+	beat                  beat
 	neighbours            neighbours
 	disk                  disk
 	snapshots             snapshots
@@ -143,7 +146,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		cfg: cfg, rt: rt, sizes: sizesFor(cfg), boot: rt.Uint64() | 1, tasks: sched.NewGroup(rt),
 		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
-		tidier: tidier{untidy: worklist{mark: 8}, work: rt.NewSignal()},
+		tidier: tidier{untidy: worklist{mark: 8}, work: rt.NewSignal()}, beat: beat{gathering: worklist{mark: 16}},
 	}
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
