@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ebbkv/ebb/internal/auth"
+	"github.com/ebbkv/ebb/internal/etcdapi"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/route"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -44,6 +45,7 @@ type front struct {
 	frontConfig
 	guard    *auth.Guard
 	native   *transport.Service
+	etcd     *etcdapi.Service
 	port     *port
 	rpc      *grpc.Server
 	web      *http.Server
@@ -74,6 +76,10 @@ func (f *front) close() {
 	f.stop()
 	_ = f.port.listener.Close()
 	_ = f.web.Close()
+	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
+	// elsewhere, and their calls finish. Native streams never do, so Stop has to end them.
+	f.tasks.Go(f.rpc.GracefulStop)
+	f.etcd.Finish()
 	f.rpc.Stop()
 	f.tasks.Wait()
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -159,6 +160,16 @@ func TestEveryRPCRefusesWhoItShould(t *testing.T) {
 		pb.Ebb_Pipe_FullMethodName:    users,
 		pb.Ebb_Call_FullMethodName:    users,
 		pb.Ebb_Packets_FullMethodName: nodes,
+
+		etcd.KV_Range_FullMethodName:           users,
+		etcd.KV_Put_FullMethodName:             users,
+		etcd.KV_DeleteRange_FullMethodName:     users,
+		etcd.KV_Txn_FullMethodName:             users,
+		etcd.KV_Compact_FullMethodName:         administrators,
+		etcd.Cluster_MemberList_FullMethodName: users,
+		etcd.Maintenance_Status_FullMethodName: users,
+		etcd.Maintenance_Alarm_FullMethodName:  users,
+		etcd.Auth_Authenticate_FullMethodName:  anyoneOverTLS,
 	}
 	ours := issue(t)
 	f, everyone := startFront(t, ours.certs), callers(t, ours)

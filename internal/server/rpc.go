@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/ebbkv/ebb/internal/auth"
+	"github.com/ebbkv/ebb/internal/etcdapi"
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -56,6 +58,16 @@ var rpcRules = map[string]rpcRule{
 	pb.Ebb_Pipe_FullMethodName:    {users, nativeRefusal},
 	pb.Ebb_Call_FullMethodName:    {users, nativeRefusal},
 	pb.Ebb_Packets_FullMethodName: {nodes, nativeRefusal},
+
+	etcd.KV_Range_FullMethodName:           {users, etcdapi.Refusal},
+	etcd.KV_Put_FullMethodName:             {users, etcdapi.Refusal},
+	etcd.KV_DeleteRange_FullMethodName:     {users, etcdapi.Refusal},
+	etcd.KV_Txn_FullMethodName:             {users, etcdapi.Refusal},
+	etcd.KV_Compact_FullMethodName:         {administrators, etcdapi.Refusal},
+	etcd.Cluster_MemberList_FullMethodName: {users, etcdapi.Refusal},
+	etcd.Maintenance_Status_FullMethodName: {users, etcdapi.Refusal},
+	etcd.Maintenance_Alarm_FullMethodName:  {users, etcdapi.Refusal},
+	etcd.Auth_Authenticate_FullMethodName:  {anyoneOverTLS, etcdapi.Refusal},
 }
 
 func nativeRefusal(err error) error {
@@ -69,6 +81,10 @@ func nativeRefusal(err error) error {
 	}
 }
 
+// streamWorkers is how many goroutines serve calls in turn, keeping the stacks that they have grown.
+// Each of etcd's calls is a stream. More than this many at once get goroutines of their own.
+const streamWorkers = 1024
+
 func (f *front) newRPCServer() *grpc.Server {
 	f.native = transport.NewService(f.memory, func(ctx context.Context) (transport.Caller, error) {
 		session := auth.SessionOf(ctx)
@@ -78,7 +94,9 @@ func (f *front) newRPCServer() *grpc.Server {
 		}
 		return caller, nil
 	})
-	return f.native.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC))
+	server := f.native.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
+	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native)
+	return server
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.

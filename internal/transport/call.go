@@ -50,15 +50,20 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 func (s *Service) sendHeld(stream grpc.ServerStream, resp *pb.Response) error {
 	conn := connOf(stream)
 	resp, size := s.hold(resp, conn.backlog.Load() < maxCallBacklog)
+	buf := buffers.Get(resp.SizeVT())
+	encode(resp, *buf)
+	return stream.SendMsg(s.heldBuffer(conn, buf, size))
+}
+
+// heldBuffer wraps an encoded response, for which size bytes of the budget have been taken.
+func (s *Service) heldBuffer(conn *acceptedConn, buf *[]byte, size int64) mem.Buffer {
 	conn.backlog.Add(size)
 	release := sync.OnceFunc(func() {
 		conn.backlog.Add(-size)
 		s.responses.give(size)
 	})
 	stop := context.AfterFunc(conn.ctx, release)
-	buf := buffers.Get(resp.SizeVT())
-	encode(resp, *buf)
-	return stream.SendMsg(mem.NewBuffer(buf, watchedPool{buffers, func() { stop(); release() }}))
+	return mem.NewBuffer(buf, watchedPool{buffers, func() { stop(); release() }})
 }
 
 // watchedPool tells when a buffer comes back.

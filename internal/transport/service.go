@@ -129,12 +129,15 @@ func (s *Service) admit(caller Caller, count, bytes int) (int64, *pb.Error) {
 
 var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the node is out of memory for requests")
 
+// smallResponse is the size below which a response is never refused.
+const smallResponse = 4 << 10
+
 // hold reserves memory for a response until it is sent. If there is none, or the caller is not
 // reading, a read's large answer is dropped for a refusal; any other may report a write, and is kept.
 func (s *Service) hold(resp *pb.Response, reading bool) (*pb.Response, int64) {
-	const small, overhead = 4 << 10, 256
+	const overhead = 256
 	size := int64(resp.SizeVT() + overhead)
-	if size < small || resp.GetGet() == nil && resp.GetPage() == nil {
+	if size < smallResponse || resp.GetGet() == nil && resp.GetPage() == nil {
 		s.responses.used.Add(size)
 		return resp, size
 	}
