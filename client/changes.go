@@ -140,8 +140,9 @@ func (c *Client) deferred(ctx context.Context, prepare func() (query, error)) it
 type DiffOptions struct {
 	// From is required. A To of 0 means AsOfNow.
 	From, To Timestamp
-	// Limit and Unordered are as in ScanOptions.
+	// Limit, Start and Unordered are as in ScanOptions.
 	Limit     int
+	Start     []byte
 	Unordered bool
 }
 
@@ -160,7 +161,7 @@ func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, summa
 	return c.deferred(ctx, func() (query, error) {
 		to, err := c.instant(ctx, spans, opts.To, opts.From)
 		return query{
-			spans: spans, at: to, limit: opts.Limit, opts: route.ReadOptions{Unordered: opts.Unordered},
+			spans: spans, at: to, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 			kind: &pb.Page{Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: int64(opts.From), Summary: summary}}},
 		}, err
 	})

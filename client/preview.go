@@ -64,15 +64,16 @@ type ChangeOptions struct {
 	ConflictsOnly bool
 	// Discarded fills in Change.Discarded.
 	Discarded bool
-	// Limit and Unordered are as in ScanOptions.
+	// Limit, Start and Unordered are as in ScanOptions.
 	Limit     int
+	Start     []byte
 	Unordered bool
 }
 
 // planQuery asks what a rewind that commits just after at changes.
 func planQuery(plan RewindPlan, at Timestamp, opts ChangeOptions, summary bool) query {
 	return query{
-		spans: plan.Spans, at: at, limit: opts.Limit, opts: route.ReadOptions{Unordered: opts.Unordered},
+		spans: plan.Spans, at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 		kind: &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
 			To: int64(plan.To), OnlyTag: plan.OnlyTag, Summary: summary, ConflictsOnly: opts.ConflictsOnly, Discarded: opts.Discarded,
 		}}},
@@ -133,6 +134,12 @@ func (p *Preview) query(opts ChangeOptions, summary bool) query {
 // Changes lists the changes that the preview has totalled, and the conflicts.
 func (p *Preview) Changes(ctx context.Context, opts ChangeOptions) *Listing[Change] {
 	return listChanges(p.client.pages(ctx, p.query(opts, false)))
+}
+
+// PlanChanges is Preview.Changes for a preview that has been closed: it takes that preview's Spans,
+// To and OnlyTag as a plan, and its At.
+func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp, opts ChangeOptions) *Listing[Change] {
+	return listChanges(c.pages(ctx, planQuery(plan, at, opts, false)))
 }
 
 // Close releases the history that the preview pins.

@@ -34,11 +34,14 @@ type RewindPlan struct {
 	Undo uint64
 	// Reason is kept in the rewind's record.
 	Reason string
+	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets
+	// the rewind that it started, whatever the rest of the plan says. It may have up to 64 bytes.
+	Token string
 }
 
 func (p RewindPlan) wire() (*pb.Request, error) {
 	set, err := wireSpans(p.Spans)
-	start := &pb.StartRewind{Spans: set, To: int64(p.To), OnlyTag: p.OnlyTag, Undoes: p.Undo, Reason: p.Reason}
+	start := &pb.StartRewind{Spans: set, To: int64(p.To), OnlyTag: p.OnlyTag, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token)}
 	return &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}, err
 }
 
@@ -136,7 +139,9 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		return Rewind{}, err
 	}
 	// The token lets any node recognize a retry.
-	req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
+	if plan.Token == "" {
+		req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
+	}
 	return c.askRewind(ctx, req)
 }
 

@@ -73,6 +73,7 @@ type query struct {
 	spans []Span
 	at    Timestamp
 	limit int
+	start []byte
 	opts  route.ReadOptions
 	// kind has only its Query set.
 	kind *pb.Page
@@ -87,6 +88,12 @@ func (c *Client) pages(ctx context.Context, q query) iter.Seq2[*pb.PageResult, e
 		if err != nil {
 			yield(nil, err)
 			return
+		}
+		if len(q.start) > 0 {
+			if set = keys.Clip(set, &pb.Span{Start: q.start}); len(set) == 0 {
+				yield(nil, errorf(ErrInvalid, "the key to start at is past the end of the spans"))
+				return
+			}
 		}
 		q.opts.AsOfNow = q.at == AsOfNow
 		for page, err := range c.router.Pages(ctx, &pb.Page{Spans: set, At: q.at.wire(), Limit: uint64(q.limit), Query: q.kind.Query}, q.opts) {
@@ -123,7 +130,9 @@ type ScanOptions struct {
 	// At is a timestamp, Current or AsOfNow.
 	At Timestamp
 	// Limit is the most rows to return, if it is not 0.
-	Limit             int
+	Limit int
+	// Start, if set, leaves out the keys below it. With At and Limit, it takes a listing up where another ended.
+	Start             []byte
 	Reverse, KeysOnly bool
 	// Unordered returns rows as they arrive, which is faster over very many ranges.
 	// Limit and Reverse override it.
@@ -136,7 +145,7 @@ type ScanOptions struct {
 // Scan lists the rows in spans, all as of one timestamp. It reads ranges in parallel, in bounded memory.
 func (c *Client) Scan(ctx context.Context, spans []Span, opts ScanOptions) *Listing[Row] {
 	return &Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{
-		spans: spans, at: opts.At, limit: opts.Limit,
+		spans: spans, at: opts.At, limit: opts.Limit, start: opts.Start,
 		opts: route.ReadOptions{Unordered: opts.Unordered, Replica: opts.Replica},
 		kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: opts.Reverse, KeysOnly: opts.KeysOnly}}},
 	})}
