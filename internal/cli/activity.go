@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,17 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 	"github.com/ebbkv/ebb/internal/when"
 )
 
 func init() { register(groupRecover, activityCommand) }
 
-const (
-	activityWindow = time.Hour
-	labelWidth     = 24
-)
+const labelWidth = 24
 
 type activityFlags struct {
 	spans    spanFlags
@@ -72,14 +68,13 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		}
 		return a.printJSON(object{"from": activity.From, "to": activity.To, "bucket_us": activity.Width.Microseconds(), "tags": tags})
 	}
-	a.printf("Writes to %s\n  from %s\n  to   %s\n", showSpans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
+	a.printf("Writes to %s\n  from %s\n  to   %s\n", view.Spans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
 	if len(activity.Tags) == 0 {
 		a.printf("There were none. To look further back, add --from -6h.")
 		return nil
 	}
 	hidden := max(len(activity.Tags)-int(f.tags), 0)
-	activity.Tags = activity.Tags[:len(activity.Tags)-hidden]
-	slices.SortStableFunc(activity.Tags, func(x, y client.TagActivity) int { return int(x.FirstWrite - y.FirstWrite) })
+	activity.Tags = view.Busiest(activity, int(f.tags))
 	a.printChart(activity)
 	a.printOnsets(activity, spans, hidden)
 	return nil
@@ -90,53 +85,21 @@ func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activit
 	if err != nil {
 		return client.Activity{}, err
 	}
-	end := to
-	if end == 0 {
-		if end, err = a.syncClock(ctx); err != nil {
-			return client.Activity{}, err
-		}
+	now, err := a.syncClock(ctx)
+	if err != nil {
+		return client.Activity{}, err
 	}
-	fetch := func(from client.Timestamp) (client.Activity, error) {
-		width := time.Duration(f.width)
-		if width == 0 {
-			width = bucketWidth(end.Time().Sub(from.Time()), min(max(columns(a.rawStdout)-labelWidth-4, 20), 90))
-		}
-		return a.client.Activity(ctx, spans, client.ActivityOptions{From: from, To: to, Width: width})
-	}
-	if f.from.given() {
-		return fetch(from)
-	}
-	activity, err := fetch(client.TimestampOf(end.Time().Add(-activityWindow)))
-	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 && e.Earliest < end {
-		activity, err = fetch(e.Earliest + min((end-e.Earliest)/10, 2e6)) // the window's edge moves meanwhile
-	}
-	if err != nil || len(activity.Tags) == 0 {
-		return activity, err
-	}
-	first := slices.MinFunc(activity.Tags, func(x, y client.TagActivity) int { return int(x.FirstWrite - y.FirstWrite) }).FirstWrite
-	if first-activity.From > 3*(activity.To-first) { // most of the chart would be blank
-		return fetch(first - 1)
-	}
-	return activity, nil
-}
-
-// bucketWidth returns the narrowest round width that divides span into at most n buckets.
-func bucketWidth(span time.Duration, n int) time.Duration {
-	for _, unit := range []time.Duration{10 * time.Millisecond, time.Second, time.Minute} {
-		for _, multiple := range []int{1, 2, 5, 10, 20, 30} {
-			if width := unit * time.Duration(multiple); width*time.Duration(n) >= span {
-				return width
-			}
-		}
-	}
-	return (span/time.Duration(n) + time.Hour).Truncate(time.Hour)
+	chart := view.Chart{Spans: spans, From: from, To: to, Width: time.Duration(f.width), Columns: min(max(columns(a.rawStdout)-labelWidth-4, 20), 90)}
+	return chart.Fetch(ctx, a.client, now)
 }
 
 // printChart draws all tags to one scale, so that a burst stands out. Any write at all leaves a mark.
 func (a *app) printChart(activity client.Activity) {
 	var peak uint64
 	indent := 0
-	label := func(t client.TagActivity) string { return text.Short([]byte(cmp.Or(t.Tag, showTag(""))), labelWidth-1) }
+	label := func(t client.TagActivity) string {
+		return text.Short([]byte(cmp.Or(t.Tag, view.Tag(""))), labelWidth-1)
+	}
 	for _, t := range activity.Tags {
 		peak, indent = max(peak, slices.Max(t.Writes)), max(indent, utf8.RuneCountInString(label(t)))
 	}
@@ -163,21 +126,16 @@ func (a *app) printChart(activity client.Activity) {
 // printOnsets lists the tags, which are in order of first write, and says how to preview undoing the newest.
 func (a *app) printOnsets(activity client.Activity, spans []client.Span, hidden int) {
 	t := a.table("TAG", "WRITES", "FIRST WRITE", "AS A TIMESTAMP", "LAST WRITE")
-	var newest client.TagActivity
 	for _, tag := range activity.Tags {
-		t.row(showTag(tag.Tag), text.Number(tag.Total), a.showTime(tag.FirstWrite), tag.FirstWrite,
+		t.row(view.Tag(tag.Tag), text.Number(tag.Total), a.showTime(tag.FirstWrite), tag.FirstWrite,
 			when.Rough(max(a.clock().Sub(tag.LastWrite.Time()), 0).Round(100*time.Millisecond))+" ago")
-		// A tag that writes in the first column may have begun before it.
-		if tag.Tag != "" && !strings.HasPrefix(tag.Tag, pb.RewindTagPrefix) && tag.Writes[0] == 0 {
-			newest = tag
-		}
 	}
 	t.flush()
 	if hidden > 0 {
 		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(hidden, "tag"), len(activity.Tags)+hidden)
 	}
-	if newest.Tag != "" && len(spans) <= 5 {
+	if newest, ok := view.Newest(activity.Tags); ok && len(spans) <= 5 {
 		args := append(append([]string{"rewind"}, spanArgs(spans)...), "--only-tag", newest.Tag, "--to", (newest.FirstWrite - 1).String(), "--dry-run")
-		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:\n  %s", showTag(newest.Tag), a.command(args...))
+		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:\n  %s", view.Tag(newest.Tag), a.command(args...))
 	}
 }

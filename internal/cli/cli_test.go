@@ -17,6 +17,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 // The commands are tested through the real program, in cmd/ebb. Here is what a small cluster cannot show.
@@ -43,9 +44,9 @@ func TestShownKeysAndSpansReadBack(t *testing.T) {
 			if span.IsAll() || len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
 				continue
 			}
-			got, err := parseSpanLine(showSpan(span))
+			got, err := parseSpanLine(view.Span(span))
 			if err != nil || !bytes.Equal(got.Start, span.Start) || !bytes.Equal(got.End, span.End) {
-				t.Fatalf("%s read back as %q, %v", showSpan(span), got, err)
+				t.Fatalf("%s read back as %q, %v", view.Span(span), got, err)
 			}
 		}
 	})

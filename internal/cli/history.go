@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 func init() { register(groupRecover, historyCommand) }
@@ -55,7 +56,7 @@ func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOption
 		if a.json {
 			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
 		}
-		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), showTag(v.Tag)), v)
+		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), view.Tag(v.Tag)), v)
 	})
 	switch {
 	case err != nil:

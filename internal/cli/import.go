@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/bulk"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 	"github.com/ebbkv/ebb/internal/when"
 )
 
@@ -170,7 +171,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	case rows == 0:
 		a.printf("The export has no rows. Nothing was written.")
 	default:
-		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), showTag(tag))
+		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), view.Tag(tag))
 		a.printf("To take them back: %s", rewind)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 func init() { register(groupCluster, nodesCommand) }
@@ -102,7 +103,7 @@ func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
 		return client.Node{}, err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n client.Node) bool {
-		return strconv.Itoa(int(n.ID)) != name && (n.Address != name || isGone(n))
+		return strconv.Itoa(int(n.ID)) != name && (n.Address != name || view.Gone(n))
 	})
 	switch len(nodes) {
 	case 0:
@@ -113,8 +114,6 @@ func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
 		return client.Node{}, usagef("nodes %d and %d both have the address %s; type the id", nodes[0].ID, nodes[1].ID, name)
 	}
 }
-
-func isGone(n client.Node) bool { return n.State == client.Removed || n.State == client.Lost }
 
 func (a *app) confirmLost(ctx context.Context, node client.Node) error {
 	warning := fmt.Sprintf("node %d at %s can then never return with its disk, and any write that only it still holds is lost", node.ID, node.Address)
@@ -170,7 +169,7 @@ func (a *app) printNodes(nodes []client.NodeStatus) error {
 		if n.Live {
 			return append(row, text.Number(n.Replicas), text.Number(n.Leaders), text.Bytes(n.DiskBytes), text.Bytes(n.DiskFree), text.Number(n.Load), n.Version)
 		}
-		if !isGone(n.Node) {
+		if !view.Gone(n.Node) {
 			row[3] = "DOWN, " + n.State.String()
 		}
 		return append(row, "-", "-", "-", "-", "-", "-")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 func init() { register(groupRecover, pinCommand) }
@@ -72,7 +73,7 @@ or is released. Adding the same name again replaces the pin. Pinned history take
 			if a.json {
 				return a.printJSON(pinJSON(pin))
 			}
-			a.printf("Pinned %s\n  from  %s\n  until %s", showSpans(spans, len(spans)), a.describe(pin.At), a.describe(pin.Expires))
+			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(spans, len(spans)), a.describe(pin.At), a.describe(pin.Expires))
 			a.printf("To release it: %s", a.command("pin", "release", pin.Name))
 			return nil
 		}),
@@ -101,6 +102,6 @@ func (a *app) listPins(ctx context.Context) error {
 		if p.Expires != 0 {
 			expires = a.showSecond(p.Expires)
 		}
-		return []any{text.Value(p.Name), a.showTime(p.At), expires, cmp.Or(p.Owner, "-"), showSpans(p.Spans, len(p.Spans))}
+		return []any{text.Value(p.Name), a.showTime(p.At), expires, cmp.Or(p.Owner, "-"), view.Spans(p.Spans, len(p.Spans))}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 // changeFlags ask for a rewind's keys instead of its counts.
@@ -53,41 +54,41 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) erro
 
 // approve shows a preview where the person will see it, and asks unless told not to.
 func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, error) {
-	view := a
+	out := a
 	if a.json || !yes && !isTerminal(a.rawStdout) {
-		view = a.aside()
+		out = a.aside()
 	}
 	if a.json && yes {
-		view.printWarnings(p)
+		out.printWarnings(p)
 	} else {
-		view.printPreview(p)
+		out.printPreview(p)
 	}
-	_ = view.stdout.Flush()
+	_ = out.stdout.Flush()
 	switch {
 	case yes:
 		return true, nil
 	case p.Total.Keys() == 0:
 		return false, nil
 	default:
-		err := view.confirm(ctx, "Rewind "+text.Count(p.Total.Keys(), "key")+"?")
+		err := out.confirm(ctx, "Rewind "+text.Count(p.Total.Keys(), "key")+"?")
 		return err == nil, err
 	}
 }
 
 func (a *app) printPreview(p *client.Preview) {
 	if p.Plan.Undo != 0 {
-		a.printf("Undo rewind %d of %s", p.Plan.Undo, showSpans(p.Spans, len(p.Spans)))
+		a.printf("Undo rewind %d of %s", p.Plan.Undo, view.Spans(p.Spans, len(p.Spans)))
 	} else {
-		a.printf("Rewind %s", showSpans(p.Spans, len(p.Spans)))
+		a.printf("Rewind %s", view.Spans(p.Spans, len(p.Spans)))
 	}
 	a.printf("  to %s", a.describe(p.To))
 	if p.OnlyTag != "" {
-		a.printf("  only the writes tagged %s", showTag(p.OnlyTag))
+		a.printf("  only the writes tagged %s", view.Tag(p.OnlyTag))
 	}
 	a.printSummary(p.Summary, rewindStyle)
 	switch {
 	case p.Total.Keys() > 0:
-		a.printf("\nThis changes %s and discards %s.", showEffect(p.Total), text.Count(p.Total.Discarded, "write"))
+		a.printf("\nThis changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
 	case p.OnlyTag != "" && p.Plan.Undo == 0 && p.Total.Conflicts == 0:
 		a.printf("\nThere is nothing to change: no write with that tag is in force. `ebb activity` lists the tags.")
 	default:

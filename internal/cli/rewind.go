@@ -12,11 +12,12 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 func init() { register(groupRecover, rewindCommand) }
 
-var rewindStyle = changeStyle{rewind: true}
+var rewindStyle = changeStyle{view.Style{Rewind: true}}
 
 func rewindCommand(a *app) *cobra.Command {
 	var (
@@ -135,7 +136,7 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 	var latest atomic.Pointer[client.Rewind]
 	latest.Store(&job)
 	progress := a.startProgress(func(elapsed time.Duration) string {
-		return fmt.Sprintf("Rewind %d (%.0fs): %s", job.ID, elapsed.Seconds(), showPhase(*latest.Load()))
+		return fmt.Sprintf("Rewind %d (%.0fs): %s", job.ID, elapsed.Seconds(), view.Phase(*latest.Load()))
 	})
 	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
 	progress.stop()
@@ -147,7 +148,7 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 		_ = a.printJSON(addRewind(object{}, *latest.Load()))
 	}
 	return last, exitf(exitUnknown, "stopped waiting, but rewind %s carries on in the cluster and may still commit. Last seen: %s\n  Follow it: %s\n  Cancel it: %s",
-		id, showPhase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
+		id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
 }
 
 // reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
@@ -171,7 +172,7 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, result object
 
 func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
 	id, total := strconv.FormatUint(job.ID, 10), summary.Total
-	a.printf("It changed %s and discarded %s.", showEffect(total), text.Count(total.Discarded, "write"))
+	a.printf("It changed %s and discarded %s.", view.Effect(total), text.Count(total.Discarded, "write"))
 	if job.OnlyTag == "" && len(summary.Tags) > 1 {
 		a.printTags(summary, rewindStyle)
 		a.printf("")

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 func init() { register(groupRecover, rewindsCommand) }
@@ -104,17 +105,6 @@ func addRewind(o object, r client.Rewind) object {
 	return o
 }
 
-func showPhase(r client.Rewind) string {
-	s := r.Phase.String()
-	if r.WaitingForRange != 0 && !r.Ended() {
-		s += fmt.Sprintf(", waiting for range %d", r.WaitingForRange)
-	}
-	if r.Detail != "" {
-		s += ": " + r.Detail
-	}
-	return s
-}
-
 func (a *app) listRewinds(ctx context.Context, limit int) error {
 	t := a.table()
 	defer t.flush()
@@ -126,7 +116,7 @@ func (a *app) listRewinds(ctx context.Context, limit int) error {
 			if n == 0 {
 				t.row("ID", "REQUESTED", "BY", "STATE", "WHAT", "REASON")
 			}
-			t.row(r.ID, a.showSecond(r.Requested), cmp.Or(r.User, "-"), showPhase(client.Rewind{Phase: r.Phase, WaitingForRange: r.WaitingForRange}), a.showPlan(r), r.Reason)
+			t.row(r.ID, a.showSecond(r.Requested), cmp.Or(r.User, "-"), view.Phase(client.Rewind{Phase: r.Phase, WaitingForRange: r.WaitingForRange}), a.showPlan(r), r.Reason)
 		}
 		if n++; err != nil || n == limit {
 			return err
@@ -142,9 +132,9 @@ func (a *app) showPlan(r client.Rewind) string {
 	if r.Undoes != 0 {
 		return fmt.Sprintf("undo of %d", r.Undoes)
 	}
-	s := showSpans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showSecond(r.To)
+	s := view.Spans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showSecond(r.To)
 	if r.OnlyTag != "" {
-		s += ", only " + showTag(r.OnlyTag)
+		s += ", only " + view.Tag(r.OnlyTag)
 	}
 	return s
 }
@@ -197,17 +187,17 @@ func (a *app) countRewound(ctx context.Context, job client.Rewind, result object
 func (a *app) printRewind(r client.Rewind) {
 	t := a.table()
 	t.row("Rewind", r.ID)
-	t.row("State", showPhase(r))
+	t.row("State", view.Phase(r))
 	t.row("Requested", a.describe(r.Requested))
 	t.row("By", cmp.Or(r.User, "-"))
 	t.row("Reason", cmp.Or(r.Reason, "-"))
 	if r.Undoes != 0 {
 		t.row("Undoes", r.Undoes)
 	}
-	t.row("Spans", showSpans(r.Spans, r.SpanCount)+", in "+text.Count(r.Ranges, "range"))
+	t.row("Spans", view.Spans(r.Spans, r.SpanCount)+", in "+text.Count(r.Ranges, "range"))
 	t.row("To", a.describe(r.To))
 	if r.OnlyTag != "" {
-		t.row("Only tag", showTag(r.OnlyTag))
+		t.row("Only tag", view.Tag(r.OnlyTag))
 	}
 	if r.Committed() {
 		t.row("Committed", a.describe(r.At))

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/bulk"
 	"github.com/ebbkv/ebb/internal/inorder"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 // Listings can have millions of lines, so this file appends them to the output buffer without fmt or reflection.
@@ -104,38 +105,12 @@ func appendVersionValue(dst []byte, v client.Version) []byte {
 	}
 }
 
-func showTag(tag string) string {
-	if tag == "" {
-		return "(no tag)"
-	}
-	return text.Value(tag)
-}
-
 // changeStyle says how changes are shown: as a diff's, or as a rewind's.
-type changeStyle struct{ rewind bool }
-
-func (s changeStyle) kind(c client.Change) string {
-	switch kind := c.Kind(); {
-	case s.rewind && kind == client.Changed:
-		return "restored"
-	case s.rewind && kind == client.Created:
-		return "revived"
-	default:
-		return kind.String()
-	}
-}
-
-// tag returns the tag of the newest write, which a diff ends with and a rewind starts from.
-func (s changeStyle) tag(c client.Change) string {
-	if s.rewind {
-		return c.Before.Tag
-	}
-	return c.After.Tag
-}
+type changeStyle struct{ view.Style }
 
 func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
 	dst = text.AppendJSONField(append(dst, '{'), "key", c.Key)
-	dst = append(append(dst, `,"change":"`...), s.kind(c)...)
+	dst = append(append(dst, `,"change":"`...), s.Kind(c)...)
 	dst = appendVersionJSON(append(dst, `","before":{`...), c.Before)
 	dst = appendVersionJSON(append(dst, `,"after":{`...), c.After)
 	separator := `,"discarded":[{`
@@ -156,14 +131,14 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 		return list(a, changes, changeSize, style.appendJSON)
 	}
 	return list(a, changes, changeSize, func(dst []byte, c client.Change) []byte {
-		dst = append(append(appendKey(dst, c.Key), '\t'), style.kind(c)...)
+		dst = append(append(appendKey(dst, c.Key), '\t'), style.Kind(c)...)
 		dst = appendVersionValue(append(dst, '\t'), c.Before)
 		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)
-		dst = append(append(dst, '\t'), showTag(style.tag(c))...)
+		dst = append(append(dst, '\t'), view.Tag(style.Tag(c))...)
 		for _, v := range c.Discarded {
 			dst = appendVersionValue(append(dst, "\n"+discardedPrefix...), v)
 			dst = append(append(dst, '\t'), a.showTime(v.At)...)
-			dst = append(append(dst, '\t'), showTag(v.Tag)...)
+			dst = append(append(dst, '\t'), view.Tag(v.Tag)...)
 		}
 		if c.Omitted > 0 {
 			dst = fmt.Appendf(dst, "\n%s(%d older, which ebb history lists)", discardedPrefix, c.Omitted)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 const spansHelp = `SPANS is any number of --prefix, --range, --key, --keys-from and --spans-from, or --all.`
@@ -83,7 +84,7 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 
 var spanKinds = []string{"prefix", "range", "key"}
 
-// parseSpanLine reads what showSpan shows, and a bare START..END.
+// parseSpanLine reads what view.Span shows, and a bare START..END.
 func parseSpanLine(line string) (client.Span, error) {
 	if kind, arg, _ := strings.Cut(line, " "); slices.Contains(spanKinds, kind) {
 		return parseSpan(kind, arg, true)
@@ -147,56 +148,11 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 	return span, nil
 }
 
-// spanWords returns the shortest way to name a span: its kind, and its argument as Ebb prints it.
-func spanWords(s client.Span) (kind, arg string) {
-	switch {
-	case s.IsAll() || len(s.Start)+len(s.End) == 0:
-		return "all", ""
-	case len(s.Start) > 0 && bytes.Equal(s.End, client.Key(s.Start).End):
-		return "key", text.Value(s.Start)
-	case len(s.Start) > 0 && bytes.Equal(s.End, client.Prefix(s.Start).End):
-		return "prefix", text.Value(s.Start)
-	default:
-		return "range", showBound(s.Start) + ".." + showBound(s.End)
-	}
-}
-
-func showBound(key []byte) string {
-	switch {
-	case len(key) == 0:
-		return ""
-	case key[0] == '.' || key[len(key)-1] == '.' || bytes.Contains(key, []byte("..")):
-		return strconv.Quote(string(key))
-	default:
-		return text.Value(key)
-	}
-}
-
-func showSpan(s client.Span) string {
-	kind, arg := spanWords(s)
-	if kind == "all" {
-		return "all keys"
-	}
-	return kind + " " + arg
-}
-
-// showSpans names the first few of total spans.
-func showSpans(spans []client.Span, total int) string {
-	var shown []string
-	for _, s := range spans[:min(len(spans), 3)] {
-		shown = append(shown, showSpan(s))
-	}
-	if total > len(shown) {
-		return fmt.Sprintf("%s and %s more", strings.Join(shown, ", "), text.Number(total-len(shown)))
-	}
-	return strings.Join(shown, ", ")
-}
-
 // spanArgs returns the flags that name spans on a command line.
 func spanArgs(spans []client.Span) []string {
 	var args []string
 	for _, s := range spans {
-		kind, arg := spanWords(s)
+		kind, arg := view.SpanWords(s)
 		if args = append(args, "--"+kind); arg != "" {
 			args = append(args, arg)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 	"github.com/ebbkv/ebb/internal/when"
 )
 
@@ -67,20 +68,20 @@ func (a *app) printStatus(s client.Status) error {
 	}
 	a.setClock(s.Now)
 	a.printProblems(s.Problems)
-	s.Nodes = slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return isGone(n.Node) })
-	all := totalOf(s.Nodes)
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return view.Gone(n.Node) })
+	all := view.TotalOf(s.Nodes)
 	t := a.table()
-	t.row("Nodes", fmt.Sprintf("%s of %s up", text.Number(all.live), text.Number(len(s.Nodes))))
+	t.row("Nodes", fmt.Sprintf("%s of %s up", text.Number(all.Live), text.Number(len(s.Nodes))))
 	t.row("Ranges", fmt.Sprintf("%s (%s unavailable, %s under-replicated)", text.Number(s.Ranges), text.Number(s.Unavailable), text.Number(s.UnderReplicated)))
-	t.row("Load", fmt.Sprintf("%s ops/s, %s on disk", text.Number(all.load), text.Bytes(all.disk)))
+	t.row("Load", fmt.Sprintf("%s ops/s, %s on disk", text.Number(all.Load), text.Bytes(all.Disk)))
 	t.row("History", fmt.Sprintf("retention %s, readable from %s", when.Duration(s.Policy.Retention), a.describe(s.Earliest)))
 	if pins := s.Policy.Pins; len(pins) > 0 {
 		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
 		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(oldest.At)))
 	}
-	t.row("Closed lag", showLag(all.laggard))
-	if all.markers > 0 {
-		t.row("Settling", text.Count(all.markers, "rewind marker"))
+	t.row("Closed lag", view.Lag(all.Laggard))
+	if all.Markers > 0 {
+		t.row("Settling", text.Count(all.Markers, "rewind marker"))
 	}
 	t.flush()
 	a.printf("")
@@ -89,17 +90,6 @@ func (a *app) printStatus(s client.Status) error {
 	}
 	a.printZones(s.Nodes)
 	return nil
-}
-
-func showLag(n client.NodeStatus) string {
-	s := when.Rough(n.ClosedLag) + " at worst"
-	if n.ClosedLagRange != 0 {
-		s += fmt.Sprintf(", in range %d on node %d", n.ClosedLagRange, n.ID)
-	}
-	if n.ClosedLagCause != "" {
-		s += ": " + n.ClosedLagCause
-	}
-	return s
 }
 
 // printProblems keeps the order given, which is worst first.
@@ -126,29 +116,6 @@ func (a *app) printProblems(problems []client.Problem) {
 	a.printf("")
 }
 
-// nodeTotals sums the live ones among some nodes.
-type nodeTotals struct {
-	live, load, markers int
-	disk                uint64
-	replicas, leaders   []int
-	free                []uint64
-	laggard             client.NodeStatus
-}
-
-func totalOf(nodes []client.NodeStatus) (t nodeTotals) {
-	for _, n := range nodes {
-		if !n.Live {
-			continue
-		}
-		t.live, t.load, t.markers, t.disk = t.live+1, t.load+n.Load, t.markers+n.Markers, t.disk+n.DiskBytes
-		t.replicas, t.leaders, t.free = append(t.replicas, n.Replicas), append(t.leaders, n.Leaders), append(t.free, n.DiskFree)
-		if n.ClosedLag > t.laggard.ClosedLag {
-			t.laggard = n
-		}
-	}
-	return t
-}
-
 func (a *app) printZones(nodes []client.NodeStatus) {
 	zones := map[string][]client.NodeStatus{}
 	for _, n := range nodes {
@@ -157,10 +124,10 @@ func (a *app) printZones(nodes []client.NodeStatus) {
 	spread := func(counts []int) string { return fmt.Sprintf("%d-%d", slices.Min(counts), slices.Max(counts)) }
 	t := a.table("ZONE", "NODES UP", "REPLICAS A NODE", "LEADERS A NODE", "DISK", "LEAST FREE", "OPS/S")
 	for _, name := range slices.Sorted(maps.Keys(zones))[:min(len(zones), shownNodes)] {
-		z := totalOf(zones[name])
-		row := []any{cmp.Or(name, "-"), fmt.Sprintf("%d of %d", z.live, len(zones[name])), "-", "-", "-", "-", "-"}
-		if z.live > 0 {
-			row = append(row[:2], spread(z.replicas), spread(z.leaders), text.Bytes(z.disk), text.Bytes(slices.Min(z.free)), text.Number(z.load))
+		z := view.TotalOf(zones[name])
+		row := []any{cmp.Or(name, "-"), fmt.Sprintf("%d of %d", z.Live, len(zones[name])), "-", "-", "-", "-", "-"}
+		if z.Live > 0 {
+			row = append(row[:2], spread(z.Replicas), spread(z.Leaders), text.Bytes(z.Disk), text.Bytes(slices.Min(z.Free)), text.Number(z.Load))
 		}
 		t.row(row...)
 	}

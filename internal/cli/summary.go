@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/view"
 )
 
 const (
@@ -17,23 +17,11 @@ const (
 	sampleBytes  = 40
 )
 
-type namedCount struct {
-	name string
-	n    uint64
-}
-
-func (s changeStyle) counts(c client.Counts) []namedCount {
-	if s.rewind {
-		return []namedCount{{"restored", c.Changed}, {"deleted", c.Deleted}, {"revived", c.Created}, {"conflicts", c.Conflicts}, {"discarded", c.Discarded}}
-	}
-	return []namedCount{{"changed", c.Changed}, {"created", c.Created}, {"deleted", c.Deleted}}
-}
-
 // addSummary adds a summary's members to o, and returns it.
 func (s changeStyle) addSummary(o object, summary client.Summary) object {
 	add := func(o object, counts client.Counts) object {
-		for _, c := range s.counts(counts) {
-			o[c.name] = c.n
+		for _, c := range s.Counts(counts) {
+			o[c.Name] = c.N
 		}
 		return o
 	}
@@ -61,25 +49,23 @@ func (a *app) printTags(summary client.Summary, style changeStyle) {
 		return
 	}
 	header := []any{"TAG"}
-	for _, c := range style.counts(summary.Total) {
-		header = append(header, strings.ToUpper(c.name))
+	for _, c := range style.Counts(summary.Total) {
+		header = append(header, strings.ToUpper(c.Name))
 	}
 	a.printf("")
 	t := a.table(append(header, "LAST WRITE")...)
 	row := func(label string, counts client.Counts) {
 		cells := []any{label}
-		for _, c := range style.counts(counts) {
-			cells = append(cells, text.Number(c.n))
+		for _, c := range style.Counts(counts) {
+			cells = append(cells, text.Number(c.N))
 		}
 		t.row(append(cells, a.showTime(counts.LastWrite))...)
 	}
-	weight := func(c client.TagCounts) uint64 { return c.Keys() + c.Conflicts + c.Discarded }
-	tags := slices.SortedStableFunc(slices.Values(summary.Tags), func(x, y client.TagCounts) int { return cmp.Compare(weight(y), weight(x)) })
-	for _, tag := range tags[:min(len(tags), shownTags)] {
-		row(showTag(tag.Tag), tag.Counts)
+	for _, tag := range view.Heaviest(summary.Tags, shownTags) {
+		row(view.Tag(tag.Tag), tag.Counts)
 	}
-	if len(tags) > 1 {
-		row(fmt.Sprintf("(total of %s tags)", text.Number(len(tags))), summary.Total)
+	if len(summary.Tags) > 1 {
+		row(fmt.Sprintf("(total of %s tags)", text.Number(len(summary.Tags))), summary.Total)
 	}
 	t.flush()
 }
@@ -93,9 +79,9 @@ func (a *app) printSamples(samples []client.Change, style changeStyle) {
 	for _, c := range samples[:min(len(samples), shownSamples)] {
 		before, after := showDifference(c.Before, c.After)
 		if c.Conflict {
-			t.row("  "+text.Short(c.Key, 60), style.kind(c), "stays "+before)
+			t.row("  "+text.Short(c.Key, 60), style.Kind(c), "stays "+before)
 		} else {
-			t.row("  "+text.Short(c.Key, 60), style.kind(c), before+" -> "+after)
+			t.row("  "+text.Short(c.Key, 60), style.Kind(c), before+" -> "+after)
 		}
 	}
 	t.flush()
@@ -124,10 +110,4 @@ func showDifference(before, after client.Version) (string, string) {
 		}
 	}
 	return show(before), show(after)
-}
-
-// showEffect says in a few words what a rewind does.
-func showEffect(c client.Counts) string {
-	return fmt.Sprintf("%s (%s restored, %s deleted, %s revived)",
-		text.Count(c.Keys(), "key"), text.Number(c.Changed), text.Number(c.Deleted), text.Number(c.Created))
 }
