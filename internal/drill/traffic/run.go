@@ -22,7 +22,7 @@ const (
 	deadlineGrain = 50 * time.Millisecond
 )
 
-var errNeverSent = errors.New("a request timed out before it could be sent: too many were in flight")
+var errNeverSent = errors.New("a request was given up unsent after half its timeout: too many were in flight")
 
 // Load describes offered traffic.
 type Load struct {
@@ -127,7 +127,7 @@ func (r *Run) pace(ctx context.Context, n int) {
 			shared = expiring(ctx, r.start.Add(sharedUntil+r.load.Timeout))
 		}
 		j := job{r.chooser.Draw(random), shared, due, *r.phase.Load()}
-		if now > due+r.load.Timeout {
+		if now > due+r.load.Timeout/2 { // sending it with no time left would only waste the store's
 			r.finish(l, j, errNeverSent)
 		} else {
 			r.dispatch(l, j)
