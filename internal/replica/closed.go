@@ -64,11 +64,9 @@ func (r *Replica) Publish(tell func(node uint32, news *pb.ClosedRange)) (again b
 // Idle returns the entry with which the range is in this node's closed set, or nil.
 func (r *Replica) Idle() *pb.ClosedRange { return r.idle }
 
-// HearClosed takes a leader's news of the range.
+// HearClosed takes a leader's news of the range. A replica that is stopped for a snapshot needs it
+// too: the news is not repeated, and the set's time would go on closing past the writes that it missed.
 func (r *Replica) HearClosed(set *closed.Set, news *pb.ClosedRange) {
-	if r.stopped {
-		return
-	}
 	r.tracker.Update(set, news, r.applied.Index)
 	r.group.Committed(news.Index, news.Term)
 	if !news.Idle {

@@ -10,12 +10,15 @@ import (
 	"github.com/ebbkv/ebb/internal/mvcc"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/replica"
+	"github.com/ebbkv/ebb/internal/sched"
 )
 
 const (
 	maxReceiving = 64
 	// abandonAfter is how long a snapshot may go without its next piece.
 	abandonAfter = 10 * time.Second
+	// simulatedInstall stands for the flush, which takes no simulated time, so that heartbeats and faults can land in it.
+	simulatedInstall = 250 * time.Millisecond
 )
 
 // incoming is a snapshot on its way in.
@@ -124,6 +127,9 @@ func (s *Store) install(in *incoming) (err error) {
 		return cmp.Or(stopped, err)
 	}
 	records, err := in.data.Commit(in.clearing)
+	if s.cfg.Simulated {
+		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))
+	}
 	if err == nil {
 		stopped = s.onLoop(func() { err = s.restore(old, records) })
 	}
