@@ -27,6 +27,8 @@ const (
 	// lifetime is how long an attempt has to commit, plus perMiB for its size. Others stop waiting after a quarter of it.
 	lifetime = 2 * time.Second
 	perMiB   = time.Second
+	// longestLifetime bounds how far slow attempts stretch the next one's, and so how long a dead coordinator's locks stand.
+	longestLifetime = 16 * time.Second
 	// cleanupLimit bounds resolving an attempt's locks. What is left, the ranges chase themselves.
 	cleanupLimit = 2 * time.Second
 	// width bounds the ranges that one coordinator talks to at once.
@@ -66,7 +68,10 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 				Id: c.newID(), Anchor: keys.Anchor(t), Prepared: others, KeepUntil: c.clock.Now() + allowed.Microseconds(),
 			},
 		}
+		began := c.rt.Mono()
 		result, err := a.run(ctx, home)
+		// A slow range would otherwise have the others abort every attempt.
+		allowed = max(allowed, min(8*(c.rt.Mono()-began), longestLifetime))
 		// An attempt that gave way to an older transaction tries again, as old as it was.
 		again := pb.Is(err, pb.Code_CONFLICT) && ctx.Err() == nil
 		if err == nil {
