@@ -19,6 +19,10 @@ const (
 	diskReserve = 512 << 20
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
+	// snapshotLogFactor is how much longer the log may grow for a snapshot's receiver, and
+	// catchUpTime how long the receiver then has to fetch the entries after it.
+	snapshotLogFactor = 8
+	catchUpTime       = 3 * time.Second
 )
 
 // disk tracks what is durable.
@@ -121,9 +125,18 @@ func (s *Store) checkDisk() {
 		d.free = usage.AvailBytes
 		s.env.DiskFull = usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
 	}
-	if !d.flushing && (s.log.Bytes() > s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
+	if !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
 		s.shortenLog()
 	}
+}
+
+// logFactor keeps the log longer around snapshots. A member that finds the entries after its
+// snapshot gone needs another, and under steady writes would never catch up.
+func (s *Store) logFactor() int64 {
+	if s.now() < s.snapshots.wantLogUntil && !s.env.DiskFull {
+		return snapshotLogFactor
+	}
+	return 1
 }
 
 // shortenLog flushes the engine and then drops old entries. The log is the engine's only
@@ -152,7 +165,7 @@ func (s *Store) shortenLog() {
 					s.log.Remove(b.rangeID, b.log.Member())
 				}
 			}
-			s.fail(s.log.Reclaim(s.sizes.logKeep))
+			s.fail(s.log.Reclaim(s.logFactor() * s.sizes.logKeep))
 		})
 	})
 }

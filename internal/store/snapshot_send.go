@@ -29,6 +29,8 @@ type snapshots struct {
 	sending int
 	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
 	paidUntil time.Duration
+	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
+	wantLogUntil time.Duration
 
 	incoming  []*incoming
 	installed uint64
@@ -108,6 +110,9 @@ func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
 		n := &s.snapshots
 		wait = max(0, n.paidUntil-s.now())
 		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data))*time.Second/snapshotRate
+		if chunk.Sequence > 0 {
+			n.wantLogUntil = n.paidUntil + catchUpTime
+		}
 		t.replica.Prolong()
 	}); err != nil {
 		return err
