@@ -2,7 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
@@ -31,6 +35,8 @@ type obstacle struct {
 	why   string
 	older bool
 	claim bool
+	// waiter is the last request ahead in the queue that wants the same keys, if any.
+	waiter *Request
 }
 
 func (o *obstacle) add(why string, age int64, q *Request) {
@@ -47,6 +53,9 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 		return false, q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d is waiting for %s", r.desc.Id, o.why))
 	}
 	q.queued, q.behindClaim = true, o.claim
+	if !a.holding {
+		q.behind = o.waiter
+	}
 	return false, q.wait(o.why)
 }
 
@@ -54,6 +63,11 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	// Only a request that may have to give way needs to know more than the first thing in its way.
 	settled := func() bool { return o.why != "" && (o.older || !a.holding) }
 
+	for _, w := range slices.Backward(r.waiters) {
+		if w.queued && w.age <= q.age && w.meets(q) && (a.claims || !w.behindClaim && w.GetGet().GetClaim() == nil) {
+			return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, waiter: w}
+		}
+	}
 	if a.claims && r.claimedByOther(q, a.owner) {
 		return obstacle{why: "another client's turn at the key", claim: true}
 	}
@@ -78,15 +92,6 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 			o.add("a read across ranges", h.age, q)
 		}
 	}
-	for _, w := range r.waiters {
-		if w.age > q.age || settled() {
-			break
-		}
-		if w.queued && (a.claims || !w.behindClaim && w.GetGet().GetClaim() == nil) && keys.Meet(w.keys(), q.keys()) {
-			o.add("older requests for the same keys", w.age, q)
-			o.claim = w.behindClaim
-		}
-	}
 	return o
 }
 
@@ -101,7 +106,26 @@ func (p proposal) changes(q *Request) bool {
 	if get := q.GetGet(); len(get.GetKeys()) == 1 && len(c.Writes) == 1 {
 		return bytes.Equal(get.Keys[0], c.Writes[0].Key)
 	}
-	return (len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0) && keys.Meet(p.request.keys(), q.keys())
+	return (len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0) && p.request.meets(q)
+}
+
+// meets reports whether two requests share a key. Most pairs are told apart by their masks alone.
+func (q *Request) meets(other *Request) bool {
+	return q.mask()&other.mask() != 0 && keys.Meet(q.keys(), other.keys())
+}
+
+// mask has a bit for each of the request's keys, or every bit if it has a wider span.
+func (q *Request) mask() uint64 {
+	if q.bits == 0 {
+		for _, s := range q.keys() {
+			if len(s.End) != len(s.Start)+1 || s.End[len(s.Start)] != 0 || !bytes.HasPrefix(s.End, s.Start) {
+				q.bits = math.MaxUint64
+				break
+			}
+			q.bits |= 1 << (xxhash.Sum64(s.Start) % 64)
+		}
+	}
+	return q.bits
 }
 
 func (q *Request) isFence() bool { return q.GetPrepare().GetLock().GetFence() != nil }

@@ -11,7 +11,7 @@ import (
 )
 
 // maxWaiters bounds a range's queue.
-const maxWaiters = 4096
+const maxWaiters = 2048
 
 // Request is an operation on its way through a replica.
 type Request struct {
@@ -24,6 +24,7 @@ type Request struct {
 	LeftShare float32
 
 	spans   []*pb.Span
+	bits    uint64
 	age     int64
 	arrived time.Duration
 	// why says what the request is waiting for.
@@ -32,6 +33,8 @@ type Request struct {
 	queued       bool
 	behindClaim  bool
 	awaitsLeader bool
+	// behind is a request that must leave the queue before this one is worth trying again.
+	behind *Request
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -157,8 +160,9 @@ func (r *Replica) retryWaiters() {
 	r.waiters = waiting[:0]
 	for _, q := range waiting {
 		switch {
-		case r.serve(q):
+		case (q.behind == nil || !q.behind.queued) && r.serve(q):
 		case r.now() >= q.Deadline:
+			q.queued, q.behind = false, nil
 			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
 		default:
 			r.waiters = append(r.waiters, q)
@@ -169,7 +173,7 @@ func (r *Replica) retryWaiters() {
 
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
-	q.queued, q.behindClaim, q.awaitsLeader = false, false, false
+	q.queued, q.behindClaim, q.awaitsLeader, q.behind = false, false, false, nil
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}
