@@ -1,0 +1,263 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+// RepairAfter is the cluster's setting of that name. The longer faults outlast it, so replicas move.
+const RepairAfter = 3 * time.Second
+
+// Nemesis makes faults. Those of processes and disks come one after another, and so do those of
+// the network, but the two overlap.
+type Nemesis struct {
+	cluster *Cluster
+	clock   func() time.Duration
+	lanes   [2]*lane
+	// copied holds the nodes that have an older copy of their present disk.
+	copied map[int]bool
+	rounds int
+
+	mu   sync.Mutex
+	made []record.Fault
+}
+
+// fault is a kind of fault, and how many nodes it strikes. make returns once it has been undone.
+type fault struct {
+	kind  string
+	nodes int
+	make  func(l *lane, nodes []int) error
+}
+
+// lane deals faults from a shuffled deck, so that even a short run meets many kinds.
+type lane struct {
+	*Nemesis
+	rand       *rand.Rand
+	kinds      []fault
+	deck       []fault
+	longestGap time.Duration
+}
+
+// NewNemesis returns a nemesis whose choices follow from seed.
+func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
+	n := &Nemesis{cluster: c, clock: clock, copied: map[int]bool{}}
+	n.lanes[0] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 1<<32)), longestGap: 4 * time.Second, kinds: []fault{
+		{"kill", 1, (*lane).kill},
+		{"kill and restart at once", 1, (*lane).bounce},
+		{"kill two", 2, (*lane).kill},
+		{"kill all", len(c.Endpoints()), (*lane).bounce},
+		{"terminate", 1, (*lane).terminate},
+		{"pause", 1, (*lane).pause},
+		{"pause two", 2, (*lane).pause},
+		{"drain", 1, (*lane).drain},
+	}}
+	n.lanes[1] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 2<<32)), longestGap: 5 * time.Second, kinds: []fault{
+		{"cut off from nodes", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
+		{"cut off from all", 1, cut(func(f Flow, in side) bool { return in(f.From) != in(f.To) })},
+		{"partition", 2, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
+		{"cut one link", 2, cut(func(f Flow, in side) bool { return in(f.From) && in(f.To) })},
+		{"one way: cannot send", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) })},
+		{"one way: cannot hear", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.To) })},
+		{"one way: cannot call", 1, cut(func(f Flow, in side) bool { return in(f.Dialler) })},
+		{"one way: cannot be called", 1, cut(func(f Flow, in side) bool {
+			return f.Dialler != Clients && !in(f.Dialler) && in(f.From) != in(f.To)
+		})},
+		{"answers to clients lost", 2, cut(func(f Flow, in side) bool { return f.To == Clients && in(f.From) })},
+		{"slow links", 1, (*lane).slow},
+		{"reset connections", 0, func(l *lane, _ []int) error { l.cluster.network.reset(); return nil }},
+	}}
+	return n
+}
+
+// Round makes faults until ctx ends, undoes them, and returns them. One of them is a disk fault, a
+// rollback or a wipe: Ebb assumes one at a time, so the cluster must heal before the next round.
+func (n *Nemesis) Round(ctx context.Context) ([]record.Fault, error) {
+	n.made = nil
+	n.rounds++
+	disk := fault{"old disk", 1, (*lane).rollBack}
+	if n.rounds%3 == 2 {
+		disk = fault{"empty disk", 1, (*lane).wipe}
+	}
+	processes := n.lanes[0]
+	processes.deck = slices.Insert(processes.deck, min(processes.rand.IntN(3), len(processes.deck)), disk)
+	lanes, ctx := errgroup.WithContext(ctx)
+	for _, l := range n.lanes {
+		lanes.Go(func() error { return l.run(ctx) })
+	}
+	err := lanes.Wait()
+	processes.deck = slices.DeleteFunc(processes.deck, func(f fault) bool { return f.kind == disk.kind })
+	return n.made, err
+}
+
+func (l *lane) run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(l.upTo(l.longestGap)):
+		}
+		if len(l.deck) == 0 {
+			l.deck = slices.Clone(l.kinds)
+			l.rand.Shuffle(len(l.deck), func(i, j int) { l.deck[i], l.deck[j] = l.deck[j], l.deck[i] })
+		}
+		f := l.deck[0]
+		l.deck = l.deck[1:]
+		made := record.Fault{Kind: f.kind, Nodes: l.rand.Perm(len(l.cluster.Endpoints()))[:f.nodes]}
+		made.Call = l.clock()
+		err := f.make(l, made.Nodes)
+		made.Return = l.clock()
+		l.mu.Lock()
+		l.made = append(l.made, made)
+		l.mu.Unlock()
+		if err != nil {
+			return fmt.Errorf("%s %v: %w", f.kind, made.Nodes, err)
+		}
+	}
+}
+
+func (l *lane) upTo(d time.Duration) time.Duration { return time.Duration(l.rand.Int64N(int64(d))) }
+
+// linger lets a fault last: mostly for about as long as a failover, and sometimes until repair begins.
+func (l *lane) linger() {
+	if l.rand.IntN(5) == 0 {
+		time.Sleep(RepairAfter)
+	}
+	time.Sleep(200*time.Millisecond + l.upTo(2*time.Second))
+}
+
+// together does something to each node at once.
+func together(nodes []int, do func(int) error) error {
+	var all errgroup.Group
+	for _, i := range nodes {
+		all.Go(func() error { return do(i) })
+	}
+	return all.Wait()
+}
+
+// Crash kills nodes at the same instant: none outlives another long enough to notice.
+func (c *Cluster) Crash(nodes ...int) {
+	for _, i := range nodes {
+		c.Pause(i)
+	}
+	for _, i := range nodes {
+		c.Kill(i)
+	}
+}
+
+// Revive restarts nodes.
+func (c *Cluster) Revive(nodes ...int) error { return together(nodes, c.Restart) }
+
+func (l *lane) bounce(nodes []int) error {
+	l.cluster.Crash(nodes...)
+	return l.cluster.Revive(nodes...)
+}
+
+func (l *lane) kill(nodes []int) error {
+	l.cluster.Crash(nodes...)
+	err := l.copyDisk(nodes[0])
+	l.linger()
+	return errors.Join(err, l.cluster.Revive(nodes...))
+}
+
+func (l *lane) terminate(nodes []int) error {
+	l.cluster.Terminate(nodes[0])
+	return l.cluster.Revive(nodes...)
+}
+
+func (l *lane) pause(nodes []int) error {
+	for _, i := range nodes {
+		l.cluster.Pause(i)
+		defer l.cluster.Resume(i)
+	}
+	l.linger()
+	return nil
+}
+
+// drain has a node hand over its leaderships for a while.
+func (l *lane) drain(nodes []int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	set := func(state client.NodeState) error {
+		return Await(ctx, func(ctx context.Context) error {
+			who, err := l.cluster.Admin.Hello(ctx, l.cluster.Endpoints()[nodes[0]])
+			if err != nil {
+				return err
+			}
+			return l.cluster.Admin.SetNodeState(ctx, who.Node.ID, state)
+		})
+	}
+	if err := set(client.Draining); err != nil {
+		return err
+	}
+	l.linger()
+	return set(client.Active)
+}
+
+func (l *lane) copyOf(node int) string { return l.cluster.DataDir(node) + ".old" }
+
+// copyDisk keeps the disk of a stopped node, for a later rollback.
+func (l *lane) copyDisk(node int) error {
+	l.copied[node] = true
+	return errors.Join(os.RemoveAll(l.copyOf(node)), os.CopyFS(l.copyOf(node), os.DirFS(l.cluster.DataDir(node))))
+}
+
+// rollBack restarts a node on a copy of its disk, from an earlier kill or from some seconds ago.
+func (l *lane) rollBack(nodes []int) error {
+	node, dir := nodes[0], l.cluster.DataDir(nodes[0])
+	if !l.copied[node] {
+		if err := l.kill(nodes); err != nil {
+			return err
+		}
+		time.Sleep(2*time.Second + l.upTo(2*time.Second))
+	}
+	l.cluster.Kill(node)
+	delete(l.copied, node)
+	return errors.Join(os.RemoveAll(dir), os.Rename(l.copyOf(node), dir), l.cluster.Restart(node))
+}
+
+func (l *lane) wipe(nodes []int) error {
+	node := nodes[0]
+	l.cluster.Kill(node)
+	delete(l.copied, node) // it is the disk of a node that will be declared lost, and must stay away
+	return errors.Join(os.RemoveAll(l.cluster.DataDir(node)), l.cluster.Restart(node))
+}
+
+// side reports whether a fault has struck a party.
+type side func(int) bool
+
+// cut returns a fault that holds up some flows.
+func cut(held func(Flow, side) bool) func(*lane, []int) error {
+	return func(l *lane, nodes []int) error {
+		l.cluster.network.set(func(f Flow) bool { return held(f, func(i int) bool { return slices.Contains(nodes, i) }) }, nil)
+		l.linger()
+		if l.rand.IntN(4) == 0 {
+			l.cluster.network.reset() // so that what was held up is lost
+		}
+		l.cluster.network.set(nil, nil)
+		return nil
+	}
+}
+
+func (l *lane) slow(nodes []int) error {
+	longest := time.Millisecond + l.upTo(400*time.Millisecond)
+	l.cluster.network.set(nil, func(f Flow) time.Duration {
+		if f.From == nodes[0] || f.To == nodes[0] {
+			return rand.N(longest)
+		}
+		return 0
+	})
+	l.linger()
+	l.cluster.network.set(nil, nil)
+	return nil
+}

@@ -1,0 +1,239 @@
+// Package record holds what the black-box test's clients sent and got back. It is all that the
+// checkers see, and what a failed run leaves behind.
+package record
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Key numbers one of the test's keys, in key order.
+type Key int
+
+// GroupSize is how many consecutive keys make a group. A group lies in several ranges, and a
+// transaction stays within one group, so that groups can be searched for a serial order one by one.
+const GroupSize = 8
+
+// Group returns the number of the key's group.
+func (k Key) Group() int { return int(k) / GroupSize }
+
+// Span is the keys from From up to but excluding To.
+type Span struct{ From, To Key }
+
+// One returns the span of one key.
+func One(k Key) Span { return Span{k, k + 1} }
+
+// GroupSpan returns the span of a group.
+func GroupSpan(group int) Span { return Span{Key(group * GroupSize), Key((group + 1) * GroupSize)} }
+
+// Has reports whether k is in s.
+func (s Span) Has(k Key) bool { return s.From <= k && k < s.To }
+
+// Timestamp is an instant on the cluster's clock.
+type Timestamp int64
+
+// The values of Op.AsOf that name no instant.
+const (
+	Current Timestamp = 0
+	AsOfNow Timestamp = -1
+)
+
+// Interval is a stretch of the test's own monotonic clock, which starts with the run.
+type Interval struct{ Call, Return time.Duration }
+
+// Version is what a key held from At on.
+type Version struct {
+	Exists bool      `json:",omitzero"`
+	Value  string    `json:",omitzero"`
+	At     Timestamp `json:",omitzero"`
+	Tag    string    `json:",omitzero"`
+}
+
+// Row is a version of a key.
+type Row struct {
+	Key Key
+	Version
+}
+
+// Change is one key of a diff or of a rewind.
+type Change struct {
+	Key           Key
+	Before, After Version
+	Conflict      bool `json:",omitzero"`
+}
+
+// Test is what a condition asks.
+type Test string
+
+// The tests. Unchanged is of a span, and the others are of its first key.
+const (
+	Exists    Test = "exists"
+	Absent    Test = "absent"
+	ValueIs   Test = "value-is"
+	WrittenAt Test = "written-at"
+	Unchanged Test = "unchanged"
+)
+
+// Condition is something that a transaction requires.
+type Condition struct {
+	Test  Test
+	Span  Span
+	Value string    `json:",omitzero"`
+	At    Timestamp `json:",omitzero"`
+}
+
+// Action is what a write does.
+type Action string
+
+// The actions. DeleteSpan is of a span, and the others are of its first key.
+const (
+	Put        Action = "put"
+	Delete     Action = "delete"
+	DeleteSpan Action = "delete-span"
+)
+
+// Write is one change that a transaction makes.
+type Write struct {
+	Action Action
+	Span   Span
+	Value  string `json:",omitzero"`
+}
+
+// Kind is a kind of operation.
+type Kind string
+
+// The kinds.
+const (
+	Get     Kind = "get"
+	Scan    Kind = "scan"
+	Count   Kind = "count"
+	Txn     Kind = "txn"
+	History Kind = "history"
+	Diff    Kind = "diff"
+	Now     Kind = "now"
+	Rewind  Kind = "rewind"
+	// Plan lists what a rewind would change if it committed just after At: a preview, or the
+	// changes of a rewind that did.
+	Plan Kind = "plan"
+	// Expired reads a key that nothing ever pins, at a time that has left the window.
+	Expired Kind = "expired"
+)
+
+// Outcome is how an operation ended, as its client was told.
+type Outcome string
+
+// The outcomes. A transaction whose conditions failed is OK, with Succeeded unset.
+const (
+	OK Outcome = "ok"
+	// Failed and TooOld promise that nothing was written.
+	Failed  Outcome = "failed"
+	TooOld  Outcome = "too-old"
+	Unknown Outcome = "unknown"
+	// Unexpected is an error that no fault excuses.
+	Unexpected Outcome = "unexpected"
+)
+
+// Op is one call. Its fields are those that its kind needs.
+type Op struct {
+	ID     int64
+	Worker int
+	Kind   Kind
+	// Etcd is set if it went through the etcd protocol, which reports no tags.
+	Etcd bool `json:",omitzero"`
+	Interval
+
+	// Spans are what it reads or rewinds.
+	Spans []Span    `json:",omitzero"`
+	AsOf  Timestamp `json:",omitzero"`
+	// Since is where a diff starts, or what a rewind goes back to.
+	Since   Timestamp `json:",omitzero"`
+	Limit   int       `json:",omitzero"`
+	Reverse bool      `json:",omitzero"`
+	Replica int       `json:",omitzero"`
+	// Tag labels a transaction's writes, or is a rewind's filter.
+	Tag        string      `json:",omitzero"`
+	If         []Condition `json:",omitzero"`
+	Then, Else []Write     `json:",omitzero"`
+	// Receipt is set if each branch that writes also writes the transaction's receipt.
+	Receipt bool   `json:",omitzero"`
+	Undoes  uint64 `json:",omitzero"`
+	// Cancel is set if the client tried to cancel its rewind.
+	Cancel bool `json:",omitzero"`
+
+	// Born is when the oldest timestamp that it names was the present, if that is known.
+	Born Interval `json:",omitzero"`
+	// Pinned is set if one of the test's pins holds all that it reads.
+	Pinned bool `json:",omitzero"`
+	// Seen is the latest commit timestamp that the test knew of before the call.
+	Seen Timestamp `json:",omitzero"`
+
+	Outcome Outcome
+	Error   string `json:",omitzero"`
+	// Earliest is the earliest readable time that a refusal named.
+	Earliest Timestamp `json:",omitzero"`
+	// At is the timestamp that it committed or read at, or 0 if it was not told.
+	At        Timestamp `json:",omitzero"`
+	ReadAt    Timestamp `json:",omitzero"`
+	Succeeded bool      `json:",omitzero"`
+	Rows      []Row     `json:",omitzero"`
+	Count     int       `json:",omitzero"`
+	Changes   []Change  `json:",omitzero"`
+	Job       uint64    `json:",omitzero"`
+}
+
+// Branch returns the writes that a transaction makes if its conditions hold, or if they do not.
+func (op *Op) Branch(succeeded bool) []Write {
+	if succeeded {
+		return op.Then
+	}
+	return op.Else
+}
+
+// Mark returns the text by which a branch of operation id is recognised. It is the value that the
+// branch puts, or else the tag of its deletion, and it is a rewind's reason.
+func Mark(id int64, succeeded bool) string { return fmt.Sprintf("%d:%t", id, succeeded) }
+
+// ParseMark is the inverse of Mark.
+func ParseMark(text string) (id int64, succeeded, ok bool) {
+	number, branch, _ := strings.Cut(text, ":")
+	id, err := strconv.ParseInt(number, 10, 64)
+	return id, branch == "true", err == nil && (branch == "true" || branch == "false")
+}
+
+// RewindTag returns the tag of the versions that a rewind makes.
+func RewindTag(job uint64) string { return fmt.Sprintf("rewind:%d", job) }
+
+// Job is the cluster's record of a rewind that has ended. At is 0 unless it committed.
+type Job struct {
+	ID     uint64
+	Reason string
+	At     Timestamp
+}
+
+// Fault is something that was done to the cluster.
+type Fault struct {
+	Kind  string
+	Nodes []int
+	Interval
+}
+
+// Round is a stretch of traffic, and the evidence gathered after it. It accounts for every commit
+// after Start, up to and including End.
+type Round struct {
+	Number     int
+	Start, End Timestamp
+	Retention  time.Duration
+	Ops        []*Op
+	Faults     []Fault
+
+	// The evidence shows what became of each write, whatever its client was told. A write either
+	// leaves a receipt, which nothing overwrites, or is to keys whose history is pinned from Start.
+	// Receipts and Histories hold the versions of those that were written in the round.
+	Receipts  []Version
+	Histories []Row
+	// AllReceipts counts the receipts in the cluster at End, from every round.
+	AllReceipts int
+	Jobs        []Job
+}

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/test/blackbox/check"
+	"github.com/ebbkv/ebb/test/blackbox/faults"
+	"github.com/ebbkv/ebb/test/blackbox/record"
+	"github.com/ebbkv/ebb/test/blackbox/report"
+	"github.com/ebbkv/ebb/test/blackbox/traffic"
+)
+
+type options struct {
+	duration, round, patience, retention time.Duration
+	seed                                 uint64
+	nodes, ranges, rate                  int
+	etcd                                 bool
+	binary, dir                          string
+	// client has endpoints if the cluster is someone else's.
+	client client.Options
+}
+
+func defaults() options {
+	return options{duration: 2 * time.Minute, round: 20 * time.Second, patience: 2 * time.Minute, nodes: 5, ranges: 200, rate: 3000}
+}
+
+// runner is one run. Its cluster and nemesis are nil if the cluster is someone else's.
+type runner struct {
+	options
+	out     io.Writer
+	began   time.Time
+	cluster *faults.Cluster
+	nemesis *faults.Nemesis
+	admin   *client.Client
+	traffic *traffic.Traffic
+	checker *check.Checker
+	totals  report.Totals
+	// previous is kept because a wrong answer may have its cause in the round before.
+	previous *record.Round
+}
+
+// run runs rounds until the time is up, enough ends, or one fails. Only a failure leaves files behind.
+func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err error) {
+	if o.dir == "" {
+		o.dir, err = os.MkdirTemp("", "ebb-blackbox-")
+	} else {
+		err = os.Mkdir(o.dir, 0o755)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &runner{options: o, out: out, began: time.Now(), checker: check.New(), totals: report.Totals{}}
+	about := fmt.Sprintf("seed %d, began %s, in %s", o.seed, r.began.Format(time.RFC3339Nano), o.dir)
+	fmt.Fprintln(out, about)
+	ctx := context.WithoutCancel(enough)
+	if err = r.open(ctx); err == nil {
+		for end := time.Now().Add(o.duration); err == nil && enough.Err() == nil && time.Now().Before(end); {
+			err = r.runRound(ctx)
+		}
+		r.totals["splits"] = int(r.traffic.Splits.Load())
+		r.totals["seconds"] = int(r.clock().Seconds())
+		r.totals.Print(out)
+	}
+	r.close()
+	if err == nil {
+		return r.totals, os.RemoveAll(o.dir)
+	}
+	saved := os.WriteFile(filepath.Join(o.dir, "failure.txt"), fmt.Appendf(nil, "%s\n%q\n%v\n", about, os.Args, err), 0o644)
+	return r.totals, errors.Join(err, fmt.Errorf("seed %d; the record is in %s", o.seed, o.dir), saved)
+}
+
+func (r *runner) clock() time.Duration { return time.Since(r.began) }
+
+func (r *runner) open(ctx context.Context) (err error) {
+	space := traffic.NewSpace(fmt.Sprintf("blackbox/%d/", r.began.UnixMilli()), r.ranges)
+	splits, settings := space.SplitKeys(r.seed, r.ranges), client.Settings{Retention: r.retention}
+	if len(r.client.Endpoints) == 0 {
+		settings = client.Settings{Retention: cmp.Or(r.retention, 6*time.Second), RepairAfter: faults.RepairAfter, RangeBytes: 1 << 20}
+		if err := r.startCluster(ctx, splits); err != nil {
+			return err
+		}
+	}
+	if r.admin, err = client.Open(r.client); err != nil {
+		return err
+	}
+	if settings != (client.Settings{}) {
+		if _, err := r.admin.Configure(ctx, settings); err != nil {
+			return err
+		}
+	}
+	r.traffic, err = traffic.Open(ctx, traffic.Config{
+		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, Patience: r.patience, Clock: r.clock,
+	})
+	if err != nil {
+		return err
+	}
+	return r.traffic.Divide(ctx, splits)
+}
+
+func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) {
+	if r.binary == "" {
+		r.binary = filepath.Join(r.dir, "ebb")
+		if text, err := exec.CommandContext(ctx, "go", "build", "-o", r.binary, "github.com/ebbkv/ebb/cmd/ebb").CombinedOutput(); err != nil {
+			return fmt.Errorf("building ebb (or name one with --ebb): %w\n%s", err, text)
+		}
+	}
+	if r.cluster, err = faults.Start(ctx, devcluster.Options{Binary: r.binary, Dir: r.dir, Nodes: r.nodes, SplitKeys: splits}); err != nil {
+		return err
+	}
+	r.client.Endpoints, r.nemesis = r.cluster.Endpoints(), faults.NewNemesis(r.cluster, r.seed, r.clock)
+	return nil
+}
+
+func (r *runner) close() {
+	if r.traffic != nil {
+		_ = r.traffic.Close()
+	}
+	if r.admin != nil {
+		_ = r.admin.Close()
+	}
+	if r.cluster != nil {
+		r.cluster.Stop()
+	}
+}
+
+// runRound runs traffic under faults, lets the cluster heal under that traffic, and checks the record.
+func (r *runner) runRound(ctx context.Context) error {
+	r.traffic.Start(ctx)
+	made, err := r.breakAndHeal(ctx)
+	if err != nil {
+		stopped, stop := context.WithCancel(ctx)
+		stop()
+		ctx = stopped // no audit can finish
+	}
+	round, unfinished := r.traffic.Finish(ctx)
+	round.Faults = made
+	if err = cmp.Or(err, unfinished); err == nil {
+		err = r.judge(round)
+	}
+	if err == nil && r.cluster != nil {
+		err = r.await(ctx, "tidy up", func(ctx context.Context) error { return r.cluster.Tidy(ctx, r.traffic.Space.Prefix) })
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("round %d: %w", round.Number, err), r.save(round))
+	}
+	r.previous = round
+	return nil
+}
+
+func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
+	during, cancel := context.WithTimeout(ctx, r.round)
+	defer cancel()
+	if r.cluster == nil {
+		<-during.Done()
+		return nil, nil
+	}
+	made, err := r.nemesis.Round(during)
+	if err != nil {
+		return made, err
+	}
+	return made, r.await(ctx, "heal", r.cluster.Healed)
+}
+
+// await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.
+func (r *runner) await(ctx context.Context, what string, lacks func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	var crash error
+	began := time.Now()
+	err := faults.Await(ctx, func(ctx context.Context) error {
+		select {
+		case crash = <-r.cluster.Crashes():
+			return nil
+		default:
+			return lacks(ctx)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster did not %s in %v: %w", what, r.patience, err)
+	}
+	name := "longest time to " + what + ", in ms"
+	r.totals[name] = max(r.totals[name], int(time.Since(began).Milliseconds()))
+	return crash
+}
+
+func (r *runner) judge(round *record.Round) error {
+	verdict := r.checker.Check(round)
+	fmt.Fprintf(r.out, "%6v  %s\n", r.clock().Round(time.Second), r.totals.Add(round, verdict))
+	var err error
+	for _, v := range verdict.Violations[:min(len(verdict.Violations), 5)] {
+		err = errors.Join(err, errors.New(report.Describe(v)))
+	}
+	if err != nil {
+		return errors.Join(err, report.SaveViolations(r.dir, round, verdict))
+	}
+	return nil
+}
+
+// save keeps a failed round, the one before, and what the cluster says of itself.
+func (r *runner) save(round *record.Round) error {
+	err := errors.Join(report.SaveRound(r.dir, round), report.SaveCluster(r.dir, r.admin))
+	if r.previous != nil {
+		err = errors.Join(err, report.SaveRound(r.dir, r.previous))
+	}
+	return err
+}

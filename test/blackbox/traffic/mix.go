@@ -1,0 +1,271 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+// deploys are the tags that writes carry, and that filtered rewinds name.
+var deploys = []string{"deploy-a", "deploy-b"}
+
+// groupOf returns the group that a team is at.
+func (w *worker) groupOf(team int) record.Span {
+	turn := rand.NewPCG(w.Seed+uint64(w.Clock()/stay), uint64(team)).Uint64()
+	return record.GroupSpan(team + teams*int(turn%uint64(w.Space.Groups/teams)))
+}
+
+// someKeys returns from one to most keys of a group, in order.
+func (w *worker) someKeys(group record.Span, most int) []record.Span {
+	picks := w.rand.Perm(record.GroupSize)[:1+w.rand.IntN(most)]
+	slices.Sort(picks)
+	return convert(picks, func(i int) record.Span { return record.One(group.From + record.Key(i)) })
+}
+
+// within returns a part of span.
+func (w *worker) within(span record.Span) record.Span {
+	a, b := span.From+record.Key(w.rand.IntN(int(span.To-span.From))), span.From+record.Key(w.rand.IntN(int(span.To-span.From)))
+	return record.Span{From: min(a, b), To: max(a, b) + 1}
+}
+
+// around returns a part of a group, the whole of it, or a span that reaches into its neighbours.
+func (w *worker) around(group record.Span) record.Span {
+	switch w.rand.IntN(4) {
+	case 0:
+		return w.within(group)
+	case 1:
+		return record.Span{From: max(group.From-record.Key(w.rand.IntN(6)), 0), To: min(group.To+record.Key(w.rand.IntN(6)), w.Space.all().To)}
+	}
+	return group
+}
+
+// past gives op a timestamp to look back to, and returns it: at or just below a commit that is
+// fresh, recent, near the edge of the window, or anywhere since the round before began.
+func (w *worker) past(op *record.Op) record.Timestamp {
+	ages := []time.Duration{0, w.upTo(100 * time.Millisecond), w.upTo(2 * time.Second), w.upTo(2 * time.Second),
+		w.round.Retention - time.Second + w.upTo(1500*time.Millisecond), w.upTo(30 * time.Second)}
+	m := w.ago(ages[w.rand.IntN(len(ages))])
+	if rewind := w.recentRewind(); rewind != nil && w.oneIn(8) {
+		m = moment{rewind.At, rewind.Interval}
+	}
+	at := max(m.at-record.Timestamp(w.rand.IntN(2)), w.floor)
+	op.Born = m.born
+	op.Pinned = at >= w.round.Start && !slices.ContainsFunc(op.Spans, func(s record.Span) bool { return s.To > w.Space.pinned().To })
+	return at
+}
+
+// work makes one of a team worker's calls.
+func (w *worker) work() {
+	group := w.groupOf(w.number / teamSize)
+	switch n := w.rand.IntN(100); {
+	case n < 30:
+		w.call(w.someRead(group), w.door.read)
+	case n < 52:
+		w.readPast(group)
+	case n < 70:
+		w.call(w.someWrite(group), w.door.txn)
+	case n < 86:
+		w.readThenWrite(group)
+	case n < 90:
+		op := w.newTxn(group)
+		op.Then = w.puts(op, true, w.someKeys(group, 3))
+		w.call(op, w.native.update)
+	default:
+		w.lookAround(group)
+	}
+}
+
+func (w *worker) someRead(group record.Span) *record.Op {
+	if w.oneIn(2) {
+		return w.newOp(record.Get, w.someKeys(group, 4)...)
+	}
+	op := w.newOp(record.Scan, w.around(group))
+	if op.Reverse = w.oneIn(4); w.oneIn(4) {
+		op.Limit = 1 + w.rand.IntN(record.GroupSize)
+	}
+	return op
+}
+
+// readPast reads as of a timestamp. Now and then it asks the other replicas the same.
+func (w *worker) readPast(group record.Span) {
+	if w.oneIn(4) {
+		group = w.groupOf(w.rand.IntN(teams)) // whose ranges may be in more trouble than this team's
+	}
+	op := w.someRead(group)
+	if w.oneIn(100) {
+		op = w.newOp(record.Scan, w.Space.all())
+	} else if w.oneIn(10) {
+		op = w.newOp(record.Count, w.around(group))
+	}
+	switch w.rand.IntN(8) {
+	case 0:
+		op.AsOf = record.AsOfNow
+		w.call(op, w.native.read)
+		return
+	case 1:
+		op.AsOf = w.latest() + record.Timestamp(w.rand.IntN(20_000)) // which is not yet closed
+	default:
+		op.AsOf = w.past(op)
+	}
+	again := *op
+	if w.call(op, w.door.read) && op.Kind == record.Scan {
+		again.ID, again.Replica = w.lastID.Add(1), 1+w.rand.IntN(3)
+		w.call(&again, w.native.read)
+	}
+}
+
+// lookAround makes one of the rarer reads.
+func (w *worker) lookAround(group record.Span) {
+	switch n := w.rand.IntN(20); {
+	case n < 8:
+		op := w.newOp(record.History, w.someKeys(group, 1)...)
+		op.AsOf, op.Limit = w.past(op), w.rand.IntN(3)*10
+		w.call(op, w.native.history)
+	case n < 16:
+		op := w.newOp(record.Diff, w.around(group))
+		op.Since = w.past(op)
+		op.AsOf = max(op.Since, w.ago(w.upTo(time.Second)).at)
+		w.call(op, w.native.diff)
+	case n < 19:
+		w.call(w.newOp(record.Now), w.native.now)
+	default:
+		m, op := w.ago(w.round.Retention+w.upTo(10*time.Second)), w.newOp(record.Expired)
+		op.AsOf, op.Born, op.Seen, op.Replica = m.at, m.born, w.latest(), w.rand.IntN(4)
+		w.call(op, w.native.expired)
+	}
+}
+
+func (w *worker) newTxn(group record.Span) *record.Op {
+	op := w.newOp(record.Txn)
+	op.Tag, op.Receipt = deploys[w.rand.IntN(len(deploys))], !w.Space.pinned().Has(group.From)
+	return op
+}
+
+func (w *worker) puts(op *record.Op, succeeded bool, keys []record.Span) []record.Write {
+	return convert(keys, func(k record.Span) record.Write {
+		return record.Write{Action: record.Put, Span: k, Value: record.Mark(op.ID, succeeded)}
+	})
+}
+
+// someBranch returns writes of which the first is a put, by which the branch can be recognised.
+func (w *worker) someBranch(op *record.Op, succeeded bool, group record.Span) []record.Write {
+	writes := w.puts(op, succeeded, w.someKeys(group, 4))
+	for i := range writes[1:] {
+		if n := w.rand.IntN(10); n < 3 {
+			writes[i+1].Action, writes[i+1].Value = record.Delete, ""
+		} else if n == 3 {
+			writes[i+1].Value = ""
+		}
+	}
+	if span := w.within(group); w.oneIn(8) && !(w.Etcd && slices.ContainsFunc(writes, func(x record.Write) bool { return span.Has(x.Span.From) })) {
+		writes = append(writes, record.Write{Action: record.DeleteSpan, Span: span})
+	}
+	return writes
+}
+
+func (w *worker) someWrite(group record.Span) *record.Op {
+	op := w.newTxn(group)
+	switch n := w.rand.IntN(10); {
+	case n < 5:
+		op.Then = w.puts(op, true, w.someKeys(group, 1))
+	case n < 6:
+		op.Then, op.Tag = []record.Write{{Action: record.Delete, Span: w.someKeys(group, 1)[0]}}, record.Mark(op.ID, true)
+	default:
+		op.Then = w.someBranch(op, true, group)
+	}
+	return op
+}
+
+// stillIs returns a condition that a key is as it was read.
+func stillIs(k record.Key, v record.Version, test record.Test) record.Condition {
+	switch {
+	case test == record.WrittenAt && !v.Exists:
+		return record.Condition{Test: test, Span: record.One(k)}
+	case !v.Exists:
+		test = record.Absent
+	}
+	return record.Condition{Test: test, Span: record.One(k), Value: v.Value, At: v.At}
+}
+
+// readThenWrite reads a group, and writes some of its keys on condition that others are as they were.
+func (w *worker) readThenWrite(group record.Span) {
+	read := w.newOp(record.Scan, group)
+	if !w.call(read, w.door.read) {
+		return
+	}
+	was := map[record.Key]record.Version{}
+	for _, row := range read.Rows {
+		was[row.Key] = row.Version
+	}
+	op := w.newTxn(group)
+	for _, k := range w.someKeys(group, 3) {
+		op.If = append(op.If, stillIs(k.From, was[k.From], []record.Test{record.Exists, record.ValueIs, record.WrittenAt}[w.rand.IntN(3)]))
+	}
+	if !w.Etcd && w.oneIn(4) {
+		op.If = append(op.If, record.Condition{Test: record.Unchanged, Span: w.within(group), At: read.At})
+	}
+	if op.Then = w.someBranch(op, true, group); w.oneIn(3) {
+		op.Else = w.someBranch(op, false, group)
+	}
+	if w.oneIn(3) {
+		op.Spans = []record.Span{w.within(group)}
+	}
+	w.call(op, w.door.txn)
+}
+
+func (w *worker) recentRewind() *record.Op {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.rewinds) == 0 {
+		return nil
+	}
+	return w.rewinds[len(w.rewinds)-1-w.rand.IntN(min(len(w.rewinds), 4))]
+}
+
+// rewindSome rewinds or undoes. It may preview first, try to cancel, and list the changes afterwards.
+func (w *worker) rewindSome() {
+	op := w.newOp(record.Rewind)
+	if old := w.recentRewind(); old != nil && w.oneIn(4) {
+		op.Undoes, op.Spans, op.Since, op.Tag, op.Born = old.Job, old.Spans, old.At-1, record.RewindTag(old.Job), old.Interval
+	} else {
+		for range 1 + w.rand.IntN(4) {
+			op.Spans = append(op.Spans, w.around(w.groupOf(w.rand.IntN(teams))))
+		}
+		if w.oneIn(5) {
+			op.Spans = []record.Span{[]record.Span{w.Space.all(), w.Space.pinned()}[w.rand.IntN(2)]}
+		}
+		if op.Since = w.past(op); w.oneIn(2) {
+			op.Tag = deploys[w.rand.IntN(len(deploys))]
+		}
+	}
+	listing := func() *record.Op {
+		plan := w.newOp(record.Plan, op.Spans...)
+		plan.Undoes, plan.Since, plan.Tag, plan.Born, plan.Pinned = op.Undoes, op.Since, op.Tag, op.Born, op.Pinned
+		return plan
+	}
+	if w.oneIn(4) {
+		w.call(listing(), w.native.plan)
+	}
+	if op.Cancel = w.oneIn(6); w.call(op, w.native.rewind) {
+		changes := listing()
+		changes.Job, changes.AsOf = op.Job, op.At-1
+		w.call(changes, w.native.plan)
+	}
+}
+
+// split splits a range that is busy, at a key or just after one.
+func (w *worker) split() {
+	key := w.Space.key(w.within(w.groupOf(w.rand.IntN(teams))).From)
+	if w.oneIn(2) {
+		key = fmt.Appendf(key, ".%d", w.rand.Uint32())
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	if w.native.Split(ctx, key) == nil {
+		w.Splits.Add(1)
+	}
+}

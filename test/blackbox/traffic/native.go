@@ -1,0 +1,235 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+// door is a protocol through which keys are read and written. Each method sends an operation and
+// fills in its answer. Errors are of the client package's kinds.
+type door interface {
+	// read takes a Get, a Scan or a Count.
+	read(ctx context.Context, op *record.Op) error
+	txn(ctx context.Context, op *record.Op) error
+	Close() error
+}
+
+// native is the Go client. It is a door, and does all that other doors cannot.
+type native struct {
+	*client.Client
+	space Space
+}
+
+func timestamp(t record.Timestamp) client.Timestamp {
+	if t == record.AsOfNow {
+		return client.AsOfNow
+	}
+	return client.Timestamp(t)
+}
+
+func version(v client.Version) record.Version {
+	return record.Version{Exists: v.Exists, Value: string(v.Value), At: record.Timestamp(v.At), Tag: v.Tag}
+}
+
+func rowVersion(r client.Row) record.Version {
+	return version(client.Version{Exists: true, Value: r.Value, At: r.At, Tag: r.Tag})
+}
+
+func (n native) row(r client.Row) record.Row {
+	return record.Row{Key: n.space.number(r.Key), Version: rowVersion(r)}
+}
+
+func (n native) keys(spans []record.Span) [][]byte {
+	return convert(spans, func(s record.Span) []byte { return n.space.key(s.From) })
+}
+
+func (n native) read(ctx context.Context, op *record.Op) error {
+	switch op.Kind {
+	case record.Get:
+		return n.get(ctx, op)
+	case record.Count:
+		count, at, err := n.Count(ctx, n.space.spans(op.Spans...), timestamp(op.AsOf))
+		op.Count, op.At = int(count), record.Timestamp(at)
+		return err
+	}
+	scan := n.Scan(ctx, n.space.spans(op.Spans...), client.ScanOptions{At: timestamp(op.AsOf), Limit: op.Limit, Reverse: op.Reverse, Replica: op.Replica})
+	rows, err := scan.Collect()
+	op.Rows, op.At = convert(rows, n.row), record.Timestamp(scan.At())
+	return err
+}
+
+func (n native) get(ctx context.Context, op *record.Op) error {
+	keys := n.keys(op.Spans)
+	if len(keys) == 1 && op.AsOf == record.Current && op.ID%2 == 0 {
+		v, err := n.Get(ctx, keys[0])
+		op.Rows = []record.Row{{Key: op.Spans[0].From, Version: version(v)}}
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		}
+		return err
+	}
+	versions, at, err := n.GetMany(ctx, keys, timestamp(op.AsOf))
+	for i, v := range versions {
+		op.Rows = append(op.Rows, record.Row{Key: op.Spans[i].From, Version: version(v)})
+	}
+	op.At = record.Timestamp(at)
+	return err
+}
+
+func (n native) condition(c record.Condition) client.Condition {
+	switch key := n.space.key(c.Span.From); c.Test {
+	case record.Exists:
+		return client.Exists(key)
+	case record.Absent:
+		return client.Absent(key)
+	case record.ValueIs:
+		return client.ValueIs(key, []byte(c.Value))
+	case record.WrittenAt:
+		return client.WrittenAt(key, timestamp(c.At))
+	default:
+		return client.Unchanged(n.space.span(c.Span), timestamp(c.At))
+	}
+}
+
+func (n native) branch(op *record.Op, succeeded bool) []client.Write {
+	writes := convert(op.Branch(succeeded), func(w record.Write) client.Write {
+		switch key := n.space.key(w.Span.From); w.Action {
+		case record.Put:
+			return client.Put(key, []byte(w.Value))
+		case record.Delete:
+			return client.Delete(key)
+		default:
+			return client.DeleteSpan(n.space.span(w.Span))
+		}
+	})
+	if op.Receipt && len(writes) > 0 {
+		writes = append(writes, client.Put(n.space.receipt(op.ID), []byte(record.Mark(op.ID, succeeded))))
+	}
+	return writes
+}
+
+func (n native) txn(ctx context.Context, op *record.Op) error {
+	result, err := n.Txn(ctx, client.Txn{
+		If: convert(op.If, n.condition), Then: n.branch(op, true), Else: n.branch(op, false), Reads: n.space.spans(op.Spans...), Tag: op.Tag,
+	})
+	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
+		return err
+	}
+	op.Succeeded, op.At, op.ReadAt = result.Succeeded, record.Timestamp(result.At), record.Timestamp(result.ReadAt)
+	if result.Reads != nil {
+		rows, err := result.Reads.Collect()
+		if op.Rows = convert(rows, n.row); err != nil {
+			op.Spans = nil // the transaction stands, and its reads are not known
+		}
+	}
+	return nil
+}
+
+// update makes op's writes through the read-modify-write helper. What the last run of the
+// function was shown is recorded as the transaction's conditions.
+func (n native) update(ctx context.Context, op *record.Op) error {
+	spans := convert(op.Then, func(w record.Write) record.Span { return w.Span })
+	at, err := n.WithTag(op.Tag).Update(ctx, n.keys(spans), func(current []client.Version) ([]client.Write, error) {
+		op.If = nil
+		for i, v := range current {
+			op.If = append(op.If, stillIs(spans[i].From, version(v), record.WrittenAt), stillIs(spans[i].From, version(v), record.ValueIs))
+		}
+		return n.branch(op, true), nil
+	})
+	op.Succeeded, op.At, op.ReadAt = err == nil, record.Timestamp(at), record.Timestamp(at-1)
+	return err
+}
+
+func (n native) history(ctx context.Context, op *record.Op) error {
+	k := op.Spans[0].From
+	history := n.History(ctx, n.space.key(k), client.HistoryOptions{At: timestamp(op.AsOf), Limit: op.Limit})
+	versions, err := history.Collect()
+	op.Rows = convert(versions, func(v client.Version) record.Row { return record.Row{Key: k, Version: version(v)} })
+	op.At = record.Timestamp(history.At())
+	return err
+}
+
+func (n native) changes(op *record.Op, listing *client.Listing[client.Change]) error {
+	changes, err := listing.Collect()
+	op.Changes = convert(changes, func(c client.Change) record.Change {
+		return record.Change{Key: n.space.number(c.Key), Before: version(c.Before), After: version(c.After), Conflict: c.Conflict}
+	})
+	op.At = record.Timestamp(listing.At())
+	return err
+}
+
+func (n native) diff(ctx context.Context, op *record.Op) error {
+	return n.changes(op, n.Diff(ctx, n.space.spans(op.Spans...), client.DiffOptions{From: timestamp(op.Since), To: timestamp(op.AsOf)}))
+}
+
+func (n native) now(ctx context.Context, op *record.Op) error {
+	at, err := n.Now(ctx)
+	op.At = record.Timestamp(at)
+	return err
+}
+
+func (n native) expired(ctx context.Context, op *record.Op) (err error) {
+	if op.At = op.AsOf; op.Replica == 0 {
+		_, _, err = n.GetMany(ctx, [][]byte{n.space.unpinned()}, timestamp(op.AsOf))
+	} else {
+		_, err = n.Scan(ctx, []client.Span{client.Key(n.space.unpinned())}, client.ScanOptions{At: timestamp(op.AsOf), Replica: op.Replica}).Collect()
+	}
+	return err
+}
+
+func (n native) rewindPlan(op *record.Op) client.RewindPlan {
+	if op.Undoes != 0 {
+		return client.RewindPlan{Undo: op.Undoes, Reason: record.Mark(op.ID, true)}
+	}
+	return client.RewindPlan{Spans: n.space.spans(op.Spans...), To: timestamp(op.Since), OnlyTag: op.Tag, Reason: record.Mark(op.ID, true)}
+}
+
+// plan lists the changes of op.Job, or else previews a rewind.
+func (n native) plan(ctx context.Context, op *record.Op) error {
+	if op.Job != 0 {
+		err := n.changes(op, n.RewindChanges(ctx, op.Job, client.ChangeOptions{}))
+		op.At = op.AsOf
+		return err
+	}
+	preview, err := n.Preview(ctx, n.rewindPlan(op))
+	if err != nil {
+		return err
+	}
+	defer preview.Close()
+	return n.changes(op, preview.Changes(ctx, client.ChangeOptions{}))
+}
+
+func (n native) rewind(ctx context.Context, op *record.Op) error {
+	job, err := n.StartRewind(ctx, n.rewindPlan(op))
+	if op.Job = job.ID; err != nil {
+		return err
+	}
+	if op.Cancel {
+		time.Sleep(time.Duration(op.ID%16) * time.Millisecond) // to meet the rewind in each of its phases
+		if _, err := n.CancelRewind(ctx, job.ID); err == nil {
+			return client.ErrRewindCancelled
+		}
+	}
+	job, err = n.WaitRewind(ctx, job.ID, nil)
+	op.Succeeded, op.At = err == nil, record.Timestamp(job.At)
+	return err
+}
+
+// outcome says what an error promises.
+func outcome(err error) record.Outcome {
+	switch {
+	case err == nil:
+		return record.OK
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return record.Unknown
+	case errors.Is(err, client.ErrTooOld):
+		return record.TooOld
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrRewindCancelled), errors.Is(err, client.ErrRewindFailed):
+		return record.Failed
+	}
+	return record.Unexpected
+}

@@ -1,0 +1,91 @@
+package traffic
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+// shelves is how many runs of keys the receipts are spread over.
+const shelves = 8
+
+// Space lays out a run's keys under a prefix of its own.
+//
+//	k/00017          key 17; the first half of these is pinned, and the second half is not
+//	r/3/000000004711 the receipt of operation 4711, a write to the second half
+//	x                never written or pinned
+type Space struct {
+	Prefix string
+	Groups int
+}
+
+// NewSpace returns a space that has about three keys for each range, and as many groups for each team.
+func NewSpace(prefix string, ranges int) Space {
+	return Space{Prefix: prefix, Groups: teams * (1 + ranges*5/2/(teams*record.GroupSize))}
+}
+
+func (s Space) all() record.Span { return record.Span{To: record.Key(s.Groups * record.GroupSize)} }
+
+func (s Space) pinned() record.Span {
+	return record.Span{To: record.Key(s.Groups / 2 * record.GroupSize)}
+}
+
+func (s Space) key(k record.Key) []byte { return fmt.Appendf(nil, "%sk/%05d", s.Prefix, k) }
+
+// number is the inverse of key. Any other key gets a number that no right answer holds.
+func (s Space) number(key []byte) record.Key {
+	if n, err := strconv.Atoi(strings.TrimPrefix(string(key), s.Prefix+"k/")); err == nil && n >= 0 {
+		return record.Key(n)
+	}
+	return s.all().To
+}
+
+func (s Space) span(span record.Span) client.Span {
+	if span == record.One(span.From) {
+		return client.Key(s.key(span.From))
+	}
+	return client.Span{Start: s.key(span.From), End: s.key(span.To)}
+}
+
+func (s Space) spans(spans ...record.Span) []client.Span {
+	return convert(spans, s.span)
+}
+
+func (s Space) receiptOn(shelf, id int64) []byte {
+	return fmt.Appendf(nil, "%sr/%d/%012d", s.Prefix, shelf, id)
+}
+
+func (s Space) receipt(id int64) []byte { return s.receiptOn(id%shelves, id) }
+
+// receipts returns the spans of the receipts of operations from id on.
+func (s Space) receipts(id int64) []client.Span {
+	var spans []client.Span
+	for shelf := range int64(shelves) {
+		spans = append(spans, client.Span{Start: s.receiptOn(shelf, id), End: s.receiptOn(shelf+1, 0)})
+	}
+	return spans
+}
+
+func (s Space) unpinned() []byte { return []byte(s.Prefix + "x") }
+
+// SplitKeys returns where to divide the space so that its keys lie in so many ranges.
+func (s Space) SplitKeys(seed uint64, ranges int) [][]byte {
+	keys := rand.New(rand.NewPCG(seed, 0)).Perm(int(s.all().To))
+	splits := convert(keys[:min(ranges, len(keys))], func(k int) []byte { return s.key(record.Key(k)) })
+	for _, shelf := range s.receipts(0) {
+		splits = append(splits, shelf.Start)
+	}
+	return splits
+}
+
+func convert[From, To any](items []From, f func(From) To) []To {
+	var converted []To
+	for _, item := range items {
+		converted = append(converted, f(item))
+	}
+	return converted
+}

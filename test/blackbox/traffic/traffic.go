@@ -1,0 +1,205 @@
+// Package traffic is the black-box test's clients. They read, write and rewind as users do, and
+// record every call. Between rounds they gather the evidence of what became of each write.
+package traffic
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+const (
+	// A team's workers crowd one group for a moment and then move on together, so that ranges go
+	// from idle to contended and back. No two teams meet, which keeps the search for an order short.
+	teams    = 12
+	teamSize = 6
+	stay     = 700 * time.Millisecond
+	// rewinders is how many rewinds are started at a time.
+	rewinders = 3
+)
+
+// Config describes the traffic.
+type Config struct {
+	Client client.Options
+	Space  Space
+	Seed   uint64
+	// Rate is how many operations a second to offer.
+	Rate int
+	// Etcd sends gets, scans and transactions through the etcd protocol.
+	Etcd bool
+	// Patience is how long the cluster may take to answer between rounds.
+	Patience time.Duration
+	// Clock is the test's monotonic clock.
+	Clock func() time.Duration
+}
+
+// Traffic runs rounds: call Start, and then Finish, for each.
+type Traffic struct {
+	Config
+	clients []native
+	doors   []door
+	workers []*worker
+	lastID  atomic.Int64
+	// Splits counts the ranges that it has split.
+	Splits atomic.Int64
+
+	round   *record.Round
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	// floor is the oldest timestamp that a call may name: the start of the round before.
+	floor record.Timestamp
+	// firstIDs holds the first operation of the round before, and of this one.
+	firstIDs [2]int64
+	lastJob  uint64
+
+	mu      sync.Mutex
+	moments []moment // oldest first
+	rewinds []*record.Op
+	seen    record.Timestamp
+}
+
+// moment is a timestamp, and when it was the present.
+type moment struct {
+	at   record.Timestamp
+	born record.Interval
+}
+
+// Open connects. Each client has its own connections and its own idea of the time.
+func Open(ctx context.Context, config Config) (*Traffic, error) {
+	t := &Traffic{Config: config}
+	for range teamSize {
+		c, err := client.Open(config.Client)
+		if err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+		n := native{c, config.Space}
+		t.clients, t.doors = append(t.clients, n), append(t.doors, n)
+	}
+	for i := range teams*teamSize + rewinders + 1 {
+		t.workers = append(t.workers, &worker{Traffic: t, number: i, rand: rand.New(rand.NewPCG(config.Seed, uint64(i)+1)),
+			native: t.clients[i%teamSize], door: t.doors[i%teamSize]})
+	}
+	if err := t.prepare(ctx); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+// Close releases the test's pins, if it can, and disconnects.
+func (t *Traffic) Close() (err error) {
+	if t.round != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		_ = t.releasePins(ctx, "") // `ebb pin` lists any that are left
+	}
+	for i, n := range t.clients {
+		if err = errors.Join(err, n.Close()); t.Etcd {
+			err = errors.Join(err, t.doors[i].Close())
+		}
+	}
+	return err
+}
+
+// Start starts a round's traffic.
+func (t *Traffic) Start(ctx context.Context) {
+	ctx, t.stop = context.WithCancel(ctx)
+	for i, w := range t.workers {
+		act, gap := w.work, time.Second*teams*teamSize/time.Duration(t.Rate)
+		if i == len(t.workers)-1 {
+			act, gap = w.split, 3*time.Second
+		} else if i >= teams*teamSize {
+			act, gap = w.rewindSome, time.Second
+		}
+		t.running.Go(func() {
+			for ctx.Err() == nil {
+				pause := time.After(time.Duration(w.rand.Int64N(int64(2 * gap))))
+				act()
+				select {
+				case <-pause:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+}
+
+// note remembers an acknowledged commit, for later calls to name.
+func (t *Traffic) note(op *record.Op) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.seen = max(t.seen, op.At)
+	if op.Kind == record.Rewind {
+		t.rewinds = append(t.rewinds, op)
+	}
+	if op.At > t.floor {
+		t.moments = append(t.moments, moment{op.At, op.Interval})
+	}
+}
+
+// ago returns the timestamp of a commit that was acknowledged about so long ago, or else the oldest known.
+func (t *Traffic) ago(age time.Duration) moment {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	then := t.Clock() - age
+	return t.moments[max(sort.Search(len(t.moments), func(i int) bool { return t.moments[i].born.Return > then })-1, 0)]
+}
+
+func (t *Traffic) latest() record.Timestamp {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seen
+}
+
+// worker is one caller, with one call in flight.
+type worker struct {
+	*Traffic
+	number int
+	rand   *rand.Rand
+	native native
+	door   door
+	ops    []*record.Op
+}
+
+func (w *worker) newOp(kind record.Kind, spans ...record.Span) *record.Op {
+	return &record.Op{ID: w.lastID.Add(1), Worker: w.number, Kind: kind, Spans: spans}
+}
+
+type sender func(context.Context, *record.Op) error
+
+// call sends an operation and records it. Some calls are in a hurry, so that outcomes are often unknown.
+func (w *worker) call(op *record.Op, send sender) bool {
+	timeout := 500*time.Millisecond + w.upTo(2*time.Second)
+	if w.oneIn(25) {
+		timeout = time.Millisecond + w.upTo(30*time.Millisecond)
+	}
+	return w.callWithin(timeout, op, send) == nil
+}
+
+func (w *worker) callWithin(timeout time.Duration, op *record.Op, send sender) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	op.Call = w.Clock()
+	err := send(ctx, op)
+	op.Return, op.Outcome = w.Clock(), outcome(err)
+	if err != nil {
+		op.Error = err.Error()
+		if e, ok := errors.AsType[*client.Error](err); ok {
+			op.Earliest = record.Timestamp(e.Earliest)
+		}
+	} else if op.Kind == record.Rewind || op.Kind == record.Txn && len(op.Branch(op.Succeeded)) > 0 {
+		w.note(op)
+	}
+	w.ops = append(w.ops, op)
+	return err
+}
+
+func (w *worker) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
+
+func (w *worker) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
