@@ -142,6 +142,14 @@ func (c *etcdCluster) leader(ctx context.Context) (int, error) {
 	return leader, err
 }
 
+func (c *etcdCluster) leaderStore(ctx context.Context) (*etcdStore, error) {
+	leader, err := c.leader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return openEtcdStore(c.endpoints[leader : leader+1])
+}
+
 func (c *etcdCluster) elections(ctx context.Context) (uint64, error) {
 	_, term, _, err := c.survey(ctx)
 	return term, err

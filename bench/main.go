@@ -24,6 +24,7 @@ type options struct {
 	ebb, baseline, etcd, oldEtcd string
 	systems                      string
 	cores                        string
+	etcdLeader                   bool
 	runs                         int
 	scale, from                  float64
 	step, soak                   time.Duration
@@ -39,6 +40,7 @@ func main() {
 	flag.StringVar(&o.baseline, "baseline", "", "another ebb `binary`, such as an older commit's, for a column of its own")
 	flag.StringVar(&o.etcd, "etcd", "", "the etcd `binary` (default: built at the version in go.mod)")
 	flag.StringVar(&o.oldEtcd, "old-etcd", "", "an older etcd `binary`, for the scan only (default: etcd in PATH, if it is 3.4)")
+	flag.BoolVar(&o.etcdLeader, "etcd-leader", false, "send etcd's mixes to its leader alone, not to all three members")
 	flag.StringVar(&o.systems, "systems", "ebb,baseline,etcd,old-etcd", "which to run")
 	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system")

@@ -23,8 +23,14 @@ func (t *trial) drill(ctx context.Context, corrupt int, adjust func(*drill.Confi
 	c.Tell = func(line string) { log.Print(line) }
 	adjust(&c)
 	r, err := drill.Run(ctx, c)
-	if err == nil && r.Wrong > 0 {
-		err = fmt.Errorf("wrong answers: %q", r.Examples)
+	if err == nil {
+		for _, p := range r.Phases {
+			log.Printf("    phase %s: %.1f s, p99 %.1f ms (reads %.1f, writes %.1f, transfers %.1f), max %.0f",
+				p.Name, p.Seconds, p.P99, p.ReadP99, p.WriteP99, p.TransferP99, p.Max)
+		}
+		if r.Wrong > 0 {
+			err = fmt.Errorf("wrong answers: %q", r.Examples)
+		}
 	}
 	return r, errors.Join(err, os.RemoveAll(t.dataDir()))
 }

@@ -155,6 +155,14 @@ func offered(mix traffic.Mix, rate float64) traffic.Load {
 
 // climb finds the peak of a mix through a client.
 func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix traffic.Mix) (traffic.Step, error) {
+	if etcd, ok := t.cluster.(*etcdCluster); ok && t.etcdLeader {
+		store, err := etcd.leaderStore(ctx)
+		if err != nil {
+			return traffic.Step{}, err
+		}
+		defer store.close()
+		c = &traffic.Client{Store: store, Data: c.Data, Record: c.Record}
+	}
 	_, peak, err := traffic.Climb(max(t.from, 0.8*t.system.lastPeak[name]), func(rate float64) (traffic.Step, error) {
 		run := c.Start(ctx, offered(mix, rate), "warmup")
 		_ = traffic.Sleep(ctx, t.step/4)
