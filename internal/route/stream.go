@@ -17,7 +17,9 @@ const (
 	listingWidth = 128
 	totalsWidth  = 1024
 	// prefetchBytes bounds the pages that wait for the consumer. Those in flight come on top.
-	prefetchBytes = 64 << 20
+	// Any lane may use the first half. The second is kept for the lanes nearest the consumer, or the
+	// far ones would take it all and leave the near ones to be read one page at a time.
+	prefetchBytes = 128 << 20
 	// headPages is how far the range being consumed is read ahead, whatever the others have taken.
 	headPages = 2
 )
@@ -164,16 +166,17 @@ func (st *stream) take() (page *pb.PageResult, idle bool, err error) {
 // schedule starts a fetch in each lane that may have one. The caller holds the mutex.
 func (st *stream) schedule() {
 	limited, wanted := st.query.Limit > 0 && !st.totals(), st.wanted
+	nearer := 0 // bytes that the consumer will take before this lane's next page
 	for i, l := range st.lanes[:min(len(st.lanes), st.width)] {
-		if limited {
-			for _, f := range l.pages {
+		for _, f := range l.pages {
+			if nearer += f.bytes; limited {
 				wanted -= min(wanted, f.page.Count)
 			}
 		}
 		if limited && wanted == 0 || l.err != nil {
 			return
 		}
-		room := st.bytes < prefetchBytes && st.busy < st.width || i == 0 && len(l.pages) < headPages
+		room := (st.bytes < prefetchBytes/2 || st.ordered && nearer < prefetchBytes/2 && st.bytes < prefetchBytes) && st.busy < st.width || i == 0 && len(l.pages) < headPages
 		if room && !l.busy && len(l.rest) > 0 {
 			l.busy = true
 			st.busy++
