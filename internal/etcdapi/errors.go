@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -39,7 +40,8 @@ func report(ctx context.Context, err error) error {
 	if _, worded := status.FromError(err); worded {
 		return err
 	}
-	_ = grpc.SetTrailer(ctx, metadata.Pairs(causeTrailer, err.Error())) // it fails only if the caller has gone
+	// A trailer that is too long for the client would turn the error into one that it retries.
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(causeTrailer, fmt.Sprintf("%.500s", err))) // it fails only if the caller has gone
 	return Refusal(err)
 }
 

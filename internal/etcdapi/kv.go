@@ -64,10 +64,10 @@ func (c *call) txn(req *etcd.TxnRequest) (*etcd.TxnResponse, error) {
 		return nil, err
 	}
 	resp := &etcd.TxnResponse{Header: c.header(result.At), Succeeded: result.Succeeded}
-	// As in etcd, an operation's own header has the new revision only from the branch's first write on.
+	// As in etcd, an operation's own header has the new revision only from the branch's first change on.
 	header := &etcd.ResponseHeader{Revision: result.ReadAt}
 	for _, o := range p.branch(result.Succeeded) {
-		if o.write != nil {
+		if o.kind == putOp || o.kind == deleteOp && o.query.count > 0 {
 			header = &etcd.ResponseHeader{Revision: result.At}
 		}
 		resp.Responses = append(resp.Responses, o.response(header))
