@@ -28,6 +28,7 @@ type actor struct {
 
 // memory is what the actors share. They could have told each other.
 type memory struct {
+	lastMoment time.Duration
 	firstWrite int64
 	commits    []int64 // timestamps, as they were learned
 	committed  []*rewind
@@ -56,14 +57,21 @@ func (a *actor) context() (context.Context, context.CancelFunc) {
 	return a.process.WithTimeout(context.Background(), a.timeout)
 }
 
+// moment returns the true time, but never the same twice. Time stands still between one call's return
+// and the next one's start, and the record must still show which came first.
+func (c *cluster) moment() time.Duration {
+	c.lastMoment = max(c.lastMoment+1, c.world.Now())
+	return c.lastMoment
+}
+
 func (a *actor) begin(call *check.Call) {
 	a.calls++
-	call.Name, call.Invoked = fmt.Sprintf("%s#%d", a.address, a.calls), a.world.Now()
+	call.Name, call.Invoked = fmt.Sprintf("%s#%d", a.address, a.calls), a.moment()
 }
 
 // finish records how a call ended. An error that no fault explains fails the run.
 func (a *actor) finish(call *check.Call, err error) {
-	call.Returned, call.Clock, call.Err = a.world.Now(), a.witness.clock, err
+	call.Returned, call.Clock, call.Err = a.moment(), a.witness.clock, err
 	switch {
 	case err == nil:
 		call.Outcome = check.OK

@@ -127,7 +127,7 @@ func (a *actor) unpin(p *pin) {
 	ctx, cancel := a.context()
 	defer cancel()
 	if p.Dropped == 0 {
-		p.Dropped = a.world.Now()
+		p.Dropped = a.moment()
 	}
 	err := a.client.Unpin(ctx, p.Name)
 	a.logf(a.address, "unpin %s: %v", p.Name, err)

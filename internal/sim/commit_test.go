@@ -48,6 +48,25 @@ func TestLateDuplicatePrepares(t *testing.T) {
 	})
 }
 
+// The first copy of a prepare arrives when its transaction has been resolved and its key written again.
+func TestPrepareArrivesAfterItsTransactionResolved(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		for range 4 {
+			first := true
+			release := c.hold(700*time.Millisecond, func(r *pb.Request) bool {
+				late := first && r.GetPrepare() != nil
+				first = first && !late
+				return late
+			})
+			c.write("a", "f", "k")
+			c.write("f")
+			c.write("k")
+			c.during(release, 1500*time.Millisecond)
+			c.admin.get(0, "f", "k")
+		}
+	})
+}
+
 // Every other answer to a transaction is lost while ranges split and leaders change.
 func TestRetriesApplyOnce(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {

@@ -250,7 +250,8 @@ func (c *cluster) step(m *machine, by time.Duration) (undo func()) {
 }
 
 func (c *cluster) stepSize() time.Duration {
-	return pick[time.Duration](c.world, 1, -1) * pick(c.world, c.world.Between(time.Second, 10*time.Second), 24*time.Hour)
+	size := pick(c.world, c.world.Between(time.Second, 10*time.Second), 24*time.Hour)
+	return pick(c.world, size, -size)
 }
 
 // stepMinority steps one wall clock, the same one for the whole run, which must not move cluster time.

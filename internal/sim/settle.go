@@ -122,7 +122,7 @@ func (c *cluster) onEveryReplica(at int64, want check.Outcome) error {
 	for replica := 1; replica <= 3; replica++ {
 		r := &check.Read{Query: check.Scan, Spans: everything, AsOf: at, Expired: want == check.TooOld}
 		if c.admin.read(r, replica); at == 0 || r.Outcome != want && r.Outcome != check.OK {
-			return fmt.Errorf("%v at %d on replica %d: %v", r, at, replica, r.Err)
+			return fmt.Errorf("%v at %d on replica %d: %w", r, at, replica, r.Err)
 		}
 	}
 	return nil
@@ -134,7 +134,7 @@ func (c *cluster) conclude() {
 	for _, p := range c.pins {
 		if p.Dropped == 0 {
 			a.read(&check.Read{Query: check.Scan, Spans: p.Spans, AsOf: p.At, Pin: &p.Pin}, 1+c.world.Rand.IntN(3))
-			p.Dropped = c.world.Now()
+			p.Dropped = c.moment()
 		}
 	}
 	c.eventually("pins to be dropped", c.dropPins)

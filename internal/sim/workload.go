@@ -140,14 +140,15 @@ func recent[T any](w *world.World, list []T) T {
 	return list[len(list)-int(w.Spread(1, time.Duration(len(list)+1)))]
 }
 
-// timestamp draws a time worth reading at: at or just before a commit, about now, or at the edge of the window.
+// timestamp draws a time worth reading at: at or just before a commit, about now
+// (which drags a clock forward if it is ahead), or at the edge of the window.
 func (a *actor) timestamp() int64 {
 	w, now := a.world, a.witness.clock
 	switch w.Rand.IntN(8) {
 	case 0, 1, 2:
 		return recent(w, a.commits) - w.Rand.Int64N(2)
 	case 3:
-		return now + w.Spread(time.Microsecond, 20*time.Millisecond).Microseconds()
+		return now + w.Spread(time.Microsecond, 300*time.Millisecond).Microseconds()
 	case 4:
 		return now - a.record.Retention + w.Between(-2*time.Second, 200*time.Millisecond).Microseconds()
 	default:

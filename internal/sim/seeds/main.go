@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/sim"
 )
@@ -89,7 +90,14 @@ type report struct {
 	Counts  map[string]int
 }
 
+// hangLimit is how long one seed may take in real time. A loop that never yields is invisible in virtual time.
+const hangLimit = 2 * time.Minute
+
 func runSeed(opts sim.Options) report {
+	defer time.AfterFunc(hangLimit, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("seed %d hangs", opts.Seed))
+	}).Stop()
 	result := sim.Run(opts)
 	r := report{Seed: opts.Seed, Counts: result.Counts}
 	if result.Err != nil {

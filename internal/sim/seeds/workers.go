@@ -9,16 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/internal/sim"
 )
-
-// hangLimit is how long one seed may take in real time. A loop that never yields is invisible in virtual time.
-const hangLimit = 2 * time.Minute
 
 // runWorkers shares the seeds among processes of one thread each. They share no garbage collector,
 // and a seed that hangs or brings down a goroutine of Pebble's takes only its own process with it.
@@ -74,8 +69,6 @@ func startProcess() (*process, error) {
 }
 
 func (p *process) run(seed uint64) (r report) {
-	hung := time.AfterFunc(hangLimit, func() { _ = p.cmd.Process.Signal(syscall.SIGQUIT) })
-	defer hung.Stop()
 	if err := errors.Join(json.NewEncoder(p.seeds).Encode(seed), p.reports.Decode(&r)); err != nil {
 		p.stop()
 		return report{Seed: seed, Failure: fmt.Sprintf("process died: %.4000s", &p.stderr)}

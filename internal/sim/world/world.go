@@ -88,7 +88,7 @@ func (w *World) Run(p *Process, maxEvents int, main func()) (err error) {
 	defer func() {
 		w.recovered(recover())
 		err = w.err
-		for i := 0; i < len(w.tasks); i++ { // deferred calls may start more
+		for i := 0; i < len(w.tasks); i++ { //nolint:intrange // deferred calls may start more tasks
 			w.tasks[i].unwind()
 		}
 	}()
