@@ -1,0 +1,146 @@
+package main
+
+// faults are planted one at a time. Each removes one rule that a promise rests on.
+var faults = []fault{
+	// Durability and disks.
+	{name: "acknowledging before fsync", edits: []edit{
+		{"store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
+	}},
+	{name: "voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
+		{"consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
+	}},
+	{name: "an old disk asks only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
+		{"consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {", "$0\nif len(g.recall.witnesses) > 0 { return nil }"},
+	}},
+	{name: "waiting for the vote of a removed member", scenario: "TestOnlyTheRemovedMemberKnowsOfItsRemoval", edits: []edit{
+		{"consensus/receive.go", "\tg.hearApplied(desc)", ""},
+	}},
+
+	// Leases.
+	{name: "serving after the lease ends", edits: []edit{
+		{"lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
+		{"lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
+	}},
+	{name: "voting against a supported leader", edits: []edit{
+		{"consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
+	}},
+	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", edits: []edit{
+		{"consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
+		{"replica/move.go", "r.group.Transfer(m.heir)", "$0\nm.heir = 0"},
+	}},
+	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
+		{"lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
+		{"consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
+	}},
+	{name: "serving before applying an entry of one's own term", edits: []edit{
+		{"replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
+	}},
+	{name: "serving the right half during a split", edits: []edit{
+		{"replica/request.go", "s != nil && keys.Overlap(", "s != nil && false && keys.Overlap("},
+	}},
+
+	// Closed timestamps and reads.
+	{name: "closing past a prepared transaction", edits: []edit{
+		{"replica/read.go", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
+	}},
+	{name: "closing past a write in flight", edits: []edit{
+		{"replica/closed.go", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
+	}},
+	{name: "using a closed time before its entry has applied", edits: []edit{
+		{"closed/closed.go", "if applied >= t.index {", "if true {"},
+	}},
+	{name: "leaving a removed member in the closed set", scenario: "TestRemovedReplicaLeavesTheClosedSet", edits: []edit{
+		{"replica/closed.go", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
+	}},
+	{name: "ignoring a gap in the closed set", edits: []edit{
+		{"closed/closed.go", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
+	}},
+	{name: "a current read passes a prepared transaction", edits: []edit{
+		{"replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
+	}},
+	{name: "a current read picks its timestamp before waiting", edits: []edit{
+		{"replica/read.go", "return r.read(q, safe, true)", "return r.read(q, min(safe, q.age), q.age >= safe)"},
+	}},
+	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
+		{"replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
+	}},
+	{name: "reading below the last applied stamp", edits: []edit{
+		{"replica/closed.go", "return max(safe, r.applied.Stamp), true", "return safe, true"},
+	}},
+	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
+		{"route/get.go", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
+	}},
+	{name: "a hold passes writes in flight and locks", edits: []edit{
+		{"replica/hold.go", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
+	}},
+	{name: "releasing a broken hold", scenario: "TestReadAcrossRangesOutlastsItsHold", edits: []edit{
+		{"replica/hold.go", "if !held {", "if false {"},
+	}},
+	{name: "a lock-free read skips its second round", edits: []edit{
+		{"route/get.go", "if lowest < first.At ||", "if first.At > 0 { return first, nil }\n$0"},
+	}},
+	{name: "skipping one range in a scan", edits: []edit{
+		{"route/stream.go", "heirs := make([]*lane, len(parts))", "parts = parts[:min(len(parts), 1)]\n$0"},
+	}},
+
+	// Transactions.
+	{name: "conditions ignore writes in flight", edits: []edit{
+		{"replica/write.go", "reads := t.Attempt > 0 || !isBlind(t) ||", "reads := t.Attempt > 0 ||"},
+	}},
+	{name: "a retry does not look for its first try", edits: []edit{
+		{"replica/write.go", "if t.Attempt > 0 {", "if false {"},
+	}},
+	{name: "a late first try follows its retry", edits: []edit{
+		{"replica/once.go", " || t.Attempt < r.lead.retries[id].attempt", ""},
+	}},
+	{name: "dropping a decision early", edits: []edit{
+		{"replica/state.go", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
+	}},
+	{name: "dropping a decision whose resolves do not tile", edits: []edit{
+		{"txn/txn.go", "c.Resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.Resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
+	}},
+	{name: "dropping a decision before its deadline", edits: []edit{
+		{"replica/sweep.go", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
+	}},
+	{name: "committing an attempt that was aborted", edits: []edit{
+		{"replica/write.go", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
+	}},
+	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
+		{"replica/apply.go", "if at <= l.Stamp {", "if at == 0 {"},
+	}},
+	{name: "a split leaves locks with the left half", edits: []edit{
+		{"replica/split.go", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
+	}},
+
+	// Rewinds.
+	{name: "skipping one range in a rewind", edits: []edit{
+		{"rewind/rounds.go", "lock := &pb.Lock{Id: id,", "if rg.Id == 3 { return nil }\n$0"},
+	}},
+	{name: "a split leaves markers with the left half", edits: []edit{
+		{"replica/split.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
+	}},
+	{name: "a rewind leaves the cache as it was", edits: []edit{
+		{"replica/apply.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
+	}},
+	{name: "a filtered rewind goes all the way back", edits: []edit{
+		{"mvcc/history.go", "v = h.Before(v)", "v = h.AsOf(m.To)"},
+	}},
+	{name: "a marker looks past the markers below it", edits: []edit{
+		{"mvcc/history.go", "h.AsOf(m.At-1), true", "Version{At: h.find(m.At-1), source: h.find(m.At-1)}, true"},
+	}},
+	{name: "settling skips keys that were overwritten since", edits: []edit{
+		{"mvcc/settle.go", "v.marker == 1 {", "v.marker == 1 && c.AsOf(1<<62).At == v.At {"},
+	}},
+
+	// History.
+	{name: "collecting under a pin", edits: []edit{
+		{"replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
+	}},
+	{name: "collecting under an unsettled marker", edits: []edit{
+		{"replica/tidy.go", "if len(r.markers) > 0 {", "if len(r.markers) > 0 && t.collectFrom == nil && r.applied.Collected >= r.applied.Threshold {"},
+		{"mvcc/collect.go", "min(r.view.Threshold, r.key.oldestTo)", "r.view.Threshold"},
+	}},
+	{name: "collecting a deletion uncovers older versions", edits: []edit{
+		{"mvcc/collect.go", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},
+	}},
+}

@@ -1,0 +1,12 @@
+package main
+
+import "testing"
+
+// Hunting takes minutes, but a fault that no longer fits the source should be noticed at once.
+func TestEveryFaultStillApplies(t *testing.T) {
+	for _, f := range faults {
+		if _, err := f.apply("../.."); err != nil {
+			t.Errorf("%s: %v", f.name, err)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+// Planted shows that the simulator's checkers can fail. It plants faults in the store, one at a
+// time, and runs seeds until each is caught.
+//
+//	go run ./test/planted            every fault
+//	go run ./test/planted lease      those whose name contains "lease"
+//
+// A fault is a substitution in a copy of one source file, built with -overlay. The tree is never
+// changed, and nothing of this is in the shipped binary. It exits with 1 if a fault is not caught.
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+)
+
+var (
+	seeds   = flag.Int("n", 5000, "how many random seeds a fault may survive")
+	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
+)
+
+// fault is a mistake that the store could have made.
+type fault struct {
+	name  string
+	edits []edit
+	// scenario names the directed test that catches it, where random seeds seldom do.
+	scenario string
+}
+
+// edit replaces the one occurrence of some text in a file under internal. In new, $0 stands for the old text.
+type edit struct{ file, old, new string }
+
+func main() {
+	flag.Parse()
+	missed, err := plantAll(flag.Arg(0))
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(2)
+	}
+	if missed > 0 {
+		os.Exit(1)
+	}
+}
+
+func plantAll(filter string) (missed int, err error) {
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return 0, fmt.Errorf("finding the module: %w", err)
+	}
+	root := strings.TrimSpace(string(out))
+	scratch, err := os.MkdirTemp("", "ebb-planted-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(scratch)
+	planted := 0
+	for _, f := range faults {
+		if !strings.Contains(f.name, filter) {
+			continue
+		}
+		verdict, err := f.hunt(root, scratch)
+		if planted++; err != nil {
+			missed, verdict = missed+1, "ERROR: "+err.Error()
+		} else if verdict == "" {
+			missed, verdict = missed+1, "NOT CAUGHT"
+		}
+		fmt.Printf("%-52s %s\n", f.name, verdict)
+	}
+	if planted == 0 {
+		return 0, fmt.Errorf("no fault's name contains %q", filter)
+	}
+	fmt.Printf("%d of %d faults caught\n", planted-missed, planted)
+	return missed, nil
+}
+
+// apply returns the faulty text of each file that the fault changes, by path.
+func (f fault) apply(root string) (map[string]string, error) {
+	texts := map[string]string{}
+	for _, e := range f.edits {
+		path := filepath.Join(root, "internal", e.file)
+		if texts[path] == "" {
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			texts[path] = string(data)
+		}
+		if n := strings.Count(texts[path], e.old); n != 1 {
+			return nil, fmt.Errorf("%s has %q %d times; update test/planted/faults.go", e.file, e.old, n)
+		}
+		texts[path] = strings.Replace(texts[path], e.old, strings.ReplaceAll(e.new, "$0", e.old), 1)
+	}
+	return texts, nil
+}
+
+// overlay writes the faulty files and the description that makes the go command use them.
+func (f fault) overlay(root, scratch string) (path string, err error) {
+	texts, err := f.apply(root)
+	replace := map[string]string{}
+	for original, text := range texts {
+		replace[original] = filepath.Join(scratch, fmt.Sprintf("%d.go", len(replace)))
+		err = errors.Join(err, os.WriteFile(replace[original], []byte(text), 0o600))
+	}
+	description, marshalErr := json.Marshal(map[string]any{"Replace": replace})
+	path = filepath.Join(scratch, "overlay.json")
+	return path, errors.Join(err, marshalErr, os.WriteFile(path, description, 0o600))
+}
+
+var (
+	failedSeed     = regexp.MustCompile(`(?m)^seed (\d+): ([^:\n]+)`)
+	failedScenario = regexp.MustCompile(`--- FAIL: \S+/(\d+).*\n\s+\S+\.go:\d+: ([^:\n]+)`)
+)
+
+// hunt runs the simulator with the fault in it, and returns by which rule and where it was caught, or "".
+// The seed that catches it must pass without it.
+func (f fault) hunt(root, scratch string) (string, error) {
+	overlay, err := f.overlay(root, scratch)
+	if err != nil {
+		return "", err
+	}
+	out, err := f.simulate(root, overlay, "")
+	failure, where := failedSeed, "seed"
+	if f.scenario != "" {
+		failure, where = failedScenario, f.scenario+", seed"
+	}
+	match := failure.FindStringSubmatch(out)
+	if match == nil {
+		return "", err
+	}
+	if _, err := f.simulate(root, "", match[1]); err != nil {
+		return "", fmt.Errorf("%s %s fails without the fault too: %w", where, match[1], err)
+	}
+	return fmt.Sprintf("%s (%s %s)", match[2], where, match[1]), nil
+}
+
+// simulate runs one seed or, if seed is empty, seeds up to the first that fails.
+func (f fault) simulate(root, overlay, seed string) (string, error) {
+	var args []string
+	switch {
+	case f.scenario != "":
+		pattern := "^" + f.scenario + "$/^" + cmp.Or(seed, ".*") + "$"
+		args = []string{"test", "-overlay=" + overlay, "-vet=off", "-failfast", "-run=" + pattern, "./internal/sim", "-seeds=100"}
+	case seed != "":
+		args = []string{"run", "./internal/sim/seeds", "-seed=" + seed}
+	default:
+		args = []string{"run", "-overlay=" + overlay, "./internal/sim/seeds", "-failures=1", fmt.Sprint("-n=", *seeds), fmt.Sprint("-workers=", *workers)}
+	}
+	cmd := exec.Command("go", args...)
+	cmd.Dir = root
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w\n%s", err, out)
+	}
+	return string(out), err
+}
