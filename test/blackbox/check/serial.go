@@ -137,7 +137,7 @@ func (t *trial) checkSerial() {
 	for _, c := range t.commits {
 		end := c.op.Return
 		if c.op.Outcome != record.OK {
-			end = last + 1
+			end = max(end, last) + 1
 		}
 		t.addSteps(c.op, c.succeeded, c.versions, end)
 	}

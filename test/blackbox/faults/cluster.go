@@ -25,7 +25,10 @@ type Cluster struct {
 	network *network
 }
 
-// Start starts a new cluster, with each node on two cores' worth of threads.
+// OnTwoCores is a devcluster.Options.Wrap that keeps the nodes from crowding one machine with threads.
+func OnTwoCores(int) []string { return []string{"env", "GOMAXPROCS=2"} }
+
+// Start starts a new cluster.
 func Start(ctx context.Context, options devcluster.Options) (c *Cluster, err error) {
 	for range 10 {
 		if c, err = startAt(ctx, options, 10000+rand.IntN(22000)); !errors.Is(err, syscall.EADDRINUSE) {
@@ -43,7 +46,7 @@ func startAt(ctx context.Context, options devcluster.Options, port int) (*Cluste
 	}
 	var proxyErr error
 	options.Port = port
-	options.Wrap = func(int) []string { return []string{"env", "GOMAXPROCS=2"} }
+	options.Wrap = OnTwoCores
 	options.NodeArgs = func(i int) []string {
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free

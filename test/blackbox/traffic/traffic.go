@@ -80,7 +80,14 @@ func Open(ctx context.Context, config Config) (*Traffic, error) {
 			return nil, errors.Join(err, t.Close())
 		}
 		n := native{c, config.Space}
-		t.clients, t.doors = append(t.clients, n), append(t.doors, n)
+		t.clients = append(t.clients, n)
+		var d door = n
+		if config.Etcd {
+			if d, err = openEtcd(config.Client, config.Space); err != nil {
+				return nil, errors.Join(err, t.Close())
+			}
+		}
+		t.doors = append(t.doors, d)
 	}
 	for i := range teams*teamSize + rewinders + 1 {
 		t.workers = append(t.workers, &worker{Traffic: t, number: i, rand: rand.New(rand.NewPCG(config.Seed, uint64(i)+1)),
@@ -99,9 +106,12 @@ func (t *Traffic) Close() (err error) {
 		defer cancel()
 		_ = t.releasePins(ctx, "") // `ebb pin` lists any that are left
 	}
-	for i, n := range t.clients {
-		if err = errors.Join(err, n.Close()); t.Etcd {
-			err = errors.Join(err, t.doors[i].Close())
+	for _, n := range t.clients {
+		err = errors.Join(err, n.Close())
+	}
+	for _, d := range t.doors {
+		if e, ok := d.(*etcd); ok {
+			err = errors.Join(err, e.Close())
 		}
 	}
 	return err
@@ -173,11 +183,14 @@ func (w *worker) newOp(kind record.Kind, spans ...record.Span) *record.Op {
 
 type sender func(context.Context, *record.Op) error
 
-// call sends an operation and records it. Some calls are in a hurry, so that outcomes are often unknown.
+// call sends an operation and records it. Some calls wait out a failover. Most give up sooner, which
+// keeps the load on the ranges that still serve, and some so soon that outcomes are often unknown.
 func (w *worker) call(op *record.Op, send sender) bool {
-	timeout := 500*time.Millisecond + w.upTo(2*time.Second)
-	if w.oneIn(25) {
+	timeout := 50*time.Millisecond + w.upTo(200*time.Millisecond)
+	if n := w.rand.IntN(25); n == 0 {
 		timeout = time.Millisecond + w.upTo(30*time.Millisecond)
+	} else if n < 5 || op.Kind == record.Rewind || op.Kind == record.Plan {
+		timeout = 500*time.Millisecond + w.upTo(2500*time.Millisecond)
 	}
 	return w.callWithin(timeout, op, send) == nil
 }

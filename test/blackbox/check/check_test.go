@@ -1,0 +1,214 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/test/blackbox/record"
+)
+
+// The keys of the story. c is in another group than a and b.
+const a, b, c record.Key = 0, 1, record.GroupSize
+
+var everything = []record.Span{{From: a, To: c + 1}}
+
+// story is a right record, written out by hand. Its calls are a second apart and do not overlap.
+type story struct {
+	*record.Round
+	named map[string]*record.Op
+}
+
+func (s *story) add(name string, op record.Op) *record.Op {
+	op.ID = int64(len(s.Ops) + 1)
+	op.Worker, op.Call = int(op.ID), time.Duration(op.ID)*time.Second
+	if op.Return = op.Call + time.Millisecond; op.Outcome == "" {
+		op.Outcome = record.OK
+	}
+	s.Ops, s.named[name] = append(s.Ops, &op), &op
+	return &op
+}
+
+// put adds a transaction that puts keys, and returns the version that it gives them. It leaves no evidence.
+func (s *story) put(name string, outcome record.Outcome, at record.Timestamp, tag string, keys ...record.Key) record.Version {
+	op := s.add(name, record.Op{Kind: record.Txn, Outcome: outcome, Tag: tag})
+	if outcome == record.OK {
+		op.At, op.ReadAt, op.Succeeded = at, at-1, true
+	}
+	for _, k := range keys {
+		op.Then = append(op.Then, record.Write{Action: record.Put, Span: record.One(k), Value: record.Mark(op.ID, true)})
+	}
+	return record.Version{Exists: true, Value: record.Mark(op.ID, true), At: at, Tag: tag}
+}
+
+func (s *story) leaveReceipt(v record.Version) record.Version {
+	s.Receipts, s.AllReceipts = append(s.Receipts, v), s.AllReceipts+1
+	return v
+}
+
+func (s *story) rewind(name string, job uint64, to record.Timestamp, onlyTag string, at record.Timestamp) {
+	op := s.add(name, record.Op{Kind: record.Rewind, Spans: everything, Since: to, Tag: onlyTag, At: at, Job: job, Succeeded: true})
+	s.Jobs = append(s.Jobs, record.Job{ID: job, Reason: record.Mark(op.ID, true), At: at})
+}
+
+func (s *story) scan(name string, asOf, at record.Timestamp, versions ...record.Version) {
+	op := s.add(name, record.Op{Kind: record.Scan, Spans: everything, AsOf: asOf, At: at})
+	for i, v := range versions {
+		op.Rows = append(op.Rows, record.Row{Key: []record.Key{a, b, c}[i], Version: v})
+	}
+}
+
+func restored(v record.Version, job uint64, at record.Timestamp) record.Version {
+	v.At, v.Tag = at, record.RewindTag(job)
+	return v
+}
+
+func newStory() *story {
+	s := &story{Round: &record.Round{Number: 1, Start: 1, End: 1000, Retention: 10 * time.Second}, named: map[string]*record.Op{}}
+	good := s.leaveReceipt(s.put("good", record.OK, 10, "good", a, b))
+	bad := s.leaveReceipt(s.put("bad", record.OK, 20, "bad", a, b))
+	created := s.put("created", record.OK, 25, "bad", c)
+	s.Histories = []record.Row{{Key: c, Version: created}}
+	s.put("failed", record.Failed, 0, "good", a)
+	s.put("unknown, not applied", record.Unknown, 0, "good", a)
+	paid := s.leaveReceipt(s.put("unknown, applied", record.Unknown, 30, "good", b))
+	s.scan("before it lands", record.Current, 29, bad, bad, created)
+	s.scan("after it lands", record.Current, 31, bad, paid, created)
+	s.add("condition", record.Op{Kind: record.Txn, At: 32, ReadAt: 32, Then: s.named["good"].Then,
+		If: []record.Condition{{Test: record.Unchanged, Span: record.Span{From: a, To: b + 1}, At: 20}}})
+
+	s.rewind("filtered", 1, 10, "bad", 40)
+	s.scan("rewound", record.Current, 41, restored(good, 1, 40), paid)
+	s.scan("below the rewind", 39, 39, bad, paid, created)
+	s.add("changes", record.Op{Kind: record.Plan, Spans: everything, Since: 10, Tag: "bad", At: 39,
+		Changes: []record.Change{{Key: a, Before: bad, After: good}, {Key: b, Before: paid, Conflict: true}, {Key: c, Before: created}}})
+	s.rewind("undo", 2, 39, record.RewindTag(1), 50)
+	s.scan("undone", record.AsOfNow, 51, restored(bad, 2, 50), paid, restored(created, 2, 50))
+	s.rewind("plain", 3, 10, "", 60)
+	s.scan("all back", record.Current, 61, restored(good, 3, 60), restored(good, 3, 60))
+	s.add("cancelled", record.Op{Kind: record.Rewind, Spans: everything, Since: 20, Cancel: true, Outcome: record.Failed})
+
+	s.add("lone get", record.Op{Kind: record.Get, Spans: []record.Span{record.One(b)}, Rows: []record.Row{{Key: b, Version: restored(good, 3, 60)}}})
+	s.add("count", record.Op{Kind: record.Count, Spans: everything, AsOf: 25, At: 25, Count: 3})
+	s.add("diff", record.Op{Kind: record.Diff, Spans: everything, Since: 20, AsOf: 50, At: 50,
+		Changes: []record.Change{{Key: b, Before: bad, After: paid}, {Key: c, After: restored(created, 2, 50)}}})
+	s.add("history", record.Op{Kind: record.History, Spans: []record.Span{record.One(b)}, AsOf: 59, At: 59, Pinned: true,
+		Rows: []record.Row{{Key: b, Version: paid}, {Key: b, Version: bad}, {Key: b, Version: good}}})
+	s.add("now", record.Op{Kind: record.Now, At: 60})
+	s.add("expired", record.Op{Kind: record.Expired, AsOf: 10, At: 10, Born: s.named["good"].Interval, Seen: 20e6, Outcome: record.TooOld, Earliest: 10e6})
+	return s
+}
+
+func rules(v *Verdict) []Rule {
+	var broken []Rule
+	for _, violation := range v.Violations {
+		broken = append(broken, violation.Rule)
+	}
+	return broken
+}
+
+func TestARightRecordPasses(t *testing.T) {
+	verdict := New().Check(newStory().Round)
+	if len(verdict.Violations) > 0 || verdict.Tally["transactions committed"] != 4 || verdict.Tally["keys rewound"] != 7 {
+		t.Fatalf("%+v", verdict)
+	}
+}
+
+func TestEachWrongRecordFails(t *testing.T) {
+	type ops = map[string]*record.Op
+	late := func(v record.Version) record.Version { v.At = 900; return v }
+	for name, test := range map[string]struct {
+		breaks Rule
+		spoil  func(*story, ops)
+	}{
+		"an acknowledged write is gone":      {LostWrite, func(s *story, _ ops) { s.Histories = nil }},
+		"an earlier round's receipt is gone": {LostWrite, func(s *story, _ ops) { s.AllReceipts-- }},
+		"an acknowledged rewind is gone":     {LostWrite, func(s *story, _ ops) { s.Jobs = s.Jobs[:2] }},
+		"a retry is applied too": {AppliedTwice, func(s *story, _ ops) {
+			s.Histories = append(s.Histories, record.Row{Key: c, Version: late(s.Histories[0].Version)})
+		}},
+		"a retry overwrites its receipt": {AppliedTwice, func(s *story, _ ops) { s.Receipts[0] = late(s.Receipts[0]) }},
+		"a rewind runs twice":            {AppliedTwice, func(s *story, _ ops) { s.Jobs = append(s.Jobs, record.Job{ID: 4, Reason: s.Jobs[2].Reason, At: 900}) }},
+		"a failed write is applied":      {FailureApplied, func(s *story, op ops) { s.leaveReceipt(record.Version{Value: op["failed"].Then[0].Value, At: 900}) }},
+		"a cancelled rewind commits": {FailureApplied, func(s *story, op ops) {
+			s.Jobs = append(s.Jobs, record.Job{ID: 4, Reason: record.Mark(op["cancelled"].ID, true), At: 900})
+		}},
+		"nobody made a write":         {Phantom, func(s *story, _ ops) { s.leaveReceipt(record.Version{Value: record.Mark(999, true), At: 900}) }},
+		"a false condition holds":     {WrongCondition, func(_ *story, op ops) { op["bad"].If = []record.Condition{{Test: record.Absent, Span: record.One(a)}} }},
+		"a true condition fails":      {WrongCondition, func(_ *story, op ops) { op["condition"].If[0].At = 30 }},
+		"a scan skips a range":        {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["below the rewind"].Rows[:2] }},
+		"a replica answers too early": {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["before it lands"].Rows }},
+		"a rewind changes the past":   {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["rewound"].Rows }},
+		"a rewind skips a range":      {WrongRead, func(_ *story, op ops) { op["all back"].Rows[1] = op["undone"].Rows[1] }},
+		"a filter is ignored":         {WrongRead, func(_ *story, op ops) { op["rewound"].Rows[1].Version = op["rewound"].Rows[0].Version }},
+		"an undo does nothing":        {WrongRead, func(_ *story, op ops) { op["undone"].Rows = op["rewound"].Rows }},
+		"another time is read":        {WrongRead, func(_ *story, op ops) { op["below the rewind"].At = 38 }},
+		"a count is short":            {WrongRead, func(_ *story, op ops) { op["count"].Count-- }},
+		"a diff misses a key":         {WrongChanges, func(_ *story, op ops) { op["diff"].Changes = op["diff"].Changes[1:] }},
+		"a conflict is not flagged":   {WrongChanges, func(_ *story, op ops) { op["changes"].Changes[1].Conflict = false }},
+		"a history has a gap":         {WrongHistory, func(_ *story, op ops) { op["history"].Rows = slices.Delete(op["history"].Rows, 1, 2) }},
+		"pinned history is collected": {WrongHistory, func(_ *story, op ops) { op["history"].Rows = op["history"].Rows[:2] }},
+		"a get is stale":              {NotSerializable, func(_ *story, op ops) { op["lone get"].Rows[0] = op["undone"].Rows[1] }},
+		"a scan is right but stale":   {NotSerializable, func(_ *story, op ops) { op["all back"].At, op["all back"].Rows = 51, op["undone"].Rows }},
+		"a write is seen, then not": {NotSerializable, func(_ *story, op ops) {
+			op["before it lands"].Interval, op["after it lands"].Interval = op["after it lands"].Interval, op["before it lands"].Interval
+		}},
+		"a read sees a write not yet sent": {NotSerializable, func(_ *story, op ops) { op["after it lands"].Interval = op["failed"].Interval }},
+		"two writes skew": {NotSerializable, func(s *story, op ops) {
+			for name, keys := range map[string][2]record.Key{"x": {a, b}, "y": {b, a}} {
+				s.leaveReceipt(s.put(name, record.OK, 900, "", keys[0]))
+				op[name].If = []record.Condition{{Test: record.WrittenAt, Span: record.One(keys[1]), At: 60}}
+			}
+			op["x"].Interval = op["y"].Interval
+		}},
+		"now is behind a write":       {OutOfOrder, func(_ *story, op ops) { op["now"].At = 59 }},
+		"as of now is behind a write": {OutOfOrder, func(_ *story, op ops) { op["undone"].At, op["undone"].Rows = 41, op["rewound"].Rows }},
+		"a client's writes go back": {OutOfOrder, func(s *story, op ops) {
+			s.leaveReceipt(s.put("x", record.OK, 15, "", 3*c))
+			op["x"].Worker = op["bad"].Worker
+		}},
+		"a write lands in a checked round": {OutOfOrder, func(s *story, _ ops) { s.Start = 10 }},
+		"an expired time is served":        {NotRefused, func(_ *story, op ops) { op["expired"].Outcome = record.OK }},
+		"a pinned time is refused":         {WrongRefusal, func(_ *story, op ops) { op["history"].Outcome = record.TooOld }},
+		"a recent time is refused":         {WrongRefusal, func(_ *story, op ops) { op["expired"].Born = op["now"].Interval }},
+		"a refusal names no later time":    {WrongRefusal, func(_ *story, op ops) { op["expired"].Earliest = 0 }},
+		"an error has no excuse":           {UnexpectedError, func(_ *story, op ops) { op["count"].Outcome = record.Unexpected }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			test.spoil(s, s.named)
+			if broken := rules(New().Check(s.Round)); !slices.Contains(broken, test.breaks) {
+				t.Fatalf("it breaks %q, and should break %q", broken, test.breaks)
+			}
+		})
+	}
+}
+
+func TestAnUnknownOutcomeMayLandInTheNextRound(t *testing.T) {
+	for name, want := range map[string][]Rule{"unknown, not applied": nil, "failed": {Phantom}} {
+		first, checker := newStory(), New()
+		checker.Check(first.Round)
+		next := &story{Round: &record.Round{Number: 2, Start: first.End, End: 2000, AllReceipts: first.AllReceipts}}
+		next.leaveReceipt(record.Version{Value: first.named[name].Then[0].Value, At: 1500})
+		if broken := rules(checker.Check(next.Round)); !slices.Equal(broken, want) {
+			t.Errorf("%s: it breaks %q, and should break %q", name, broken, want)
+		}
+	}
+}
+
+func TestThePictureShowsTheViolationAndTheFaults(t *testing.T) {
+	s := newStory()
+	s.named["count"].Count--
+	verdict := New().Check(s.Round)
+	var page bytes.Buffer
+	if err := verdict.Picture(&page, verdict.Violations[0], []record.Fault{{Kind: "kill all"}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"it counted 2 rows", "kill all", "#1 txn"} {
+		if !strings.Contains(page.String(), want) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/devcluster/devtest"
+)
+
+// quick returns the options of a run of seconds. Its seed is new each time, and a failure prints it.
+func quick(t *testing.T) options {
+	if testing.Short() {
+		t.Skip("it only drives other processes")
+	}
+	t.Parallel()
+	o := defaults()
+	o.seed, o.binary = rand.Uint64N(1e9), devtest.Binary(t)
+	o.duration, o.round, o.rate, o.retention = time.Second, 8*time.Second, 1000, 4*time.Second
+	return o
+}
+
+// pass runs the test, and wants it to have done some of each of these things.
+func pass(t *testing.T, o options, things ...string) {
+	totals, err := run(t.Context(), o, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, thing := range append(things, "transactions committed", "as-of reads", "operations in a serial order") {
+		if totals[thing] == 0 {
+			t.Errorf("the run had no %s", thing)
+		}
+	}
+}
+
+func TestUnderFaults(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("each node needs a loopback address of its own")
+	}
+	t.Run("native", func(t *testing.T) { pass(t, quick(t), "faults") })
+	t.Run("etcd", func(t *testing.T) {
+		o := quick(t)
+		o.etcd, o.ranges, o.round = true, 30, 5*time.Second
+		pass(t, o, "faults")
+	})
+}
+
+func TestAgainstAGivenCluster(t *testing.T) {
+	o := quick(t)
+	o.client.Endpoints = devtest.Start(t, devcluster.Options{}).Endpoints()
+	o.ranges, o.duration, o.round = 10, 2*time.Second, time.Second
+	pass(t, o, "rewinds committed")
+}
