@@ -90,19 +90,25 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 	if err != nil {
 		return nil, failure(ctx, err)
 	}
-	p := &Preview{Plan: plan, Spans: plan.Spans, To: plan.To, OnlyTag: plan.OnlyTag, client: c}
-	if plan.Undo != 0 {
-		r, err := c.committedRewind(ctx, plan.Undo)
-		if err != nil {
-			return nil, err
-		}
-		p.Spans, p.To, p.OnlyTag = r.Spans, r.At-1, r.Tag()
+	meant, err := c.meaning(ctx, plan)
+	if err != nil {
+		return nil, err
 	}
+	p := &Preview{Plan: plan, Spans: meant.Spans, To: meant.To, OnlyTag: meant.OnlyTag, client: c}
 	if err := p.compute(ctx); err != nil {
 		p.Close()
 		return nil, err
 	}
 	return p, nil
+}
+
+// meaning returns a plan, or for an undo the spans, time and tag that it stands for.
+func (c *Client) meaning(ctx context.Context, plan RewindPlan) (RewindPlan, error) {
+	if plan.Undo == 0 {
+		return plan, nil
+	}
+	r, err := c.committedRewind(ctx, plan.Undo)
+	return RewindPlan{Spans: r.Spans, To: r.At - 1, OnlyTag: r.Tag()}, err
 }
 
 func (p *Preview) compute(ctx context.Context) error {
@@ -136,10 +142,17 @@ func (p *Preview) Changes(ctx context.Context, opts ChangeOptions) *Listing[Chan
 	return listChanges(p.client.pages(ctx, p.query(opts, false)))
 }
 
-// PlanChanges is Preview.Changes for a preview that has been closed: it takes that preview's Spans,
-// To and OnlyTag as a plan, and its At.
+// PlanChanges is Preview.Changes for a preview that has been closed, given its Plan and its At.
+// An at of 0 means AsOfNow.
 func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp, opts ChangeOptions) *Listing[Change] {
-	return listChanges(c.pages(ctx, planQuery(plan, at, opts, false)))
+	return listChanges(c.deferred(ctx, func() (query, error) {
+		meant, err := c.meaning(ctx, plan)
+		if err != nil {
+			return query{}, err
+		}
+		readAt, err := c.instant(ctx, meant.Spans, at, meant.To)
+		return planQuery(meant, readAt, opts, false), err
+	}))
 }
 
 // Close releases the history that the preview pins.

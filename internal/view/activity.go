@@ -31,7 +31,7 @@ type Chart struct {
 func (c Chart) Fetch(ctx context.Context, db *client.Client, now client.Timestamp) (client.Activity, error) {
 	end := cmp.Or(c.To, now)
 	fetch := func(from client.Timestamp) (client.Activity, error) {
-		width := cmp.Or(c.Width, bucketWidth(end.Time().Sub(from.Time()), c.Columns))
+		width := cmp.Or(c.Width, RoundWidth(end.Time().Sub(from.Time()), c.Columns))
 		return db.Activity(ctx, c.Spans, client.ActivityOptions{From: from, To: c.To, Width: width})
 	}
 	activity, err := fetch(cmp.Or(c.From, end.Add(-recent)))
@@ -50,8 +50,8 @@ func (c Chart) Fetch(ctx context.Context, db *client.Client, now client.Timestam
 
 func byOnset(x, y client.TagActivity) int { return cmp.Compare(x.FirstWrite, y.FirstWrite) }
 
-// bucketWidth returns the narrowest round width that divides span into at most n buckets.
-func bucketWidth(span time.Duration, n int) time.Duration {
+// RoundWidth returns the narrowest round width that divides span into at most n buckets.
+func RoundWidth(span time.Duration, n int) time.Duration {
 	for _, unit := range []time.Duration{10 * time.Millisecond, time.Second, time.Minute} {
 		for _, multiple := range []int{1, 2, 5, 10, 20, 30} {
 			if width := unit * time.Duration(multiple); width*time.Duration(n) >= span {
