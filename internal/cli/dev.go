@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbkv/ebb/internal/console"
 	"github.com/ebbkv/ebb/internal/devcluster"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/text"
@@ -77,6 +78,7 @@ func (a *app) runDev(ctx context.Context, options devcluster.Options) error {
 	defer cluster.Stop()
 	endpoints := cluster.Endpoints()
 	a.printf("ready: %s at %s, with data in %s", text.Count(len(endpoints), "node"), strings.Join(endpoints, ","), options.Dir)
+	a.printf("console: http://%s%s", endpoints[0], console.Path)
 	if endpoints[0] != defaultEndpoint {
 		a.notef("In another terminal: export EBB_ENDPOINTS=%s", strings.Join(endpoints, ","))
 	}

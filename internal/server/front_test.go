@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -218,6 +219,21 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 		"GET /debug/pprof/":        administrators,
 		"GET /debug/pprof/profile": administrators,
 		"GET /debug/pprof/trace":   administrators,
+
+		"GET /{$}":                           users,
+		"GET /console/{$}":                   users,
+		"GET /console/data":                  users,
+		"GET /console/key":                   users,
+		"GET /console/diff":                  users,
+		"GET /console/rewind":                users,
+		"GET /console/rewind/keys":           users,
+		"POST /console/rewinds":              users,
+		"GET /console/rewinds":               users,
+		"GET /console/rewinds/{id}":          users,
+		"GET /console/rewinds/{id}/progress": users,
+		"POST /console/rewinds/{id}/cancel":  users,
+		"GET /console/health":                users,
+		"GET /console/static/{file}":         users,
 	}
 	ours := issue(t)
 	f, everyone := startFront(t, ours.certs), callers(t, ours)
@@ -228,9 +244,13 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 			continue
 		}
 		method, path, _ := strings.Cut(route.pattern, " ")
+		// The stub has no data, so the console gets parameters that it turns down at once.
+		path = strings.NewReplacer("{$}", "", "{id}", "x", "{file}", "console.js").Replace(path) + "?seconds=1&at=x&from=x"
 		for _, c := range everyone {
-			code, _ := c.fetch(method, f.address, path+"?seconds=1", nil)
-			if refused := code == 0 || code == http.StatusUnauthorized || code == http.StatusForbidden; refused == (c.rank <= audience) {
+			code, body := c.fetch(method, f.address, path, nil)
+			// A page that names a missing right was reached. TestConsoleHasTheUsersRights covers those.
+			refused := code == 0 || code == http.StatusUnauthorized || code == http.StatusForbidden && !strings.HasPrefix(body, "<!doctype html>")
+			if refused == (c.rank <= audience) {
 				t.Errorf("%s by %s: status %d", route.pattern, c.name, code)
 			}
 		}
@@ -249,6 +269,20 @@ func TestLoopbackNodeRefusesOtherHostNames(t *testing.T) {
 		if code, _ := (caller{}).fetch(http.MethodGet, f.address, "/metrics", func(r *http.Request) { r.Host = host }); code != want {
 			t.Errorf("for the host %s: status %d", host, code)
 		}
+	}
+}
+
+func TestConsoleWithoutLoginsRefusesOtherHostNamesEvenBeyondLoopback(t *testing.T) {
+	f := &front{frontConfig: frontConfig{address: "db1:7100"}, guard: auth.NewGuard(nil, nil)}
+	for _, route := range f.consoleRoutes() {
+		answer := httptest.NewRecorder()
+		route.handler.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://site.example:7100/", nil))
+		if answer.Code != http.StatusForbidden {
+			t.Errorf("%s: status %d", route.pattern, answer.Code)
+		}
+	}
+	if err := f.checkHost("db1:7100"); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -24,14 +24,14 @@ type webRoute struct {
 }
 
 func (f *front) webRoutes() []webRoute {
-	return []webRoute{
+	return append(f.consoleRoutes(), []webRoute{
 		{"GET /healthz", anyone, probe(func() bool { return true })},
 		{"GET /readyz", anyone, probe(f.ready)},
 		{"GET /metrics", users, metrics.Handler(f.measure)},
 		{"GET /debug/pprof/", administrators, http.HandlerFunc(pprof.Index)},
 		{"GET /debug/pprof/profile", administrators, http.HandlerFunc(pprof.Profile)},
 		{"GET /debug/pprof/trace", administrators, http.HandlerFunc(pprof.Trace)},
-	}
+	}...)
 }
 
 type connKey struct{}
@@ -60,7 +60,7 @@ func (f *front) admitWeb(route webRoute) http.Handler {
 		r.TLS = r.Context().Value(connKey{}).(*sortedConn).tls
 		session, login := f.guard.LoginHTTP(r)
 		err := route.audience.admit(session, login)
-		if err == nil && route.audience != anyone {
+		if err == nil && route.audience != anyone && f.loopback {
 			err = f.checkHost(r.Host)
 		}
 		switch {
@@ -80,13 +80,13 @@ func (f *front) admitWeb(route webRoute) http.Handler {
 	})
 }
 
-// checkHost protects a node that relies on loopback alone from a web page whose own name has been pointed at 127.0.0.1.
+// checkHost protects a node without logins from a web page whose own name has been pointed at the node.
 func (f *front) checkHost(host string) error {
 	name := strings.ToLower((&url.URL{Host: host}).Hostname())
-	if f.guard.Secure() || !f.loopback || host == f.address || name == "localhost" || net.ParseIP(name) != nil {
+	if f.guard.Secure() || host == f.address || name == "localhost" || net.ParseIP(name) != nil {
 		return nil
 	}
-	return pb.Errorf(pb.Code_DENIED, "without certificates, this node answers only to localhost and IP addresses")
+	return pb.Errorf(pb.Code_DENIED, "without certificates, this node answers only to localhost, IP addresses and the address that it advertises")
 }
 
 func probe(ok func() bool) http.Handler {
