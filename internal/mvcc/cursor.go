@@ -76,6 +76,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.fail(c.scout.Close())
 	}
 	c.fail(it.Close())
+	r.ration -= c.work
 	return c.resume, c.err
 }
 

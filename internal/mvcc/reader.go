@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,7 +26,12 @@ type Reader struct {
 	view View
 	it   *pebble.Iterator
 	key  History // for point reads, on it
+	// ration is the work left; see Ration.
+	ration int
 }
+
+// bytesPerStep is how much of a value can be copied in the time of one step.
+const bytesPerStep = 1 << 10
 
 // NewReader returns a reader of every batch committed so far. It must be closed.
 func (e *Engine) NewReader(view View) (*Reader, error) {
@@ -33,7 +39,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, it: it}
+	r := &Reader{view: view, it: it, ration: math.MaxInt}
 	r.key.init(it, &r.view)
 	r.key.point = true
 	return r, nil
@@ -45,6 +51,17 @@ func (r *Reader) Close() error {
 		return err
 	}
 	return nil
+}
+
+// Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
+// this many steps. It is for a caller that others are waiting for.
+func (r *Reader) Ration(steps int) { r.ration = steps }
+
+func (r *Reader) checkRation() error {
+	if r.ration > 0 {
+		return nil
+	}
+	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range, counting deleted keys: use fewer or narrower ones")
 }
 
 // Threshold returns the view's threshold.
@@ -76,13 +93,14 @@ func (r *Reader) Visit(key []byte, f func(*History)) error {
 
 // Get returns a key's logical version as of at.
 func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
-	if err := r.Readable(at); err != nil {
+	if err := cmp.Or(r.Readable(at), r.checkRation()); err != nil {
 		return nil, err
 	}
 	var v *pb.Version
 	if err := r.Visit(key, func(h *History) { v = h.Copy(h.AsOf(at)) }); err != nil {
 		return nil, err
 	}
+	r.ration -= len(v.Value) / bytesPerStep
 	return v, nil
 }
 
@@ -106,7 +124,7 @@ func (r *Reader) FindRequest(key []byte, after int64, client, sequence uint64) (
 func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, error) {
 	changed := false
 	walk := Walk{Spans: []*pb.Span{span}, After: since, UpTo: math.MaxInt64, Budget: budget + min(4*seekWork, math.MaxInt-budget)}
-	if err := r.Readable(since); err != nil {
+	if err := cmp.Or(r.Readable(since), r.checkRation()); err != nil {
 		return false, err
 	}
 	resume, err := r.Each(walk, func(*Cursor) bool {
@@ -122,13 +140,13 @@ func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, err
 // LiveKeys returns the keys in span that exist now. It fails with LIMIT if there are more than limit.
 func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
 	var live [][]byte
-	_, err := r.Each(Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Budget: math.MaxInt}, func(c *Cursor) bool {
+	_, err := r.Each(Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Budget: r.ration}, func(c *Cursor) bool {
 		if c.Load(c.Newest()).Exists {
 			live = append(live, bytes.Clone(c.Key()))
 		}
 		return len(live) <= limit
 	})
-	if err != nil {
+	if err = cmp.Or(err, r.checkRation()); err != nil {
 		return nil, err
 	}
 	if len(live) > limit {

@@ -11,9 +11,13 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-// maxSpanKeys bounds the keys of one range that a condition or a deletion of a span may visit,
-// since the node's loop waits for it.
-const maxSpanKeys = 100_000
+const (
+	// maxSpanKeys bounds the keys of one range that a condition or a deletion of a span may visit,
+	// since the node's loop waits for it.
+	maxSpanKeys = 100_000
+	// maxSteps bounds the work of all of a request's conditions and deletions, to a part of a lease.
+	maxSteps = 5 * maxSpanKeys
+)
 
 // evaluator reads the newest data for a request that no lock or write in flight stands in the way of.
 type evaluator struct {
@@ -23,7 +27,9 @@ type evaluator struct {
 
 func (e *evaluator) open() (err error) {
 	if e.reader == nil {
-		e.reader, err = e.r.Reader()
+		if e.reader, err = e.r.Reader(); err == nil {
+			e.reader.Ration(maxSteps)
+		}
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -140,13 +139,13 @@ func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
 		members = append(members, member)
 	}
 	p := &r.lead.pipeline
-	if p.proposed < len(p.inflight) {
-		r.mustPropose(r.group.Propose(p.seal(math.MaxInt)))
+	for p.proposed < len(p.inflight) {
+		r.mustPropose(r.group.Propose(p.seal()))
 	}
 	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members, Term: r.lead.term}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
-	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal(math.MaxInt)))
+	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal()))
 	r.Prolong()
 }
 

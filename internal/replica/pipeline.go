@@ -13,6 +13,9 @@ const (
 	entryBytes = 256 << 10
 	// maxBytesInFlight is how much may be stamped and unapplied before writes are refused.
 	maxBytesInFlight = 32 << 20
+	// maxCommandBytes keeps every entry within a packet (transport.MaxRequest). One that no packet
+	// could carry would never commit, and nor would any after it.
+	maxCommandBytes = 52 << 20
 )
 
 // pipeline is a leader's commands from stamping to applying. Within a term they apply in this
@@ -44,8 +47,13 @@ func (p proposal) answer() {
 }
 
 // log queues a stamped command. response goes to the request when the command has applied.
+// A request whose command is too large is refused.
 func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	p, size := &r.lead.pipeline, c.SizeVT()
+	if size > maxCommandBytes && q != nil {
+		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
+		return
+	}
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)
 	}
@@ -70,18 +78,18 @@ func (r *Replica) propose() (did bool) {
 			r.env.Host.Gathering(r)
 			break
 		}
-		r.mustPropose(r.group.Propose(p.seal(entryBytes)))
+		r.mustPropose(r.group.Propose(p.seal()))
 		did = true
 	}
 	return did
 }
 
-// seal encodes the next entry, of about limit bytes.
-func (p *pipeline) seal(limit int) []byte {
+// seal encodes the next entry, of about entryBytes.
+func (p *pipeline) seal() []byte {
 	gathered := p.inflight[p.proposed:]
 	entry, size := pb.Commands{Commands: make([]*pb.Command, 0, len(gathered))}, 0
 	for _, next := range gathered {
-		if size >= limit {
+		if size >= entryBytes {
 			break
 		}
 		entry.Commands = append(entry.Commands, next.command)

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/keys"
+)
+
+// A node serves nobody else while it checks a transaction, so the checks together must be bounded.
+func TestConditionsThatReadTheSameKeysOverAndOver(t *testing.T) {
+	s := newSpace(t, c, 0)
+	values := map[int]string{0: string(make([]byte, keys.MaxValue))}
+	for i := 1; i < 5000; i++ {
+		values[i] = "v"
+	}
+	at := s.set("", values)
+	for _, condition := range []client.Condition{client.Unchanged(s.all()[0], at), client.CompareWrittenAt(s.key(0), client.Equal, at)} {
+		txn := client.Txn{If: []client.Condition{condition}}
+		_, err := s.Txn(ctx, txn)
+		s.ok(err)
+		for len(txn.If) < keys.MaxTxnOps {
+			txn.If = append(txn.If, condition)
+		}
+		_, err = s.Txn(ctx, txn)
+		s.fails(err, client.ErrLimit)
+	}
+}
+
+// A lock lists its keys three times, and the keys of a deleted span come on top. No packet could carry that.
+func TestTransactionTooLargeToReplicate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves 100 MiB")
+	}
+	s := newSpace(t, c, 1)
+	long := func(i int) []byte { return append(s.key(i), bytes.Repeat([]byte{'k'}, 4000)...) }
+	const count = 4100
+	var fill client.Txn
+	large := client.Txn{Then: []client.Write{client.Put(s.key(0), nil), client.DeleteSpan(client.Span{Start: s.key(1), End: s.key(1 + count)})}}
+	for i := 1; i <= count; i++ {
+		fill.Then = append(fill.Then, client.Put(long(i), nil))
+		large.Then = append(large.Then, client.Delete(long(count+i)))
+	}
+	_, err := s.Txn(ctx, fill)
+	s.ok(err)
+	_, err = s.Txn(ctx, large)
+	s.fails(err, client.ErrLimit)
+	s.set("", map[int]string{0: "v", 1: "v"})
+
+	large.Then = slices.Delete(large.Then, 1, 2)
+	_, err = s.Txn(ctx, large)
+	s.ok(err)
+}
