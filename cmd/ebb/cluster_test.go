@@ -110,14 +110,18 @@ func TestRangeWithoutAMajority(t *testing.T) {
 	s.run("ebb scan --all --timeout 1m").prints("a\tnew\nz\tnew\n")
 }
 
+// Status is asked at once. One of the survivors leads the meta range, and still has its lease.
 func TestStatusWithoutTheMetaRange(t *testing.T) {
 	t.Parallel()
-	s, cluster := startCluster(t)
-	s.run("ebb status")
-	cluster.Kill(1)
-	cluster.Kill(2)
-	// Until its lease runs out, the survivor may still lead the meta range and answer from its last reports.
-	s.run("! ebb settings --repair-after 1h --timeout 2s")
-	s.exits(1, "ebb status --check --timeout 2s").says("range unavailable  the meta range", "1 of 3 up",
-		cluster.Endpoints()[1]+") does not answer", cluster.Endpoints()[2]+") does not answer")
+	for survivor := range 3 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			s, cluster := startCluster(t)
+			s.run("ebb status")
+			first, second := (survivor+1)%3, (survivor+2)%3
+			cluster.Kill(first)
+			cluster.Kill(second)
+			s.exits(1, "ebb status --check --timeout 2s").says("range unavailable  the meta range", "1 of 3 up",
+				cluster.Endpoints()[first]+") does not answer", cluster.Endpoints()[second]+") does not answer")
+		})
+	}
 }

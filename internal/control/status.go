@@ -41,8 +41,14 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
 	}
 	for _, n := range f.Nodes {
-		h := p.heardFrom(now, n.Id)
 		d.live[n.Id] = p.live(now, n) && f.failures[n.Id] != pb.Code_UNREACHABLE && f.failures[n.Id] != pb.Code_WRONG_NODE
+	}
+	// The meta leader outlives its majority by the rest of its lease.
+	if up, down := d.voters(f.Meta.GetRange()); len(down) > 0 && up <= len(down) {
+		f.metaDown = true
+	}
+	for _, n := range f.Nodes {
+		h := p.heardFrom(now, n.Id)
 		d.node(n, h.status, now-h.at, f)
 	}
 	d.metaRange(f)
