@@ -775,10 +775,12 @@ func (x *Decision) GetSequence() uint64 {
 
 // Decide returns an attempt's outcome, logging "aborted" if it has none.
 type Decide struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Anchor        []byte                 `protobuf:"bytes,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	Deadline      int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Anchor   []byte                 `protobuf:"bytes,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Deadline int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Refuse with CONFLICT, instead of aborting, while the coordinator is at work and has asked for time.
+	Patient       bool `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,13 @@ func (x *Decide) GetDeadline() int64 {
 		return x.Deadline
 	}
 	return 0
+}
+
+func (x *Decide) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 // Resolve applies an outcome to a range's lock, if it has one.
@@ -1189,11 +1198,12 @@ const file_commit_proto_rawDesc = "" +
 	"keep_until\x18\x04 \x01(\x03R\tkeepUntil\x12(\n" +
 	"\bprepared\x18\x05 \x03(\v2\f.ebb.v1.SpanR\bprepared\x12\x16\n" +
 	"\x06client\x18\x06 \x01(\x06R\x06client\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\\\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"v\n" +
 	"\x06Decide\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"x\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12\x18\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"x\n" +
 	"\aResolve\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12)\n" +

@@ -67,7 +67,8 @@ type Host interface {
 	// SendSnapshot copies a replica to a member.
 	SendSnapshot(r *Replica, to uint64)
 	// Chase learns an overdue lock's outcome and resolves it, then calls done on the loop.
-	Chase(lock *pb.Lock, done func())
+	// If patient, it leaves an attempt alone whose coordinator has asked for time.
+	Chase(lock *pb.Lock, patient bool, done func())
 	// Finish resolves the locks of a decision whose coordinator has not, then calls done on the loop.
 	Finish(d *pb.Decision, done func())
 	// Tidy says that the replica has markers to settle or history to collect.

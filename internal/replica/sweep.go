@@ -13,6 +13,8 @@ const (
 	sweepEvery = 500 * time.Millisecond
 	// chaseEvery spaces the attempts to learn one lock's outcome.
 	chaseEvery = 100 * time.Millisecond
+	// chaseAfter is how long, in microseconds, a transaction's lock stands before its anchor is asked.
+	chaseAfter = 500_000
 )
 
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
@@ -20,9 +22,12 @@ func (r *Replica) sweep() (awake bool) {
 	lead := r.lead
 	r.dropHolds(func(h hold) bool { return r.now() >= h.expires })
 	for _, l := range r.locks {
-		if !l.chasing && r.now()-l.chased >= chaseEvery && r.overdue(l.Lock) {
+		if l.chasing || r.now()-l.chased < chaseEvery {
+			continue
+		}
+		if overdue, patient := r.overdue(l.Lock); overdue {
 			l.chasing, l.chased = true, r.now()
-			r.env.Host.Chase(l.Lock, func() { l.chasing = false })
+			r.env.Host.Chase(l.Lock, patient, func() { l.chasing = false })
 		}
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
@@ -40,14 +45,14 @@ func (r *Replica) mayLog() bool {
 }
 
 // overdue reports whether to stop waiting for a lock's coordinator. Asking early is always safe:
-// at worst it aborts an attempt that would have committed.
-func (r *Replica) overdue(l *pb.Lock) bool {
+// at worst it aborts an attempt that would have committed. Only a waiting fence leaves no room for patience.
+func (r *Replica) overdue(l *pb.Lock) (overdue, patient bool) {
 	now := r.env.Clock.Now()
 	if l.Fence != nil {
-		return now >= l.Deadline
+		return now >= l.Deadline, false
 	}
-	return now >= l.Stamp+(l.Deadline-l.Stamp)/4 ||
-		slices.ContainsFunc(r.waiters, func(w *Request) bool { return w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	fenced := slices.ContainsFunc(r.waiters, func(w *Request) bool { return w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	return fenced || now >= min(l.Stamp+chaseAfter, l.Deadline), !fenced
 }
 
 // sweepDecisions drops the decisions that no commit can contradict and no lock can need.

@@ -40,6 +40,11 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		}
 	case *pb.Request_SnapshotChunk:
 		task = func(context.Context) (*pb.Response, error) { return &pb.Response{}, s.receiveChunk(op.SnapshotChunk) }
+	case *pb.Request_Decide:
+		if op.Decide.Patient && s.coordinator.WantsTime(op.Decide.Id) {
+			done(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")))
+			return
+		}
 	case *pb.Request_Txn:
 		if shared := txn.Share(s.rt, op.Txn); shared != op.Txn {
 			req = &pb.Request{Clock: req.Clock, TimeoutMs: req.TimeoutMs, Meta: req.Meta, Op: &pb.Request_Txn{Txn: shared}}

@@ -58,8 +58,8 @@ func (h host) Tidy(r *replica.Replica) {
 	h.tidier.work.Notify()
 }
 
-func (h host) Chase(lock *pb.Lock, done func()) {
-	decide := h.coordinator.Decide
+func (h host) Chase(lock *pb.Lock, patient bool, done func()) {
+	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) { return h.coordinator.Decide(ctx, l, patient) }
 	if lock.Fence != nil {
 		decide = h.cfg.ResolveFence
 	}

@@ -24,10 +24,10 @@ import (
 )
 
 const (
-	// lifetime is how long an attempt has to commit, plus perMiB for its size. Others stop waiting after a quarter of it.
+	// lifetime is how long an attempt has to commit, plus perMiB for its size. Others may abort it after a quarter of that.
 	lifetime = 2 * time.Second
 	perMiB   = time.Second
-	// longestLifetime bounds how far slow attempts stretch the next one's, and so how long a dead coordinator's locks stand.
+	// longestLifetime bounds how far slow attempts stretch the next one's.
 	longestLifetime = 16 * time.Second
 	// cleanupLimit bounds resolving an attempt's locks. What is left, the ranges chase themselves.
 	cleanupLimit = 2 * time.Second
@@ -44,6 +44,8 @@ type Coordinator struct {
 	router *route.Router
 	clock  *hlc.Clock
 	local  Local
+	// spared has, for each running attempt, when others may abort it.
+	spared sync.Map
 }
 
 // New returns a node's coordinator.
@@ -69,7 +71,9 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 			},
 		}
 		began := c.rt.Mono()
+		c.spared.Store(keyOf(a.decision.Id), began+allowed/4)
 		result, err := a.run(ctx, home)
+		c.spared.Delete(keyOf(a.decision.Id))
 		// A slow range would otherwise have the others abort every attempt.
 		allowed = max(allowed, min(8*(c.rt.Mono()-began), longestLifetime))
 		// An attempt that gave way to an older transaction tries again, as old as it was.
@@ -89,6 +93,14 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 		}
 	}
 }
+
+// WantsTime reports whether an attempt is running here and should not be aborted yet.
+func (c *Coordinator) WantsTime(id *pb.LockID) bool {
+	until, running := c.spared.Load(keyOf(id))
+	return running && c.rt.Mono() < until.(time.Duration)
+}
+
+func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }
 
 // attempt is one pass through the two phases.
 type attempt struct {
@@ -169,7 +181,7 @@ func (a *attempt) cleanUp(life context.Context) {
 	defer cancel()
 	// Failures here are left to the ranges, which chase overdue locks and unfinished decisions.
 	if d.Outcome == nil {
-		outcome, err := a.Decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil})
+		outcome, err := a.Decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil}, false)
 		if err != nil {
 			return
 		}
@@ -180,8 +192,9 @@ func (a *attempt) cleanUp(life context.Context) {
 
 // Decide returns the outcome of a lock's attempt, aborting it if it has none. A decision is dropped
 // only once its locks are resolved, so "aborted" for one that was dropped harms no lock that matters.
-func (c *Coordinator) Decide(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) {
-	response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Decide{Decide: &pb.Decide{Id: l.Id, Anchor: l.Anchor, Deadline: l.Deadline}}})
+func (c *Coordinator) Decide(ctx context.Context, l *pb.Lock, patient bool) (*pb.Outcome, error) {
+	decide := &pb.Decide{Id: l.Id, Anchor: l.Anchor, Deadline: l.Deadline, Patient: patient}
+	response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Decide{Decide: decide}})
 	return response.GetOutcome(), err
 }
 
