@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/hlc"
@@ -40,23 +43,30 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 	if r.desc.Id == pb.MetaRange {
 		return r.applied.Threshold
 	}
-	earliest := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
-	pins := r.env.Window.Policy.GetPins()
-	for _, candidate := range pins {
-		if candidate.At >= earliest || !keys.Meet(candidate.Spans, spans) {
-			continue
-		}
-		uncovered := spans
-		for _, pin := range pins {
-			if pin.At <= candidate.At {
-				uncovered = keys.Subtract(uncovered, pin.Spans)
-			}
-		}
-		if len(uncovered) == 0 {
-			earliest = candidate.At
+	edge := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
+	return max(pinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.applied.Threshold)
+}
+
+// pinnedFrom returns the oldest time from which pins cover all of spans, if that is before edge, and otherwise edge.
+func pinnedFrom(pins []*pb.Pin, spans []*pb.Span, edge int64) int64 {
+	var old []*pb.Pin
+	for _, pin := range pins {
+		if pin.At < edge && keys.Meet(pin.Spans, spans) {
+			old = append(old, pin)
 		}
 	}
-	return max(earliest, r.applied.Threshold)
+	slices.SortFunc(old, func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) })
+	last := sort.Search(len(old), func(last int) bool {
+		var held []*pb.Span
+		for _, pin := range old[:last+1] {
+			held = append(held, pin.Spans...)
+		}
+		return len(keys.Subtract(spans, keys.Normalize(held))) == 0
+	})
+	if last == len(old) {
+		return edge
+	}
+	return old[last].At
 }
 
 // checkHistory refuses a read that reaches back further than is promised. The threshold is what
