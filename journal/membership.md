@@ -27,3 +27,9 @@ The same exchange carries `ebb nodes lost` while the meta range is down.
 
 **What the tests found.** Growing from 3 nodes to 12 and decommissioning the first 7 stranded an idle client: every node that
 it knew answered "removed, serves nothing". A node that is removed while it runs now still names the nodes that remain.
+
+Another test restarted a node, saw a clean status, killed a second node, and stalled every range. The status had come from the
+first node's previous life, whose last report was under 3 s old, and its replicas had not yet heard from their witnesses. That is
+exactly an operator's rolling restart. A node now reports "starting" until each replica has had a leader, and is not ready before. Up to
+32 nodes, status asks for fresh reports. The first fix still failed, because a node that was waiting out its restart did not answer in
+time and its old report stood; such a node is now named.

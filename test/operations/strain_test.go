@@ -35,7 +35,7 @@ func TestOverload(t *testing.T) {
 	}
 	// The peak is the most that is served at any rate, whatever the latency.
 	var peak float64
-	for rate := 40_000.0; rate < 1.5*peak || peak == 0; rate *= 1.25 {
+	for rate := 40_000.0; rate < 2*peak || peak == 0; rate *= 1.25 {
 		served, _ := offer(rate, 4)
 		t.Logf("offered %.0f a second, served %.0f", rate, served)
 		peak = max(peak, served)
@@ -44,6 +44,8 @@ func TestOverload(t *testing.T) {
 	t.Logf("the peak is %.0f operations a second; offered %.0f, the cluster served %.0f (%.0f%%)", peak, 3*peak, served, 100*served/peak)
 	if served < 0.8*peak {
 		t.Error("that is under 80%")
+	} else if served > 1.1*peak {
+		t.Error("so the peak was underestimated, and the load was not three times too much")
 	}
 	for _, n := range r.Nodes {
 		t.Logf("node %d peaked at %d MiB", n.ID, n.PeakMemory>>20)
