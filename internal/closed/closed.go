@@ -98,6 +98,10 @@ func (t *Tracker) Update(set *Set, c *pb.ClosedRange, applied uint64) {
 // Covered reports whether the range is in a leader's set, so that its time advances unattended.
 func (t *Tracker) Covered() bool { return t.set != nil && t.set.generation == t.generation }
 
+// CoveredIn reports whether the set that covers the range is that of a term's leader. An earlier
+// leader that has died never takes the range out of its own.
+func (t *Tracker) CoveredIn(term uint64) bool { return t.term == term && t.Covered() }
+
 // At returns a timestamp at or below which no entry after applied is stamped.
 func (t *Tracker) At(applied uint64) int64 {
 	if applied >= t.index {

@@ -27,6 +27,10 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	case m.Kind == pb.RangeMessage_WITNESS:
 		g.hearWitness(peer.Node, m)
 	case m.Kind == pb.RangeMessage_REMOVED:
+	case m.Kind == pb.RangeMessage_RESIGNED: // even from a leader that has since been removed
+		if s := g.election.support; s.leader == m.From && s.term == m.Term {
+			g.withdraw()
+		}
 	case Excludes(g.desc, m.From):
 		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: m.From, Descriptors: []*pb.Range{g.desc}})
 	case m.To != g.id:
@@ -40,10 +44,6 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 	case m.Kind == pb.RangeMessage_POKE:
 		g.hearPoke(m)
-	case m.Kind == pb.RangeMessage_RESIGNED:
-		if s := g.election.support; s.leader == m.From && s.term == m.Term {
-			g.withdraw()
-		}
 	case g.recall.done:
 		g.receiveRaft(peer, m)
 	}

@@ -224,7 +224,7 @@ func (r *Replica) Tick() (awake bool) {
 	if r.stopped {
 		return false
 	}
-	awake = r.group.Tick(r.tracker.Covered())
+	awake = r.group.Tick(r.tracker.CoveredIn(r.group.Term()))
 	r.noticeTerm()
 	r.retryWaiters()
 	if r.lead != nil {

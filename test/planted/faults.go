@@ -59,7 +59,7 @@ var faults = []fault{
 		{"replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
 	}},
 	{name: "a current read picks its timestamp before waiting", edits: []edit{
-		{"replica/read.go", "return r.read(q, safe, true)", "return r.read(q, min(safe, q.age), q.age >= safe)"},
+		{"replica/read.go", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
 		{"replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
