@@ -14,6 +14,8 @@ import (
 // formatVersion is the layout of keys and values that this package reads and writes.
 const formatVersion = "1"
 
+var errNoRoom = errors.New("the disk is full")
+
 var formatKey = appendPrefix(nil, regionFormat, []byte("format"))
 
 // Engine is a node's storage. It is safe for concurrent use.
@@ -71,7 +73,7 @@ func (e *Engine) Flush() error {
 	}
 	e.upkeep.paceFlush()
 	covered := e.commits.Load()
-	if err := e.db.Flush(); err != nil {
+	if err := e.upkeep.flush(); err != nil {
 		return fmt.Errorf("flush storage: %w", err)
 	}
 	e.flushed = covered
@@ -86,10 +88,18 @@ func (e *Engine) compactAll() error {
 	return e.db.Compact(context.Background(), formatKey, end, false)
 }
 
+// StopWaiting makes flushes fail on a full disk, where they would otherwise wait for room.
+func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
+
 // Close flushes and closes the engine. Its readers and snapshots must have been closed.
+// After StopWaiting, it does without a flush that there is no room for, as a crash would.
 func (e *Engine) Close() error {
 	e.upkeep.stop()
-	return errors.Join(e.Flush(), e.db.Close())
+	err := e.Flush()
+	if errors.Is(err, errNoRoom) {
+		err = nil
+	}
+	return errors.Join(err, e.db.Close())
 }
 
 // Pressure says how far flushes and compactions are behind. From 1 up, writes should be refused.

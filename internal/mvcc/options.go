@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -21,6 +22,10 @@ type Options struct {
 	Logger *slog.Logger
 	// ManualFlush is for the simulator: the engine flushes and compacts only inside the calls that say so.
 	ManualFlush bool
+	// MustExist refuses to make a new engine.
+	MustExist bool
+	// Fatal, if set, is told that a file is damaged, or that what is on disk is no longer known.
+	Fatal func(error)
 }
 
 const (
@@ -38,6 +43,9 @@ func (o Options) withDefaults() Options {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	if o.Fatal == nil {
+		o.Fatal = func(err error) { o.Logger.Error("storage", "error", err) }
+	}
 	o.Memory = max(o.Memory, minMemory)
 	return o
 }
@@ -48,7 +56,8 @@ func (o Options) pebble() *pebble.Options {
 	memtable := min(o.Memory/8, 64<<20)
 	p := &pebble.Options{
 		FS:                          bufferedFS{o.FS},
-		Logger:                      logger{o.Logger},
+		Logger:                      logger{o.Logger, o.Fatal},
+		ErrorIfNotExists:            o.MustExist,
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
@@ -94,7 +103,10 @@ func keepUsersApart(start []byte) (policy pebble.SpanPolicy, end []byte, err err
 }
 
 // logger passes Pebble's messages on.
-type logger struct{ log *slog.Logger }
+type logger struct {
+	log   *slog.Logger
+	fatal func(error)
+}
 
 func (l logger) Infof(format string, args ...any) {
 	l.log.Debug("storage", "detail", fmt.Sprintf(format, args...))
@@ -106,6 +118,7 @@ func (l logger) Errorf(format string, args ...any) {
 
 // Fatalf must not return: Pebble calls it when it no longer knows what is on disk.
 func (l logger) Fatalf(format string, args ...any) {
-	l.Errorf(format, args...)
-	panic("storage failed: " + fmt.Sprintf(format, args...))
+	err := errors.New("storage failed: " + fmt.Sprintf(format, args...))
+	l.fatal(err)
+	panic(err)
 }

@@ -2,12 +2,14 @@ package mvcc
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -33,11 +35,16 @@ type upkeep struct {
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
 
+	// stuck is closed when Pebble first finds no room after impatient is set.
+	impatient atomic.Bool
+	stuck     chan struct{}
+	giveUp    sync.Once
+
 	dead deadSpans
 }
 
 func newUpkeep(o Options) *upkeep {
-	return &upkeep{options: o, wake: make(chan struct{}, 1), cancel: func() {}}
+	return &upkeep{options: o, wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
 }
 
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
@@ -48,15 +55,18 @@ func (u *upkeep) listener() *pebble.EventListener {
 		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
 		TableDeleted:    func(pebble.TableDeleteInfo) { u.notify() },
 		BackgroundError: u.logError,
-		// The read that found it fails. Pebble's default would end the process.
+		// Carrying on would leave keys unreadable that other replicas hold, and compaction stuck.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			u.options.Logger.Error("a storage file is corrupt", "file", info.Path, "error", info.Details)
+			u.options.Fatal(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
 		},
 	}
 }
 
 // logError logs at most once a second, because Pebble retries failed work at once.
 func (u *upkeep) logError(err error) {
+	if u.impatient.Load() && vfs.IsNoSpaceError(err) {
+		u.giveUp.Do(func() { close(u.stuck) })
+	}
 	if now := time.Now().Unix(); u.lastError.Swap(now) != now {
 		u.options.Logger.Error("storage cannot flush or compact", "error", err)
 	}
@@ -97,6 +107,20 @@ func (u *upkeep) committed(bytes uint64, dead []deadSpan) {
 	}
 	if len(dead) > 0 {
 		u.dead.add(dead, true)
+	}
+}
+
+// flush waits for a flush, which Pebble retries for as long as it fails.
+func (u *upkeep) flush() error {
+	done, err := u.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-u.stuck:
+		return errNoRoom
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ const (
 	magic         = "ebb\x00"
 	formatVersion = 1
 )
+
+const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"
 
 // folder is a locked data folder. Writing the identity is what makes it a member of a cluster:
 // all else is written before, and means nothing without it.
@@ -73,7 +76,13 @@ func (f *folder) identify(token uint64) (*pb.Identity, error) {
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
 func (f *folder) damaged(name, how string) error {
-	return fmt.Errorf("%s %s; restore the whole folder, or empty it and start the node with --join, and it will be rebuilt", f.path(name), how)
+	return fmt.Errorf("%s %s; %s", f.path(name), how, remedy)
+}
+
+// storeFailed words a failure of the store's files on one line. Only an operator can tell damage from, say, a wrong mount.
+func (f *folder) storeFailed(err error) error {
+	first, _, _ := strings.Cut(err.Error(), "\n")
+	return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)
 }
 
 // emptyStore makes the store's folder, dropping whatever an interrupted attempt to join left there.

@@ -92,12 +92,13 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
-		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, Fatal: cfg.Fatal,
+		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send,
+		Fatal:      func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
 	})
 	if err != nil {
 		m.jobs.Close()
-		return fmt.Errorf("opening %s: %w", n.folder.path(storeFolder), err)
+		return n.folder.storeFailed(err)
 	}
 	m.control = control.New(m.ctx, n.tasks, control.Config{
 		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute,

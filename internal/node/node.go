@@ -9,6 +9,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,8 @@ func Start(cfg Config) (*Node, error) {
 	known := &pb.Known{}
 	if err = f.read(knownFile, known); err == nil {
 		err = n.open(id, known)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = f.damaged(knownFile, "is missing")
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())

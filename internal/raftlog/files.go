@@ -14,6 +14,7 @@ import (
 const (
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
+	markSuffix    = ".newest"
 	maxSpares     = 4
 )
 
@@ -70,6 +71,7 @@ type folder struct {
 	handle   vfs.File
 	segments []*segment // those with an open file
 	spares   []string   // reclaimed files that wait to be written over
+	mark     string     // the empty file that is named for the newest segment
 }
 
 func openFolder(opts Options) (*folder, error) {
@@ -103,12 +105,41 @@ func (f *folder) load() error {
 			err = f.open(s, name)
 		} else if strings.HasSuffix(name, spareSuffix) {
 			err = f.FS.Remove(f.path(name))
+		} else if strings.HasSuffix(name, markSuffix) {
+			f.mark = name
 		}
 		if err != nil {
 			return err
 		}
 	}
+	if newest := strings.TrimSuffix(f.mark, markSuffix); newest != "" && (len(f.segments) == 0 || f.segments[len(f.segments)-1].name() < newest) {
+		return fmt.Errorf("%w: %s is missing", ErrCorrupt, newest)
+	}
 	return f.handle.Sync()
+}
+
+// markNewest records that s holds synced frames. Without that, a log that has lost its last file would look whole.
+// It needs no sync: an older mark only says less.
+func (f *folder) markNewest(s *segment) error {
+	old := f.mark
+	f.mark = s.name() + markSuffix
+	if old != "" {
+		return f.FS.Rename(f.path(old), f.path(f.mark))
+	}
+	file, err := f.FS.Create(f.path(f.mark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// unmark durably forgets the newest segment, which is about to go.
+func (f *folder) unmark() error {
+	old := f.mark
+	if f.mark = ""; old == "" {
+		return nil
+	}
+	return errors.Join(f.FS.Remove(f.path(old)), f.handle.Sync())
 }
 
 func (f *folder) open(s *segment, name string) (err error) {

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -46,7 +47,7 @@ func (l *Log) recover() error {
 	l.open.start = end
 	if end == last.start { // it holds nothing, and the next segment needs its name
 		l.segments = l.segments[:len(l.segments)-1]
-		return dir.retire(last)
+		return errors.Join(dir.unmark(), dir.retire(last))
 	}
 	return nil
 }

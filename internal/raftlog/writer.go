@@ -134,6 +134,9 @@ func (w *writer) append(frames []byte) error {
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
-	w.durable += uint64(len(frames))
+	first := w.durable == s.start
+	if w.durable += uint64(len(frames)); first {
+		return w.folder.markNewest(s)
+	}
 	return nil
 }

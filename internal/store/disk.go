@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/ballast"
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/raftlog"
 	"github.com/ebbkv/ebb/internal/sched"
@@ -38,6 +39,10 @@ type disk struct {
 
 	ceiling int64 // the highest logged, durable or not
 	free    uint64
+	// ballast is nil in a simulation. It is filled whenever there is room again.
+	ballast *ballast.FS
+	filled  bool
+	opened  atomic.Bool
 
 	flushing bool
 	// buried are the logs of removed replicas. Each must outlive its replica's data on disk.
@@ -118,13 +123,33 @@ func (s *Store) dropLog(rangeID uint64) {
 	}
 }
 
-// checkDisk notices a full disk, and shortens the log.
-func (s *Store) checkDisk() {
+// checkRoom notices a full disk.
+func (s *Store) checkRoom() {
 	d := &s.disk
-	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil {
-		d.free = usage.AvailBytes
-		s.env.DiskFull = usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	if err != nil {
+		return
 	}
+	full := usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
+	if full && !s.env.DiskFull {
+		s.cfg.Logger.Warn("the disk is nearly full, so writes are refused", "free", usage.AvailBytes)
+	} else if !full && s.env.DiskFull {
+		s.cfg.Logger.Info("the disk has room again", "free", usage.AvailBytes)
+	}
+	d.free, d.filled, s.env.DiskFull = usage.AvailBytes, d.filled && !full, full
+	if !full && d.ballast != nil && (!d.filled || d.ballast.Spent()) {
+		d.filled = true
+		s.tasks.Go(func() {
+			if err := d.ballast.Fill(); err != nil {
+				s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
+			}
+		})
+	}
+}
+
+// checkLog shortens the log when it is due.
+func (s *Store) checkLog() {
+	d := &s.disk
 	if !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
 		s.shortenLog()
 	}

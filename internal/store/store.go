@@ -122,24 +122,6 @@ func sizesFor(cfg Config) sizes {
 	}
 }
 
-func openEngine(fs vfs.FS, dir string, o mvcc.Options) (*mvcc.Engine, error) {
-	o.FS, o.Dir = fs, fs.PathJoin(dir, "data")
-	return mvcc.Open(o)
-}
-
-// Bootstrap durably creates a node's replicas of a new cluster's first ranges.
-func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
-	engine, err := openEngine(fs, dir, mvcc.Options{Logger: slog.New(slog.DiscardHandler), ManualFlush: true})
-	if err != nil {
-		return err
-	}
-	batch := engine.NewBatch()
-	for _, desc := range ranges {
-		replica.Bootstrap(batch, desc)
-	}
-	return errors.Join(batch.Commit(), engine.Close())
-}
-
 // Open loads a node's replicas and starts its loop.
 func Open(cfg Config) (*Store, error) {
 	rt := cfg.Runtime
@@ -153,14 +135,8 @@ func Open(cfg Config) (*Store, error) {
 	s.glance.Store(&glance{})
 	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
 
-	var err error
-	s.engine, err = openEngine(cfg.FS, cfg.Dir, mvcc.Options{Memory: s.sizes.engine, Logger: cfg.Logger, ManualFlush: cfg.Simulated})
-	if err != nil {
+	if err := s.openFiles(); err != nil {
 		return nil, err
-	}
-	s.log, err = raftlog.Open(raftlog.Options{FS: cfg.FS, Dir: cfg.FS.PathJoin(cfg.Dir, "raft"), SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.cache / 4})
-	if err != nil {
-		return nil, errors.Join(err, s.engine.Close())
 	}
 	s.env = s.newEnv()
 	if err := s.load(); err != nil {
@@ -214,6 +190,7 @@ func (s *Store) load() error {
 // Close stops the store and makes its state durable.
 func (s *Store) Close() error {
 	s.cancel()
+	s.engine.StopWaiting()
 	s.tasks.Wait()
 	s.gets.drain()
 	s.scans.drain()

@@ -40,7 +40,7 @@ type note struct {
 
 // lookOver visits every replica. It does nothing for most, at some nanoseconds each.
 func (s *Store) lookOver() {
-	s.checkDisk()
+	s.checkLog()
 	s.expireSnapshots()
 	u, now, old := &s.upkeep, s.now(), s.upkeep.notes
 	u.notes = map[*replica.Replica]*note{}
