@@ -66,7 +66,7 @@ func (o *overlay) add(w *pb.Write) {
 
 // untouched returns the part of span whose keys hold what they held before the branch.
 func (o *overlay) untouched(span *pb.Span) []*pb.Span {
-	if o == nil {
+	if o == nil || len(o.changed) == 0 {
 		return []*pb.Span{span}
 	}
 	o.changed = keys.Normalize(o.changed)
@@ -127,7 +127,7 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 	if q.limit > 0 {
 		page.Limit = uint64(q.limit) + 1
 	}
-	for result, err := range c.router.Pages(c.ctx, page, route.ReadOptions{AsOfNow: q.serializable}) {
+	for result, err := range c.router.Pages(c.ctx, page, route.ReadOptions{AsOfNow: q.serializable, Narrow: !q.countOnly}) {
 		if err != nil {
 			return 0, err
 		}

@@ -35,8 +35,7 @@ func (c *call) run(p *plan) (*pb.TxnResult, error) {
 		if thenErr != nil {
 			return nil, thenErr
 		}
-		at, err := c.readPresent(p.then, 0, 0)
-		return &pb.TxnResult{Succeeded: true, At: at, ReadAt: at}, err
+		return c.readOnly(p.then, t.Reads)
 	}
 	result, err := c.commit(t)
 	switch {
@@ -47,11 +46,30 @@ func (c *call) run(p *plan) (*pb.TxnResult, error) {
 	case !result.Succeeded && otherwiseErr != nil:
 		return nil, otherwiseErr
 	}
-	_, err = c.readPresent(p.branch(result.Succeeded), result.ReadAt, result.At)
+	if len(t.Reads) > 0 {
+		_, err = c.readPresent(p.branch(result.Succeeded), result.ReadAt, result.At)
+	}
 	if err != nil && result.At != result.ReadAt {
 		err = &lostAnswer{result.At, err}
 	}
 	return result, err
+}
+
+// readOnly is run for a plan that neither compares nor writes, and so needs no transaction.
+func (c *call) readOnly(ops []op, spans []*pb.Span) (_ *pb.TxnResult, err error) {
+	// The first read may pick the timestamp only if it is the only one: a single query, or one batch of keys.
+	var at int64
+	scans := slices.ContainsFunc(ops, func(o op) bool { return o.query.span != nil })
+	if len(spans) > 0 && len(ops) > 1 && (scans || len(ops) > batchKeys) {
+		if at, err = c.router.Instant(c.ctx, spans, true); err != nil {
+			return nil, err
+		}
+	}
+	if len(spans) == 0 {
+		at = c.router.Seen()
+	}
+	at, err = c.readPresent(ops, at, 0)
+	return &pb.TxnResult{Succeeded: true, At: at, ReadAt: at}, err
 }
 
 // addBranch adds what ops write, and what they read of the present, to a transaction.
@@ -96,52 +114,39 @@ func (c *call) readPast(ops []op) error {
 	return nil
 }
 
+// batchKeys bounds the keys read at once, whose values arrive before they can be counted against memory.
+const batchKeys = 16
+
 // readPresent answers the other queries as of at, each seeing the writes before it, which were
 // committed at written. If at is 0 there are no writes, and it returns the timestamp that it picked.
 func (c *call) readPresent(ops []op, at, written int64) (_ int64, err error) {
-	if !slices.ContainsFunc(ops, func(o op) bool { return o.query.current() }) {
-		return max(at, c.router.Seen()), nil
-	}
-	if len(ops) == 1 {
-		return c.read(ops[0].query, at, nil)
-	}
-	if at, err = c.prefetch(ops, at); err != nil {
-		return 0, err
-	}
 	over := &overlay{at: written}
-	for _, o := range ops {
-		if o.query.current() {
-			if _, err := c.read(o.query, at, over); err != nil {
-				return 0, err
-			}
+	for batch := range slices.Chunk(ops, batchKeys) {
+		if at, err = c.prefetch(batch, at); err != nil {
+			return 0, err
 		}
-		over.add(o.write)
+		for _, o := range batch {
+			if o.query.current() {
+				if at, err = c.read(o.query, at, over); err != nil {
+					return 0, err
+				}
+			}
+			over.add(o.write)
+		}
 	}
 	return at, nil
 }
 
-// maxPrefetch bounds the keys read at once, whose values arrive before they can be counted against memory.
-const maxPrefetch = 16
-
-// prefetch reads the first few single keys in one round, and picks the timestamp if at is 0.
-func (c *call) prefetch(ops []op, at int64) (_ int64, err error) {
-	var spans []*pb.Span
+// prefetch reads the current single keys of ops in one round.
+func (c *call) prefetch(ops []op, at int64) (int64, error) {
 	var points []*query
 	var names [][]byte
 	for _, o := range ops {
-		if q := o.query; q.current() {
-			spans = append(spans, q.keys())
-			if q.span == nil && len(points) < maxPrefetch {
-				points, names = append(points, q), append(names, q.key)
-			}
+		if q := o.query; q.current() && q.span == nil {
+			points, names = append(points, q), append(names, q.key)
 		}
 	}
-	if at == 0 && len(points) < len(spans) {
-		if at, err = c.router.Instant(c.ctx, keys.Normalize(spans), true); err != nil {
-			return 0, err
-		}
-	}
-	if len(points) == 0 {
+	if len(points) < 2 {
 		return at, nil
 	}
 	got, err := c.router.Get(c.ctx, names, at)

@@ -99,7 +99,7 @@ func method[T any, Req interface {
 	*T
 	proto.Message
 }, Resp proto.Message](s *Service, name string, serve func(*call, Req) (Resp, error)) grpc.MethodDesc {
-	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		s.begun.Add(1)
 		defer s.ended.Add(1)
 		req, c := Req(new(T)), &call{Service: s, router: s.node.Router()}
@@ -108,7 +108,7 @@ func method[T any, Req interface {
 		if c.user, err = auth.SessionOf(ctx).User(); err != nil && !anonymous {
 			return nil, Refusal(err)
 		}
-		c.loan, err = s.memory.Receive(ctx, decode, req, c.user != nil)
+		c.loan, err = s.memory.Receive(ctx, req, c.user != nil)
 		defer c.loan.Repay()
 		if err != nil {
 			return nil, report(ctx, err)

@@ -28,6 +28,8 @@ type ReadOptions struct {
 	Pinned bool
 	// Unordered lets Pages yield pages as they arrive.
 	Unordered bool
+	// Narrow has Pages read one page at a time, for a process that runs many scans within a memory limit.
+	Narrow bool
 	// Separately makes a current Get read each range once, at a timestamp of its own. The versions
 	// may never have coexisted, so they suit only a transaction that has conditions on them all.
 	Separately bool

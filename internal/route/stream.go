@@ -106,6 +106,9 @@ func (st *stream) size() {
 		}
 		st.maxWidth = min(max(orderedWidth, nodeWidth*len(*st.r.dir.nodes.Load())), limit)
 	}
+	if st.opts.Narrow {
+		st.maxWidth = 1
+	}
 	if st.width = st.maxWidth; st.left > 0 {
 		st.width = 1
 	}
@@ -177,6 +180,9 @@ func (st *stream) schedule() {
 			return
 		}
 		room := (st.bytes < prefetchBytes/2 || st.ordered && nearer < prefetchBytes/2 && st.bytes < prefetchBytes) && st.busy < st.width || i == 0 && len(l.pages) < headPages
+		if st.opts.Narrow {
+			room = len(l.pages) == 0
+		}
 		if room && !l.busy && len(l.rest) > 0 {
 			l.busy = true
 			st.busy++

@@ -83,7 +83,7 @@ func nativeRefusal(err error) error {
 
 // streamWorkers is how many goroutines serve calls in turn, keeping the stacks that they have grown.
 // Each of etcd's calls is a stream. More than this many at once get goroutines of their own.
-const streamWorkers = 1024
+const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
 	f.native = transport.NewService(f.memory, func(ctx context.Context) (transport.Caller, error) {

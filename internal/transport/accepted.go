@@ -26,9 +26,6 @@ type acceptedConn struct {
 	ackDue  signal
 	acked   time.Duration
 	backlog atomic.Int64 // bytes of Calls' responses not yet sent
-	// rationed is set once the caller has tried to log in, and known once it has; see strangerRation.
-	rationed, known atomic.Bool
-	spent           int
 }
 
 // acceptedAddr is how a stream finds its connection, of which gRPC shows it only the address.
@@ -48,11 +45,6 @@ func (c *acceptedConn) RemoteAddr() net.Addr { return acceptedAddr{c.Conn.Remote
 
 func (c *acceptedConn) Read(buf []byte) (int, error) {
 	n, err := c.Conn.Read(buf)
-	if c.rationed.Load() && !c.known.Load() {
-		if c.spent += n; c.spent > strangerRation {
-			return 0, errRationSpent
-		}
-	}
 	if at := now(); at-c.acked >= ackEvery {
 		c.acked = at
 		c.ackDue.notify()

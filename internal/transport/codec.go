@@ -40,8 +40,6 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	switch m := v.(type) {
 	case *incoming:
 		return decode(data, m.decode)
-	case *Loan:
-		return decode(data, m.decode)
 	case message:
 		return decode(data, m.UnmarshalVT)
 	}

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/keys"
@@ -12,49 +14,65 @@ import (
 
 // A guest is another protocol's unary call on the Service's server. It shares the Service's memory.
 
-// strangerRation is what a connection may send once it has tried to log in, until it has succeeded.
-// gRPC has one limit on the size of every method's messages, and it is far too high for strangers.
-const strangerRation = 256 << 10
+// maxStrangerRequest bounds the request of a caller who has not logged in.
+const maxStrangerRequest = 1 << 10
 
-var errRationSpent = errors.New("too many bytes from a caller who has not logged in")
+// rawStream is gRPC's own stream. Its public API reads a request whole before anything can refuse it, and a
+// guest's caller does not announce the size as Ebb's does. The size is in the message's prefix, though.
+type rawStream interface {
+	ReadMessageHeader(prefix []byte) error
+	Read(n int) (mem.BufferSlice, error)
+}
 
 // Loan is the memory that a guest holds. It is for one goroutine.
 type Loan struct {
 	s               *Service
 	conn            *acceptedConn
 	request, answer int64
-
-	message proto.Message
-	refusal *pb.Error
 }
 
-// Receive decodes a guest's request into m, using the decoder that gRPC gave its handler. The error
-// is an *pb.Error if the request is refused for its size. The loan must be repaid in any case.
-func (s *Service) Receive(ctx context.Context, decode func(any) error, m proto.Message, loggedIn bool) (*Loan, error) {
-	l := &Loan{s: s, conn: connIn(ctx), message: m}
-	if loggedIn {
-		l.conn.known.Store(true)
-	} else {
-		l.conn.rationed.Store(true)
+// Receive reads a guest's request into m, in place of the decoder that gRPC gives a handler, unless
+// there is no room for it. The loan must be repaid even after an error.
+func (s *Service) Receive(ctx context.Context, m proto.Message, loggedIn bool) (*Loan, error) {
+	l := &Loan{s: s, conn: connIn(ctx)}
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(rawStream)
+	if !ok {
+		return l, pb.Errorf(pb.Code_INTERNAL, "this version of gRPC does not show the size of a request")
 	}
-	if err := decode(l); err != nil {
-		return l, err
+	var prefix [5]byte
+	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
+		return l, unreadable(err)
 	}
-	if l.refusal != nil {
-		return l, l.refusal
+	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
+	switch {
+	case compressed:
+		return l, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
+	case loggedIn:
+		var refusal *pb.Error
+		if l.request, refusal = s.admit(Caller{}, 1, size); refusal != nil {
+			return l, refusal
+		}
+	case size > maxStrangerRequest:
+		return l, pb.Errorf(pb.Code_LIMIT, "a login may have at most %d bytes", maxStrangerRequest)
 	}
-	return l, nil
+	data, err := stream.Read(size)
+	if err != nil {
+		return l, unreadable(err)
+	}
+	defer data.Free()
+	return l, decode(data, func(data []byte) error {
+		if hasTooManyParts(data, m) {
+			return errTooManyParts
+		}
+		return unreadable(proto.Unmarshal(data, m))
+	})
 }
 
-func (l *Loan) decode(data []byte) error {
-	if l.request, l.refusal = l.s.admit(Caller{}, 1, len(data)); l.refusal != nil {
+func unreadable(err error) error {
+	if err == nil {
 		return nil
 	}
-	if len(data) > 2*maxParts && countParts(data, l.message.ProtoReflect().Descriptor()) > maxParts {
-		l.refusal = errTooManyParts
-		return nil
-	}
-	return proto.Unmarshal(data, l.message)
+	return pb.Errorf(pb.Code_INVALID, "the request cannot be read: %v", err)
 }
 
 // Grow reserves memory for an answer that is being put together.
@@ -73,10 +91,8 @@ func (l *Loan) Grow(bytes int) error {
 	return nil
 }
 
-// Answer returns what the handler of a call that has succeeded should hand to gRPC.
-// A large answer stays on the budget until it has left.
+// Answer returns what the handler should hand to gRPC. A large answer stays on the budget until it has left.
 func (l *Loan) Answer(m proto.Message) (any, error) {
-	l.conn.known.Store(true)
 	if l.answer < smallResponse {
 		return m, nil
 	}

@@ -28,11 +28,15 @@ type incoming struct {
 
 func (in *incoming) decode(data []byte) error {
 	in.bytes, in.refusal = len(data), nil
-	if len(data) > 2*maxParts && countParts(data, in.message.ProtoReflect().Descriptor()) > maxParts {
+	if hasTooManyParts(data, in.message) {
 		in.refusal = errTooManyParts
 		return nil
 	}
 	return in.message.UnmarshalVT(data)
+}
+
+func hasTooManyParts(data []byte, m protoreflect.ProtoMessage) bool {
+	return len(data) > 2*maxParts && countParts(data, m.ProtoReflect().Descriptor()) > maxParts
 }
 
 // countParts counts a little past maxParts at most.

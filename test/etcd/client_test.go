@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -215,7 +216,7 @@ func testLimits(t *testing.T, kv *clientv3.Client, _ *client.Client) {
 	}
 	wantStatus(t, put(client.MaxKey+1, 0), codes.InvalidArgument, "the limit is 4096")
 	wantError(t, put(1, client.MaxValue+1), rpctypes.ErrRequestTooLarge)
-	wantStatus(t, put(1, 100<<20), codes.ResourceExhausted, "larger than max")
+	wantStatus(t, put(1, 100<<20), codes.InvalidArgument, "the limit is 16 MiB")
 
 	swaps := func(prefix string, n int) (ops []clientv3.Op) {
 		for i := range n {
@@ -249,4 +250,45 @@ func TestAnswersStayWithinMemory(t *testing.T) {
 	if n := must(kv.Get(ctx, "a/", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count; n != 0 {
 		t.Errorf("%d keys are left", n)
 	}
+}
+
+func TestLargeCallsAtOnceStayWithinMemory(t *testing.T) {
+	const memory = 512 << 20
+	c := start(t, "--memory", fmt.Sprint(memory>>20, "MiB"))
+	ctx, value := patient(t), make([]byte, client.MaxValue)
+	flood := func(call func(kv etcd.KVClient, i int) error) {
+		var group sync.WaitGroup
+		var served atomic.Int64
+		for range 8 {
+			kv := etcd.NewKVClient(dial(t, c.Endpoints()[0], grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(memory))))
+			for i := range 24 {
+				group.Go(func() {
+					if err := call(kv, i); err != nil {
+						wantError(t, err, rpctypes.ErrTooManyRequests)
+					} else {
+						served.Add(1)
+					}
+				})
+			}
+		}
+		group.Wait()
+		peak := must(c.native(t).NodeStatus(ctx, 1)).PeakMemory
+		t.Logf("%d served, peak %d MiB", served.Load(), peak>>20)
+		if served.Load() == 0 || peak > memory {
+			t.Errorf("%d calls were served, and the node has used %d MiB", served.Load(), peak>>20)
+		}
+	}
+	put := func(kv etcd.KVClient, i int) error {
+		return errorOf(kv.Put(ctx, &etcd.PutRequest{Key: splitKeys[i%len(splitKeys)], Value: value}))
+	}
+	for i := range splitKeys {
+		check(t, put(etcd.NewKVClient(dial(t, c.Endpoints()[0])), i))
+	}
+	flood(put)
+	flood(func(kv etcd.KVClient, i int) error {
+		return errorOf(kv.Range(ctx, &etcd.RangeRequest{Key: splitKeys[i%len(splitKeys)]}))
+	})
+	flood(func(kv etcd.KVClient, _ int) error {
+		return errorOf(kv.Range(ctx, &etcd.RangeRequest{Key: []byte("a"), RangeEnd: []byte("d")}))
+	})
 }

@@ -3,6 +3,7 @@ package etcd_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -45,14 +46,16 @@ func (g *generator) recent(revisions []int64) int64 {
 // span returns one key or a range. Only if odd is set may the range be empty, backwards or endless.
 func (g *generator) span(odd bool) (key, end []byte) {
 	key, end = g.key(), g.key()
-	switch {
-	case g.oneIn(2):
+	if g.oneIn(2) {
 		return key, nil
-	case odd && g.oneIn(4):
+	}
+	if odd && g.oneIn(4) {
 		return key, []byte{0}
-	case odd && g.oneIn(4):
+	}
+	if odd && g.oneIn(4) {
 		return key, end
-	case string(key) > string(end):
+	}
+	if string(key) > string(end) {
 		return end, key
 	}
 	return key, fmt.Appendf(end, "\x00\x00")
@@ -118,6 +121,13 @@ func (g *generator) branch() (ops []*etcd.RequestOp) {
 			op.Request = &etcd.RequestOp_RequestRange{RequestRange: g.get()}
 		}
 		ops = append(ops, op)
+	}
+	// A few branches are long enough to be read in several batches.
+	if g.oneIn(20) {
+		for range 40 {
+			get := &etcd.RangeRequest{Key: []byte(someKeys[g.IntN(len(someKeys))])}
+			ops = slices.Insert(ops, g.IntN(len(ops)+1), &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: get}})
+		}
 	}
 	return ops
 }

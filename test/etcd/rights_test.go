@@ -154,8 +154,5 @@ func testLogin(t *testing.T, c *cluster) {
 	wantError(t, authenticate("root", ""), rpctypes.ErrAuthFailed)
 	wantError(t, authenticate("root", theirs.rootToken), rpctypes.ErrAuthFailed)
 	wantError(t, authenticate("ann", c.rootToken), rpctypes.ErrAuthFailed)
-	// The node hangs up rather than read it all.
-	if err := authenticate("root", strings.Repeat("x", 18<<20)); status.Code(err) != codes.Unavailable {
-		t.Errorf("a huge password: %v", err)
-	}
+	wantStatus(t, authenticate("root", strings.Repeat("x", 18<<20)), codes.InvalidArgument, "at most 1024 bytes")
 }

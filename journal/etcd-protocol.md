@@ -1,0 +1,81 @@
+# etcd's protocol over transactions that return nothing
+
+## The problem
+
+An etcd transaction returns reads, previous values and the number of keys deleted, and each operation sees the ones
+before it. An Ebb transaction returns a timestamp and one bit. Returning rows from the commit would have put scans in the
+store's loop and answers in the records that make a retry apply once.
+
+So the layer lists what it will read in `Txn.reads`, commits, and reads as of the moment just before the commit. It
+takes the branch's earlier writes out of the spans that it reads, and adds its earlier puts to the answer. A previous value
+and a count of deleted keys are the same read. The price is a second round, and a failure that etcd does not have: the
+write is in, and the reads fail. That has its own message, with the revision.
+
+One case did not fit. In etcd a read at a compacted revision fails the transaction before it writes, but only in the
+branch taken. Reads of the past do not depend on the commit, so they run first, and a branch whose read failed is sent
+empty. If it is taken, the error is returned and nothing was written.
+
+## Asking etcd
+
+Seeded random requests go to both systems, in each one's own revisions. At the 115th request the test found a rule that I
+had read in etcd's source and still got wrong: a delete that removes nothing does not advance the revision in a
+transaction's inner headers. Six deliberate faults, such as reading the past one microsecond early, show that the
+comparison notices.
+
+## A code for "outcome unknown"
+
+The npm client sends any call again after `Unavailable`, `DeadlineExceeded`, `Unknown`, `Internal`, `Aborted`,
+`Cancelled` and `ResourceExhausted`, which is every code that fits. Of those left, `FailedPrecondition` reads as "nothing
+happened". `DataLoss` alarms people, but a program can tell it apart by the code alone, and that won.
+
+Three smaller ways to cause a resend had to be closed. The client's own deadline gives `DeadlineExceeded`, so the node
+answers a little before it. The client searches messages for "invalid auth token", so these messages never quote a key. And
+closing a connection gives `Unavailable`, so a stopping node sends GOAWAY and lets calls finish.
+
+## Memory
+
+The first version let gRPC read each request and then checked the budget, and used the router's parallel scan. A
+test sends 192 calls at once to a node with `--memory 512MiB`. These are its peaks so far, after each phase:
+
+| | First version | Now |
+|---|---|---|
+| Puts of 4 MiB | 623 MiB | 260 MiB |
+| Then scans of 20 MiB | 1,595 MiB | 284 MiB |
+
+gRPC interleaves the streams, so all the puts were nearly whole before the first could be refused. Ebb's own client
+announces a size in a header; etcd's do not. The size is in each message's five-byte prefix, which gRPC's public API does not
+show. The layer now reads the prefix through two exported methods of gRPC's internal stream type. If an upgrade renames them,
+every call in the tests fails. The same check limits a stranger's login to 1 KiB. Before that I had rationed the bytes of
+connections that had not logged in, which worked and is no longer needed.
+
+A scan reads up to 16 ranges ahead, which suits one export and not 192 callers. Here scans read one page at a time.
+
+## Rights to a revision
+
+The native protocol lets a user without `history` read at a timestamp that it was given, because a signed permit comes
+with it ([rights and permits](rights-and-permits.md)). etcd's clients send back nothing but the number. I weighed these, and
+built none:
+
+| Option | What is wrong with it |
+|---|---|
+| A signature in the revision's low bits | A few bits can be guessed, and a commit timestamp has none to spare. |
+| Each node remembers what it gave out | The Go client takes the nodes in turn. Asking the others costs a broadcast for each read, and a restart or a busy second would become "permission denied". |
+| Allow the read if nothing has changed since | Sound, but STM would fail exactly when there is contention, and pass every test before that. |
+
+A right that always holds or never does is easier to live with, so any revision needs `history`.
+
+## CPU
+
+With 512 calls in flight, on a machine busy with other work, three nodes together spent about
+60 µs on a `Range` and 120 µs on a `Put`. I expected growing each new goroutine's stack to be much of that. Three rounds,
+with the variants side by side, gave these medians:
+
+| gRPC stream workers | `Range`, µs | `Put`, µs |
+|---|---|---|
+| None | 64.9 | 125.8 |
+| 128 | 59.5 | 121.8 |
+| 1,024 | 62.2 | 122.0 |
+
+It is a few percent, and 128 stayed. In a profile of `Range`, gRPC's reader and writer took 31%, and the `Range`
+logic with the router 10%. What is left to gain is in gRPC's cost for each stream, which the native protocol avoids by batching.
+`go test -C test/etcd -run xxx -bench Calls` measures it.
