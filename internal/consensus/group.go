@@ -33,6 +33,8 @@ type Env struct {
 	AfterSync func(f func())
 	// Lost reports whether a node's disk is gone for good.
 	Lost func(node uint32) bool
+	// Vacated reports whether a lost node is known to be in no range any more.
+	Vacated func(node uint32) bool
 	// Draining makes this node's replicas slow to stand for election.
 	Draining bool
 	// Elections counts the elections won.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -18,7 +19,8 @@ import (
 // knows. From then on it behaves as if its own log were as long as the longest of theirs, and as
 // if it had already voted in their terms.
 //
-// This holds as long as no witness has lost data at the same time.
+// This holds as long as no witness has lost data at the same time. A voter that is gone for good is
+// excused, but only from a membership that may still be in force: see outdated.
 
 // lateAsk is the bit of a nonce that marks a question asked after twice lease.Quiet. With more than
 // three voters the leader or candidate that counted on the forgotten word need not be a witness.
@@ -31,6 +33,8 @@ type recall struct {
 	next  time.Duration
 	// witnesses is kept until this replica's own log has caught up with theirs.
 	witnesses []witness
+	// callers are the nodes that have spoken of the range. They may know a newer membership.
+	callers []uint32
 	// The replica may have voted in any term up to term, and held any entry up to index.
 	term, index uint64
 }
@@ -99,11 +103,44 @@ func (g *Group) Awaits() (nodes []uint32) {
 	if g.recall.done {
 		return nil
 	}
-	for _, desc := range g.memberships() {
+	memberships := g.memberships()
+	for _, desc := range memberships {
 		nodes = append(nodes, g.unheard(desc)...)
+	}
+	if latest := slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) }); g.outdated(latest) {
+		nodes = append(nodes, g.recall.callers...)
+		for _, m := range latest.Members {
+			if m.Node != g.env.Node {
+				nodes = append(nodes, m.Node)
+			}
+		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
+}
+
+// outdated reports whether a membership cannot be the one in force, if the range lives at all.
+// The voters who would have said so are gone, so the replica must find someone else who can.
+func (g *Group) outdated(desc *pb.Range) bool {
+	voters, lost := 0, 0
+	for _, m := range desc.Members {
+		if m.Learner {
+			continue
+		}
+		if g.env.Vacated(m.Node) {
+			return true
+		}
+		if voters++; g.env.Lost(m.Node) {
+			lost++
+		}
+	}
+	return 2*lost >= voters
+}
+
+func (g *Group) noteCaller(node uint32) {
+	if r := &g.recall; !r.done && !slices.Contains(r.callers, node) {
+		r.callers = append(r.callers, node)
+	}
 }
 
 // memberships returns the newest descriptor known to be applied anywhere, and any that may follow it.
@@ -217,7 +254,7 @@ func (g *Group) finishRecall() {
 	if r.done {
 		return
 	}
-	r.done = true
+	r.done, r.callers = true, nil
 	r.term, r.index = g.term, lastOf(g.log).index
 	for _, w := range r.witnesses {
 		r.term, r.index = max(r.term, w.term), max(r.index, w.last.index)

@@ -21,6 +21,7 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.hearApplied(desc)
 	}
 	g.owner.Wake()
+	g.noteCaller(peer.Node)
 	switch {
 	case m.Kind == pb.RangeMessage_RECALL:
 		g.env.Send(Witness(m, g.log, g.desc, g.applied))

@@ -101,6 +101,9 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		if Gone(n) {
 			s.Policy.Lost = append(s.Policy.Lost, n.Id)
 		}
+		if n.State == pb.Node_REMOVED || n.Replaced {
+			s.Policy.Vacated = append(s.Policy.Vacated, n.Id)
+		}
 	}
 	if s.Users, err = decodeAll[pb.User](users); err != nil {
 		return nil, err

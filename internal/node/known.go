@@ -17,7 +17,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
 	next.Edition = u.Edition
-	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Pins: rules.Pins, Lost: rules.Lost}
+	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Pins: rules.Pins, Lost: rules.Lost, Vacated: rules.Vacated}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
 	if u.Users != nil {
 		next.Users = u.Users.Users
@@ -113,5 +113,5 @@ func (m *member) policy() *pb.Policy {
 	}
 	lost := slices.Concat(p.Lost, k.Unrecorded, m.excused)
 	slices.Sort(lost)
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: slices.Compact(lost)}
+	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: slices.Compact(lost), Vacated: p.Vacated}
 }

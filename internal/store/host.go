@@ -59,7 +59,9 @@ func (h host) Tidy(r *replica.Replica) {
 }
 
 func (h host) Chase(lock *pb.Lock, patient bool, done func()) {
-	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) { return h.coordinator.Decide(ctx, l, patient) }
+	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) {
+		return h.coordinator.Decide(ctx, l, patient)
+	}
 	if lock.Fence != nil {
 		decide = h.cfg.ResolveFence
 	}
