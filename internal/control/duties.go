@@ -171,7 +171,7 @@ func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (t
 	return told
 }
 
-// removeEmpty finishes the decommissioning of nodes that have stayed out of every range.
+// removeEmpty records which decommissioning or lost nodes have stayed out of every range.
 func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, emptySince map[uint32]time.Duration) {
 	for _, n := range records.Nodes {
 		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }

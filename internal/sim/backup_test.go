@@ -53,7 +53,8 @@ func TestOldDiskMeetsAReplacedReplica(t *testing.T) {
 	t.Run("decommissioned", func(t *testing.T) { meetReplaced(t, (*cluster).retire) })
 	t.Run("lost", func(t *testing.T) {
 		meetReplaced(t, func(c *cluster, m *machine) {
-			id, start := m.id, c.wipe(m)
+			id := m.id
+			start := c.wipe(m)
 			c.eventually("a node to be declared lost", func() error { return c.declareLost(id) })
 			c.driver.Sleep(8 * time.Second) // for its replicas to be rebuilt
 			start()
@@ -76,7 +77,9 @@ func meetReplaced(t *testing.T, leave func(*cluster, *machine)) {
 		})
 		leave(c, was[2])
 		c.write("a")
-		stale := func(member uint64) bool { return slices.Contains([]uint32{old.id, replaced.id}, consensus.NodeOf(member)) }
+		stale := func(member uint64) bool {
+			return slices.Contains([]uint32{old.id, replaced.id}, consensus.NodeOf(member))
+		}
 		c.onRangeMessage(id, func(m *pb.RangeMessage) bool { return stale(m.From) != stale(m.To) })
 		restore()
 		start()

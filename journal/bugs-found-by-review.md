@@ -1,0 +1,30 @@
+# Bugs found by reading
+
+The simulator passed thousands of seeds when the protocol was first read line by line. Each bug below was reproduced
+before it was fixed. Most sit where the simulator was unlike a real cluster: its work takes no time, its data is tiny,
+and its runs last seconds.
+
+| Bug | Why no seed found it | Fix | Test |
+|---|---|---|---|
+| **Wrong as-of answer.** A follower stopped for a snapshot dropped closed-set news. It restarted still in the leader's idle set, and closed time past a write that it lacked. | An install took no simulated time. | A stopped replica hears the news. Simulated installs take about 250 ms. | `TestWriteWhileASnapshotIsInstalled` |
+| **Lost write.** An old disk's fellow replicas had both left the cluster. Both were excused, so its recall ended with no witness, and it voted for a member that lacked a write. | An old disk was seconds old. | A membership without a possible majority is out of date. The replica asks whoever speaks to it for a newer one. | `TestOldDiskWhoseWitnessesHaveLeft` |
+| **Two leaders.** An old disk met a replica that had been replaced while it was down. The third had left and was excused, so the two elected each other. | The same. | The policy names the nodes that have left every range. A membership with one of them is out of date. | `TestOldDiskMeetsAReplacedReplica` |
+| **A range stuck.** A lock lists each key three times, and the keys of a deleted span come on top. A legal transaction made an entry above the 60 MiB of a packet. | Sizes. | A command above 52 MiB is refused. | `TestTransactionTooLargeToReplicate` |
+| **Every leader frozen in turn.** Each span condition had a budget, but a transaction may have 10,000. Over 5,000 keys, the range was still unavailable after 60 s. | Reading takes no simulated time. | One budget for the request, which counts deleted keys and large values too. | `TestConditionsThatReadTheSameKeysOverAndOver` |
+| **A node frozen.** Finding what pins cover was cubic: 28 s on the loop for 1,000 pins in a range, to word one refusal. | The same. | Bisection: 1.7 ms. | `BenchmarkThousandPinsInOneRange` |
+| **A member never catches up** if the log turns over while its snapshot is on the way. | Writes stop before progress is demanded. | The log may grow eight times as long around snapshots. | `TestSnapshotSlowerThanTheLog` |
+| **A transaction never commits** while one of its ranges is 500 ms slower than another, which aborts every attempt. | Faults end before progress is demanded. | After a slow attempt, the coordinator asks for more time. | `TestTransactionWithOneSlowRange` |
+| **Status said "Healthy"** just after two of three nodes were killed, and later called the meta range only under-replicated. | Its test had been given a 2 s pause. | Status asks the nodes, and counts the meta range's voters. | `TestStatusWithoutTheMetaRange` |
+
+**A first fix that failed.** For the slow transaction I only stretched the deadline, from which ranges took their patience.
+One seed in 60 still starved: a prepare that arrived after its attempt had ended left a lock that now stood for 4 s, and
+blocked the next attempts. Ranges now always ask after 500 ms, and only a coordinator that is still running may refuse.
+
+## Left open
+
+None of these has been reproduced.
+
+- A neighbour is also excused while another disk answers at its address. That needs no meta range, on purpose, so it
+  cannot know whether the membership is out of date. [The promises](../docs/promises.md) list this as an assumption.
+- The longer log is 1 to 2 GiB. Sixteen snapshots of 512 MiB, sharing 64 MiB/s, would outlast it above about 8 MiB/s of writes.
+- Status asks the nodes only in clusters of up to 32. A larger one can look healthy for up to 3 s.
