@@ -21,7 +21,7 @@ type actor struct {
 	process  *world.Process
 	endpoint *simnet.Endpoint
 	client   *client.Client
-	timeout  time.Duration // for each call
+	timeout  time.Duration // for each call; with sched.Forever, the client's own applies
 	calls    int
 	sending  *check.Txn
 }
@@ -40,7 +40,7 @@ func (c *cluster) newActor() *actor {
 	clock := c.newClock()
 	a := &actor{cluster: c, address: fmt.Sprintf("c%d", len(c.actors)), process: c.world.NewProcess(&clock), timeout: 3 * time.Second}
 	a.endpoint = c.network.Attach(a.address, a.process)
-	a.client = client.Over(a.process, a, client.Options{Endpoints: c.founders()})
+	a.client = client.Over(a.process, a, client.Options{Endpoints: c.others(), Timeout: time.Second})
 	c.actors = append(c.actors, a)
 	return a
 }
@@ -79,7 +79,7 @@ func (a *actor) finish(call *check.Call, err error) {
 		call.Outcome = check.Unknown
 	case errors.Is(err, client.ErrTooOld):
 		call.Outcome = check.TooOld
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrRewindCancelled):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrDiskFull), errors.Is(err, client.ErrRewindCancelled):
 		call.Outcome = check.Failed
 	default:
 		a.fail("unexpected error", "%v: %v", call, err)
@@ -96,7 +96,7 @@ func (a *actor) show(call *check.Call, details any) {
 // ask sends one request to one machine, with no routing and no retry.
 func (a *actor) ask(m *machine, req *pb.Request) (resp *pb.Response) {
 	answered := a.process.NewSignal()
-	req.TimeoutMs = uint32(a.timeout.Milliseconds())
+	req.TimeoutMs = uint32(min(a.timeout, 3*time.Second).Milliseconds())
 	a.Send(m.address, req, func(r *pb.Response) { resp = r; answered.Notify() })
 	for resp == nil {
 		answered.Wait(context.Background(), time.Hour)

@@ -18,7 +18,7 @@ func (a *actor) finishRead(r *check.Read, err error) {
 	a.show(&r.Call, *r)
 }
 
-// read runs a Get, Scan, Count, History or Diff. A Scan goes to each range's nth replica, or any if replica is 0.
+// read runs a query other than a Plan. A Scan goes to each range's nth replica, or any if replica is 0.
 func (a *actor) read(r *check.Read, replica int) *check.Read {
 	ctx, cancel := a.context()
 	defer cancel()
@@ -87,6 +87,13 @@ func (a *actor) query(ctx context.Context, r *check.Read, at client.Timestamp, r
 			r.Rows = append(r.Rows, check.Row{Key: key, Version: versionOf(v)})
 		}
 		r.At = int64(listing.At())
+		return err
+	case check.Activity:
+		activity, err := a.client.Activity(ctx, spansOf(r.Spans), client.ActivityOptions{From: client.Timestamp(r.Since), To: at})
+		r.At, r.Writes = int64(activity.To), map[string]int{}
+		for _, line := range activity.Tags {
+			r.Writes[line.Tag] = int(line.Total)
+		}
 		return err
 	case check.Diff:
 		return collectChanges(r, a.client.Diff(ctx, spansOf(r.Spans), client.DiffOptions{From: client.Timestamp(r.Since), To: at}))

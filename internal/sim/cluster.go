@@ -82,6 +82,9 @@ func (c *cluster) found() {
 	for range c.nodes {
 		c.addMachine()
 	}
+	for _, m := range c.machines {
+		c.start(m)
+	}
 	c.admin = c.newActor()
 	c.driver.Sleep(100 * time.Millisecond)
 	ctx, cancel := c.admin.process.WithTimeout(context.Background(), 30*time.Second)
@@ -95,21 +98,9 @@ func (c *cluster) found() {
 	}
 }
 
-// founders returns the addresses that nodes and clients are started with.
-func (c *cluster) founders() []string {
-	addresses := make([]string, c.nodes)
-	for i := range addresses {
-		addresses[i] = addressOf(i)
-	}
-	return addresses
-}
-
-func addressOf(machine int) string { return fmt.Sprintf("n%d:7100", machine+1) }
-
 func (c *cluster) addMachine() *machine {
-	m := &machine{address: addressOf(len(c.machines)), disk: disk.New(logDir), clock: c.newClock()}
+	m := &machine{address: fmt.Sprintf("n%d:7100", len(c.machines)+1), disk: disk.New(logDir), clock: c.newClock()}
 	c.machines = append(c.machines, m)
-	c.start(m)
 	return m
 }
 
@@ -143,7 +134,7 @@ func (c *cluster) start(m *machine) {
 	}
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
-		Join: c.founders(), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
+		Join: c.others(), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
 		Usage: func() (float64, uint64) { return 0, 0 }, Fatal: fatal,
 	}
 	l.booting.Go(func() {

@@ -33,6 +33,7 @@ type fault = choice[func(c *cluster, m *machine) (undo func())]
 var faults = []fault{
 	{6, "crash", (*cluster).powerOff},
 	{1, "crash of every node", func(c *cluster, _ *machine) func() { return c.onAll(c.machines, c.powerOff) }},
+	{2, "crash after handing over", (*cluster).handOverAndStop},
 	{5, "pause", (*cluster).pause},
 	{5, "isolation", (*cluster).isolate},
 	{2, "partition, cannot send", func(c *cluster, m *machine) func() { return c.cut([]string{m.address}, c.others(m)) }},
@@ -50,6 +51,11 @@ var faults = []fault{
 		return func() { m.extraSync = 0 }
 	}},
 	{3, "stalled disk", (*cluster).stall},
+	{1, "full disk", func(_ *cluster, m *machine) func() {
+		d := m.disk
+		d.Full.Store(true)
+		return func() { d.Full.Store(false) }
+	}},
 	{2, "old disk", (*cluster).rollBackLater},
 	{1, "empty disk", (*cluster).wipeOnce},
 	{2, "clock step", (*cluster).stepMinority},
@@ -141,6 +147,22 @@ func together(fs ...func()) func() {
 func (c *cluster) powerOff(m *machine) (undo func()) {
 	c.crash(m)
 	return func() { c.start(m) }
+}
+
+// handOverAndStop is a restart for an upgrade, which may not wait long enough.
+func (c *cluster) handOverAndStop(m *machine) (undo func()) {
+	l := m.life
+	if l == nil || l.node == nil {
+		return nil
+	}
+	patience := c.world.Spread(time.Millisecond, time.Second)
+	ctx, cancel := l.process.WithTimeout(context.Background(), patience)
+	l.process.Go(func() {
+		defer cancel()
+		_ = l.node.Drain(ctx) // it stops either way
+	})
+	c.driver.Sleep(patience)
+	return c.powerOff(m)
 }
 
 func (c *cluster) pause(m *machine) (undo func()) {
@@ -272,7 +294,7 @@ func (c *cluster) join(*machine) (undo func()) {
 	if len(c.machines) >= max(c.nodes+1, 5) {
 		return nil
 	}
-	c.addMachine()
+	c.start(c.addMachine())
 	return func() {}
 }
 

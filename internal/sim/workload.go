@@ -48,9 +48,9 @@ var reading = []work{
 	{2, "history", func(a *actor) {
 		a.read(&check.Read{Query: check.History, Spans: points(a.keys(1)...), AsOf: a.timestamp()}, 0)
 	}},
-	{2, "diff", func(a *actor) {
+	{3, "diff or activity", func(a *actor) {
 		from, to := a.timestamp(), a.timestamp()
-		a.read(&check.Read{Query: check.Diff, Spans: a.spans(), Since: min(from, to) - 1, AsOf: max(from, to)}, 0)
+		a.read(&check.Read{Query: pick(a.world, check.Diff, check.Diff, check.Activity), Spans: a.spans(), Since: min(from, to) - 1, AsOf: max(from, to)}, 0)
 	}},
 	{2, "under a pin", (*actor).readPinned},
 	{1, "now", func(a *actor) { a.now() }},
@@ -94,6 +94,9 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 		clients.Go(func() {
 			for c.world.Now() < until {
 				a.timeout = min(pick(c.world, 30*time.Millisecond, 300*time.Millisecond, time.Second, 3*time.Second), until+time.Second-c.world.Now())
+				if c.world.OneIn(8) {
+					a.timeout = sched.Forever
+				}
 				draw().do(a)
 				// Short pauses among long ones make bursts, in which calls meet.
 				a.process.Sleep(pick(c.world, c.world.Between(0, pause/20), c.world.Between(0, 4*pause)))
@@ -132,7 +135,7 @@ func (a *actor) span() check.Span {
 
 // spans draws a list of spans, which may overlap.
 func (a *actor) spans() []check.Span {
-	return pick(a.world, everything, []check.Span{a.span()}, []check.Span{a.span(), a.span()}, points(a.keys(3)...))
+	return pick(a.world, everything, []check.Span{a.span()}, []check.Span{a.span(), a.span()}, points(some(a.world, keySpace, 3+a.world.Rand.IntN(5))...))
 }
 
 // recent draws from a list, favouring its end.
@@ -242,7 +245,7 @@ func (a *actor) anyRewind() *rewind {
 	if len(a.committed) > 0 && a.world.OneIn(3) {
 		return undoOf(recent(a.world, a.committed))
 	}
-	return rewindOf(a.spans(), min(a.timestamp(), a.witness.clock), pick(a.world, "", "", "bad", "good"))
+	return rewindOf(a.spans(), a.timestamp(), pick(a.world, "", "", "bad", "good"))
 }
 
 // probeAll asks every machine for a key, without waiting for the answers.

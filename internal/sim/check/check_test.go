@@ -104,6 +104,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"a history skips a version", "wrong answer", func(s *incident) { s.history.Rows = s.history.Rows[:2] }},
 		{"it had left the window", "", func(s *incident) { s.history.Rows, s.history.Clock = s.history.Rows[:2], 1020 }},
 		{"a diff misses a key", "wrong answer", func(s *incident) { s.diff.Changes = nil }},
+		{"activity is counted", "", func(s *incident) { s.diff.Query, s.diff.Writes = Activity, map[string]int{"bad": 3, "": 1, "r1": 2} }},
+		{"activity leaves out a rewind", "wrong answer", func(s *incident) { s.diff.Query, s.diff.Writes = Activity, map[string]int{"bad": 3, "": 1} }},
 		{"a plan hides a conflict", "wrong answer", func(s *incident) { s.plan.Changes[1].Conflict = false }},
 		{"a fresh deletion is forgotten", "wrong answer", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")) }},
 		{"an old deletion is collected", "", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")).Clock = 1040 }},

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -26,6 +27,8 @@ func (j *judge) checkReads() error {
 			mismatch = j.compareHistory(r, keys[0])
 		case Diff, Plan:
 			mismatch = j.compareChanges(r, keys)
+		case Activity:
+			mismatch = j.compareActivity(r, keys)
 		}
 		if mismatch != "" {
 			return violation("wrong answer", "%v: %v of %q at %d: %s", r, r.Query, r.Spans, r.At, mismatch)
@@ -107,6 +110,18 @@ func (j *judge) compareChanges(r *Read, keys []string) string {
 	return firstDifference(r.Changes, want, func(a, b Change) bool {
 		return a.Key == b.Key && a.Conflict == b.Conflict && j.same(r, a.Before, b.Before) && j.same(r, a.After, b.After)
 	})
+}
+
+func (j *judge) compareActivity(r *Read, keys []string) string {
+	want := map[string]int{}
+	for _, key := range keys {
+		for _, e := range j.model.upTo(key, r.At) {
+			if e.At > r.Since {
+				want[e.Tag]++
+			}
+		}
+	}
+	return firstDifference([]map[string]int{r.Writes}, []map[string]int{want}, maps.Equal)
 }
 
 // checkInstants demands that "now" is at or above every write acknowledged before it was asked for.

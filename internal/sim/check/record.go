@@ -150,16 +150,17 @@ type Query int
 
 // The queries.
 const (
-	Get     Query = iota // Rows has one for each span, which is a Point
-	Scan                 // Rows has the live keys
-	Count                // Count counts them
-	History              // Rows has the versions of one key, newest first
-	Diff                 // Changes has the keys that differ from what they held at Since
-	Plan                 // Changes has what a rewind to Since, with OnlyTag, would change or leave as a conflict
+	Get      Query = iota // Rows has one for each span, which is a Point
+	Scan                  // Rows has the live keys
+	Count                 // Count counts them
+	History               // Rows has the versions of one key, newest first
+	Diff                  // Changes has the keys that differ from what they held at Since
+	Plan                  // Changes has what a rewind to Since, with OnlyTag, would change or leave as a conflict
+	Activity              // Writes counts the versions after Since, by tag
 )
 
 func (q Query) String() string {
-	return [...]string{"get", "scan", "count", "history", "diff", "plan"}[q]
+	return [...]string{"get", "scan", "count", "history", "diff", "plan", "activity"}[q]
 }
 
 // Row is a key and one of its versions.
@@ -195,6 +196,7 @@ type Read struct {
 	Rows    []Row
 	Count   int
 	Changes []Change
+	Writes  map[string]int
 }
 
 // Instant is a request for "now": a timestamp at or above every write acknowledged in Spans.

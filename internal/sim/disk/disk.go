@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,7 +20,9 @@ type Disk struct {
 	*vfs.MemFS
 	// BeforeSync, if set, is called by the task that syncs a file of the log, and may block it.
 	BeforeSync func()
-	logDir     string
+	// Full makes the disk say that it has no space. Writes still succeed, as they do in the reserve that a node keeps.
+	Full   atomic.Bool
+	logDir string
 }
 
 // New returns an empty disk that will keep the Raft log in logDir.
@@ -37,8 +40,11 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	return d.wrap(name, f), err
 }
 
-// GetDiskUsage implements vfs.FS. The disk is never short of space.
+// GetDiskUsage implements vfs.FS.
 func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.Full.Load() {
+		return vfs.DiskUsage{UsedBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+	}
 	return vfs.DiskUsage{AvailBytes: 1 << 39, UsedBytes: 1 << 39, TotalBytes: 1 << 40}, nil
 }
 
