@@ -43,6 +43,7 @@ func typicalRewind(r *report.Report) float64 {
 func (t *trial) incident(ctx context.Context) error {
 	r, err := t.drill(ctx, 3_000_000, func(c *drill.Config) {
 		c.Rate, c.LadderStep, c.Duration = max(t.from, 0.8*t.system.lastPeak["incident"]), t.step, 2*t.step
+		c.RepairOnly = true
 	})
 	if err != nil {
 		return err
@@ -55,12 +56,13 @@ func (t *trial) incident(ctx context.Context) error {
 	t.report("Incident: longest stall inside the spans, ms", r.LongestStall)
 	t.report("Incident: calm p99, ms", r.CalmP99)
 	t.report("Incident: p99 ÷ calm p99", r.IncidentP99/r.CalmP99)
+	t.report("Incident: the same without the bad deploy", r.RepairP99/r.CalmP99)
 	t.report("Incident: failed requests", float64(r.Failed))
 	return nil
 }
 
 func (t *trial) filtered(ctx context.Context) error {
-	r, err := t.drill(ctx, 3_000_000, func(c *drill.Config) { c.Filtered, c.DeployRate = true, 0 })
+	r, err := t.drill(ctx, 3_000_000, func(c *drill.Config) { c.Filtered, c.RepairOnly, c.DeployRate = true, true, 0 })
 	if err != nil {
 		return err
 	}
@@ -68,6 +70,8 @@ func (t *trial) filtered(ctx context.Context) error {
 	t.report("Filtered: preview, s", r.PreviewS)
 	t.report("Filtered: diff summary, s", r.DiffS)
 	t.report("Filtered: rewind, ms", 1000*r.RewindS)
+	t.report("Filtered: conflicts", float64(r.Conflicts))
+	t.report("Filtered: good writes lost", float64(r.GoodDiscarded))
 	return nil
 }
 

@@ -43,6 +43,11 @@ var scenarios = []scenario{
 	{"bytes", "a rewind of ten times the bytes in the same ranges", (*trial).bytes, false, true},
 	{"ranges", "a rewind of 4,000 ranges", (*trial).manyRanges, false, true},
 	{"spans", "a rewind of 10,000 scattered spans", (*trial).manySpans, false, true},
+	{"ascending", "only writes, on ascending keys", (*trial).ascending, false, false},
+	{"stacked", "a scan through ten unsettled rewinds", (*trial).stacked, false, true},
+	{"values", "values of 16 bytes, 16 KiB and 1 MiB", (*trial).values, false, true},
+	{"disk", "disk bytes for each retained version", (*trial).disk, false, true},
+	{"memory", "data five times a node's memory", (*trial).memory, false, true},
 }
 
 func (t *trial) anyKey() dataset.Key {
@@ -72,16 +77,33 @@ func (t *trial) scan(ctx context.Context) error {
 	}
 	var rates []float64
 	for range 3 {
-		answer, start := t.checked.Record.NewAnswer(), time.Now()
-		if err := t.cluster.scanAll(ctx, t.data, at, func(row traffic.Row) { t.checked.Take(answer, row) }); err != nil {
+		rate, err := t.timeScan(ctx, at)
+		if err != nil {
 			return err
 		}
-		rates = append(rates, float64(answer.Digests[0].Count)/time.Since(start).Seconds())
-		all := t.data.Fixed().Contains
-		t.checked.Record.Audit("the scan", t.checked.Record.Rows(all, at), answer, all, answer.Digests[0])
+		rates = append(rates, rate)
 	}
 	t.report("As-of scan: rows/s", median(rates))
 	return nil
+}
+
+// timeScan returns the rows a second of a scan of every loaded key.
+func (t *trial) timeScan(ctx context.Context, at int64) (float64, error) {
+	return t.timeScanThen(ctx, at, func() {})
+}
+
+// timeScanThen calls update between the scan and its audit, to bring the record up to date.
+func (t *trial) timeScanThen(ctx context.Context, at int64, update func()) (float64, error) {
+	answer, start := t.checked.Record.NewAnswer(), time.Now()
+	if err := t.cluster.scanAll(ctx, t.data, at, func(row traffic.Row) { t.checked.Take(answer, row) }); err != nil {
+		return 0, err
+	}
+	rate := float64(answer.Digests[0].Count) / time.Since(start).Seconds()
+	log.Printf("    scan at %.0f/s", rate)
+	update()
+	all := t.data.Fixed().Contains
+	t.checked.Record.Audit("the scan", t.checked.Record.Rows(all, at), answer, all, answer.Digests[0])
+	return rate, nil
 }
 
 func (t *trial) reportPeak(what string, peak traffic.Step, err error) error {
@@ -121,7 +143,7 @@ func (t *trial) etcdClient(ctx context.Context) error {
 // billing gives Ebb a window short enough that it collects throughout the ladder. etcd does not compact.
 func (t *trial) billing(ctx context.Context) error {
 	const retention = 5 * time.Second
-	if err := t.start(ctx, retention); err != nil {
+	if err := t.start(ctx, retention, 0); err != nil {
 		return err
 	}
 	if ebb, ok := t.cluster.(*ebbCluster); ok {

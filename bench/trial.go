@@ -65,7 +65,7 @@ func (t *trial) run(ctx context.Context, chosen []scenario) error {
 		case !s.shares:
 			err = t.stop()
 		case t.cluster == nil:
-			err = t.start(ctx, 0)
+			err = t.start(ctx, 0, 0)
 		}
 		if err == nil {
 			err = s.run(t, ctx)
@@ -89,8 +89,8 @@ func (t *trial) dataDir() string { return filepath.Join(t.dir, "data") }
 func (t *trial) splits() []dataset.Key { return t.data.Splits(ranges, 0) }
 
 // start starts a cluster and loads a million fresh invoices. Only Ebb has a retention; 0 is its default.
-func (t *trial) start(ctx context.Context, retention time.Duration) (err error) {
-	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Spans: 1, ValueSize: 256, Workers: 1}
+func (t *trial) start(ctx context.Context, retention time.Duration, corrupt int) (err error) {
+	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Corrupt: t.scaled(corrupt), Spans: 1, ValueSize: 256, Workers: 1}
 	if t.data, err = dataset.New(shape, 0); err != nil {
 		return err
 	}

@@ -83,6 +83,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.noIncident, "no-incident", false, "run only checked traffic, for --duration or until interrupted")
 	flags.Float64Var(&f.DeployRate, "deploy-rate", f.DeployRate, "invoices damaged a second; 0 for no limit")
 	flags.BoolVar(&f.Filtered, "filtered", false, "find the bad deploy by its tag, and undo only its writes")
+	flags.BoolVar(&f.RepairOnly, "repair-only", false, "leave out the undo and the second rewind")
 	flags.BoolVar(&f.Kill, "kill", false, "kill a node during the as-of read, and the coordinator during the rewind")
 	flags.BoolVar(&f.Split, "split", false, "split damaged ranges during the rewind")
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")

@@ -43,10 +43,11 @@ type Config struct {
 	LadderStep time.Duration
 	OfPeak     float64
 
-	Filtered bool // repair only the bad deploy's writes
-	Kill     bool // kill a node during the as-of read, and the coordinator during the rewind
-	Split    bool // split damaged ranges during the rewind
-	Checksum bool // read the whole dataset as of one time, from each replica, under traffic
+	Filtered   bool // repair only the bad deploy's writes
+	RepairOnly bool // leave out the undo and the second rewind
+	Kill       bool // kill a node during the as-of read, and the coordinator during the rewind
+	Split      bool // split damaged ranges during the rewind
+	Checksum   bool // read the whole dataset as of one time, from each replica, under traffic
 	// RewindAt, if set, holds the rewind until then, so that a fault from outside can be timed to meet it.
 	RewindAt time.Time
 
@@ -92,7 +93,7 @@ func (c Config) Check() error {
 		return errors.New("the share of the peak must be 0.01 to 2")
 	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
-	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.Split || !c.RewindAt.IsZero()):
+	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.RepairOnly || c.Split || !c.RewindAt.IsZero()):
 		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")
 	}
 	return c.checkCluster()

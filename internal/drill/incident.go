@@ -38,9 +38,17 @@ func (d *drill) incident(ctx context.Context) error {
 		}
 	}
 	repair, err := d.repair(ctx, plan)
+	if err == nil && !d.RepairOnly {
+		err = d.undoAndRedo(ctx, plan, repair)
+	}
 	if err != nil {
 		return err
 	}
+	d.report.Repair, err = team.Lead(ctx, d.team, func() (report.Repair, error) { return d.report.Repair, nil })
+	return err
+}
+
+func (d *drill) undoAndRedo(ctx context.Context, plan client.RewindPlan, repair rewound) error {
 	undo, err := d.rewindAndVerify(ctx, report.Undo, &d.report.UndoS, "Undid it", client.RewindPlan{Undo: repair.ID, Reason: "drill: undo the repair"},
 		record.Rewind{To: repair.At - 1, Only: repair.Tag})
 	if err != nil {
@@ -50,10 +58,7 @@ func (d *drill) incident(ctx context.Context) error {
 	if d.Filtered { // the damage now has the undo's tag, so the way back is to undo the undo
 		plan, meaning = client.RewindPlan{Undo: undo.ID, Reason: plan.Reason}, record.Rewind{To: undo.At - 1, Only: undo.Tag}
 	}
-	if _, err := d.rewindAndVerify(ctx, report.RewindAgain, &d.report.RewindAgainS, "Rewound again", plan, meaning); err != nil {
-		return err
-	}
-	d.report.Repair, err = team.Lead(ctx, d.team, func() (report.Repair, error) { return d.report.Repair, nil })
+	_, err = d.rewindAndVerify(ctx, report.RewindAgain, &d.report.RewindAgainS, "Rewound again", plan, meaning)
 	return err
 }
 

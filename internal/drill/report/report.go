@@ -29,7 +29,8 @@ const (
 
 var (
 	rewinding = []string{Rewind, Undo, RewindAgain}
-	incident  = append([]string{Deploy, Find, Read, Settle}, rewinding...)
+	repairing = append([]string{Find, Read, Settle}, rewinding...)
+	incident  = append([]string{Deploy}, repairing...)
 )
 
 // Report is the result of a drill, over all its workers. Scripts depend on the JSON names.
@@ -53,6 +54,7 @@ type Report struct {
 	CalmP50       float64 `json:"calm_p50_ms"`
 	CalmP99       float64 `json:"calm_p99_ms"`
 	IncidentP99   float64 `json:"incident_p99_ms"`
+	RepairP99     float64 `json:"repair_p99_ms"`    // the incident without the bad deploy
 	OutsideP99    float64 `json:"outside_p99_ms"`   // during the incident
 	LongestStall  float64 `json:"longest_stall_ms"` // inside the spans, during any of the rewinds
 	CalmOpsPerCPU float64 `json:"calm_ops_per_server_cpu_s"`
@@ -169,7 +171,7 @@ func (r *Report) SetTraffic(log *latency.Log) {
 	}
 	r.CalmP50, r.CalmP99 = over(Calm).All().Millis(50), over(Calm).All().Millis(99)
 	r.IncidentP99, r.OutsideP99 = over(incident...).All().Millis(99), over(incident...).Outside.Millis(99)
-	r.LongestStall = over(rewinding...).Inside.Millis(100)
+	r.RepairP99, r.LongestStall = over(repairing...).All().Millis(99), over(rewinding...).Inside.Millis(100)
 	for i, mark := range r.Marks {
 		n := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == mark.Phase })
 		if n < 0 {

@@ -64,7 +64,11 @@ func (r *Report) String() string {
 func (r *Report) repairLines(line func(label, format string, args ...any)) {
 	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "invoice"), text.Count(r.DamagedRanges, "range"))
 	line("  as-of read", "%s (%s rows a second)", Duration(r.ScanS), Rate(float64(r.ScanRows)/r.ScanS))
-	line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
+	if r.UndoS > 0 {
+		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
+	} else {
+		line("  rewind", "%s", Duration(r.RewindS))
+	}
 	line("  longest stall", "%s inside the spans", Millis(r.LongestStall))
 	if r.Filtered {
 		line("Finding it", "activity %s, preview %s, diff summary %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.DiffS))
