@@ -20,6 +20,9 @@ import (
 	"github.com/ebbkv/ebb/test/blackbox/traffic"
 )
 
+// tidyEvery is how many rounds pass between checks that nothing is left behind, which need some idle seconds.
+const tidyEvery = 5
+
 type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
@@ -45,6 +48,7 @@ type runner struct {
 	traffic *traffic.Traffic
 	checker *check.Checker
 	totals  report.Totals
+	census  report.Census
 	// previous is kept because a wrong answer may have its cause in the round before.
 	previous *record.Round
 }
@@ -64,8 +68,11 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 	fmt.Fprintln(out, about)
 	ctx := context.WithoutCancel(enough)
 	if err = r.open(ctx); err == nil {
-		for end := time.Now().Add(o.duration); err == nil && enough.Err() == nil && time.Now().Before(end); {
-			err = r.runRound(ctx)
+		r.census.Take(ctx, r.admin, r.totals)
+		enough, cancel := context.WithTimeout(enough, o.duration)
+		defer cancel()
+		for last := false; !last; {
+			last, err = r.runRound(ctx, func() bool { return enough.Err() != nil })
 		}
 		r.totals["splits"] = int(r.traffic.Splits.Load())
 		r.totals["seconds"] = int(r.clock().Seconds())
@@ -134,7 +141,7 @@ func (r *runner) close() {
 }
 
 // runRound runs traffic under faults, lets the cluster heal under that traffic, and checks the record.
-func (r *runner) runRound(ctx context.Context) error {
+func (r *runner) runRound(ctx context.Context, isLast func() bool) (last bool, err error) {
 	r.traffic.Start(ctx)
 	made, err := r.breakAndHeal(ctx)
 	if err != nil {
@@ -143,18 +150,21 @@ func (r *runner) runRound(ctx context.Context) error {
 		ctx = stopped // no audit can finish
 	}
 	round, unfinished := r.traffic.Finish(ctx)
-	round.Faults = made
+	round.Faults, last = made, isLast()
 	if err = cmp.Or(err, unfinished); err == nil {
 		err = r.judge(round)
 	}
-	if err == nil && r.cluster != nil {
+	if err == nil && r.cluster != nil && (last || round.Number%tidyEvery == 0) {
 		err = r.await(ctx, "tidy up", func(ctx context.Context) error { return r.cluster.Tidy(ctx, r.traffic.Space.Prefix) })
 	}
+	if err == nil {
+		r.census.Take(ctx, r.admin, r.totals)
+	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("round %d: %w", round.Number, err), r.save(round))
+		return true, errors.Join(fmt.Errorf("round %d: %w", round.Number, err), r.save(round))
 	}
 	r.previous = round
-	return nil
+	return last, nil
 }
 
 func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {

@@ -71,7 +71,6 @@ func (c *Cluster) Stop() {
 	if c.Admin != nil {
 		_ = c.Admin.Close()
 	}
-	c.network.set(nil, nil)
 	c.Cluster.Stop()
 	c.network.close()
 }

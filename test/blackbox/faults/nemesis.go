@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +26,7 @@ type Nemesis struct {
 	lanes   [2]*lane
 	// copied holds the nodes that have an older copy of their present disk.
 	copied map[int]bool
+	// rounds starts from the seed, so that short runs do not all meet the same disk fault.
 	rounds int
 
 	mu   sync.Mutex
@@ -51,8 +51,8 @@ type lane struct {
 
 // NewNemesis returns a nemesis whose choices follow from seed.
 func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
-	n := &Nemesis{cluster: c, clock: clock, copied: map[int]bool{}}
-	n.lanes[0] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 1<<32)), longestGap: 4 * time.Second, kinds: []fault{
+	n := &Nemesis{cluster: c, clock: clock, copied: map[int]bool{}, rounds: int(seed % uint64(len(diskFaults)))}
+	n.lanes[0] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 1<<32)), longestGap: 6 * time.Second, kinds: []fault{
 		{"kill", 1, (*lane).kill},
 		{"kill and restart at once", 1, (*lane).bounce},
 		{"kill two", 2, (*lane).kill},
@@ -62,8 +62,11 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 		{"pause two", 2, (*lane).pause},
 		{"drain", 1, (*lane).drain},
 	}}
-	n.lanes[1] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 2<<32)), longestGap: 5 * time.Second, kinds: []fault{
+	n.lanes[1] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 2<<32)), longestGap: 8 * time.Second, kinds: []fault{
 		{"cut off from nodes", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
+		// Some clients go on asking a leader that others have seen replaced.
+		{"cut off with some clients", 1, cut(func(f Flow, in side) bool { return (f.Dialler != Clients || f.Unlucky) && in(f.From) != in(f.To) })},
+		{"partition with some clients", 2, cut(func(f Flow, in side) bool { return (f.Dialler != Clients || f.Unlucky) && in(f.From) != in(f.To) })},
 		{"cut off from all", 1, cut(func(f Flow, in side) bool { return in(f.From) != in(f.To) })},
 		{"partition", 2, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
 		{"cut one link", 2, cut(func(f Flow, in side) bool { return in(f.From) && in(f.To) })},
@@ -80,17 +83,14 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 	return n
 }
 
-// Round makes faults until ctx ends, undoes them, and returns them. One of them is a disk fault, a
-// rollback or a wipe: Ebb assumes one at a time, so the cluster must heal before the next round.
+// Round makes faults until ctx ends, undoes them, and returns them. One of them is a disk fault, so
+// the cluster must heal before the next round.
 func (n *Nemesis) Round(ctx context.Context) ([]record.Fault, error) {
 	n.made = nil
+	disk := diskFaults[n.rounds%len(diskFaults)]
 	n.rounds++
-	disk := fault{"old disk", 1, (*lane).rollBack}
-	if n.rounds%3 == 2 {
-		disk = fault{"empty disk", 1, (*lane).wipe}
-	}
 	processes := n.lanes[0]
-	processes.deck = slices.Insert(processes.deck, min(processes.rand.IntN(3), len(processes.deck)), disk)
+	processes.deck = slices.Insert(processes.deck, min(processes.rand.IntN(2), len(processes.deck)), disk)
 	lanes, ctx := errgroup.WithContext(ctx)
 	for _, l := range n.lanes {
 		lanes.Go(func() error { return l.run(ctx) })
@@ -204,60 +204,30 @@ func (l *lane) drain(nodes []int) error {
 	return set(client.Active)
 }
 
-func (l *lane) copyOf(node int) string { return l.cluster.DataDir(node) + ".old" }
-
-// copyDisk keeps the disk of a stopped node, for a later rollback.
-func (l *lane) copyDisk(node int) error {
-	l.copied[node] = true
-	return errors.Join(os.RemoveAll(l.copyOf(node)), os.CopyFS(l.copyOf(node), os.DirFS(l.cluster.DataDir(node))))
-}
-
-// rollBack restarts a node on a copy of its disk, from an earlier kill or from some seconds ago.
-func (l *lane) rollBack(nodes []int) error {
-	node, dir := nodes[0], l.cluster.DataDir(nodes[0])
-	if !l.copied[node] {
-		if err := l.kill(nodes); err != nil {
-			return err
-		}
-		time.Sleep(2*time.Second + l.upTo(2*time.Second))
-	}
-	l.cluster.Kill(node)
-	delete(l.copied, node)
-	return errors.Join(os.RemoveAll(dir), os.Rename(l.copyOf(node), dir), l.cluster.Restart(node))
-}
-
-func (l *lane) wipe(nodes []int) error {
-	node := nodes[0]
-	l.cluster.Kill(node)
-	delete(l.copied, node) // it is the disk of a node that will be declared lost, and must stay away
-	return errors.Join(os.RemoveAll(l.cluster.DataDir(node)), l.cluster.Restart(node))
-}
-
 // side reports whether a fault has struck a party.
 type side func(int) bool
 
 // cut returns a fault that holds up some flows.
 func cut(held func(Flow, side) bool) func(*lane, []int) error {
 	return func(l *lane, nodes []int) error {
-		l.cluster.network.set(func(f Flow) bool { return held(f, func(i int) bool { return slices.Contains(nodes, i) }) }, nil)
+		defer l.cluster.network.hold(func(f Flow) bool { return held(f, func(i int) bool { return slices.Contains(nodes, i) }) })()
 		l.linger()
 		if l.rand.IntN(4) == 0 {
 			l.cluster.network.reset() // so that what was held up is lost
 		}
-		l.cluster.network.set(nil, nil)
 		return nil
 	}
 }
 
 func (l *lane) slow(nodes []int) error {
 	longest := time.Millisecond + l.upTo(400*time.Millisecond)
-	l.cluster.network.set(nil, func(f Flow) time.Duration {
+	l.cluster.network.slow(func(f Flow) time.Duration {
 		if f.From == nodes[0] || f.To == nodes[0] {
 			return rand.N(longest)
 		}
 		return 0
 	})
 	l.linger()
-	l.cluster.network.set(nil, nil)
+	l.cluster.network.slow(nil)
 	return nil
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -11,32 +12,60 @@ import (
 const Clients = -1
 
 // Flow is the bytes that go one way on the connections that one party has dialled to another.
-type Flow struct{ Dialler, From, To int }
+type Flow struct {
+	Dialler, From, To int
+	// Unlucky is set for half of the connections, at random.
+	Unlucky bool
+}
 
 // network carries every connection to a node, through a proxy at the node's advertised address.
 // It tells nodes apart by the address that they dial from.
 type network struct {
 	mu        sync.Mutex
 	changed   *sync.Cond
-	held      func(Flow) bool
+	held      map[*Cut]bool
 	delay     func(Flow) time.Duration
 	listeners []net.Listener
 	conns     map[net.Conn]bool
 }
 
 func newNetwork() *network {
-	n := &network{conns: map[net.Conn]bool{}}
+	n := &network{held: map[*Cut]bool{}, conns: map[net.Conn]bool{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
 
-// set replaces the faults. The bytes of a held flow wait, as they do behind a firewall that drops
-// packets, and arrive late if their connection outlives the fault.
-func (n *network) set(held func(Flow) bool, delay func(Flow) time.Duration) {
+// Cut says which flows are held up.
+type Cut func(Flow) bool
+
+// hold holds up flows until release is called. Their bytes wait, as they do behind a firewall that
+// drops packets, and arrive late if their connection outlives the fault.
+func (n *network) hold(cut Cut) (release func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.held, n.delay = held, delay
-	n.changed.Broadcast()
+	n.held[&cut] = true
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.held, &cut)
+		n.changed.Broadcast()
+	}
+}
+
+// slow delays each piece of each flow, or none if delay is nil.
+func (n *network) slow(delay func(Flow) time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delay = delay
+}
+
+func (n *network) holds(flow Flow) bool {
+	for cut := range n.held {
+		if (*cut)(flow) {
+			return true
+		}
+	}
+	return false
 }
 
 // reset breaks every connection.
@@ -52,7 +81,6 @@ func (n *network) close() {
 	for _, l := range n.listeners {
 		_ = l.Close()
 	}
-	n.set(nil, nil)
 	n.reset()
 }
 
@@ -84,8 +112,9 @@ func (n *network) relay(caller net.Conn, dialler, node int, back string) {
 	n.mu.Lock()
 	n.conns[caller] = true
 	n.mu.Unlock()
-	go n.pump(Flow{dialler, dialler, node}, caller, callee)
-	n.pump(Flow{dialler, node, dialler}, callee, caller)
+	unlucky := rand.IntN(2) == 0
+	go n.pump(Flow{dialler, dialler, node, unlucky}, caller, callee)
+	n.pump(Flow{dialler, node, dialler, unlucky}, callee, caller)
 	n.mu.Lock()
 	delete(n.conns, caller)
 	n.mu.Unlock()
@@ -108,7 +137,7 @@ func (n *network) pump(flow Flow, from, to net.Conn) {
 func (n *network) await(flow Flow) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for n.held != nil && n.held(flow) {
+	for n.holds(flow) {
 		n.changed.Wait()
 	}
 	if n.delay == nil {

@@ -186,7 +186,7 @@ type sender func(context.Context, *record.Op) error
 // call sends an operation and records it. Some calls wait out a failover. Most give up sooner, which
 // keeps the load on the ranges that still serve, and some so soon that outcomes are often unknown.
 func (w *worker) call(op *record.Op, send sender) bool {
-	timeout := 50*time.Millisecond + w.upTo(200*time.Millisecond)
+	timeout := 150*time.Millisecond + w.upTo(350*time.Millisecond)
 	if n := w.rand.IntN(25); n == 0 {
 		timeout = time.Millisecond + w.upTo(30*time.Millisecond)
 	} else if n < 5 || op.Kind == record.Rewind || op.Kind == record.Plan {
