@@ -85,7 +85,7 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 func (n *Node) wayOn(req *pb.Request) *pb.LookupResult {
 	m := n.member.Load()
 	if m == nil || m.store == nil || m.self().State != pb.Node_REMOVED ||
-		req.GetLookup() == nil || req.GetLookup().Span != nil || req.Cluster != m.cluster {
+		req.GetLookup() == nil || req.GetLookup().Span != nil || req.Cluster != 0 && req.Cluster != m.cluster {
 		return nil
 	}
 	way, _ := m.lookup(n.ctx, req.GetLookup()) // it cannot fail without a span

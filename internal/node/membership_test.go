@@ -93,6 +93,7 @@ func TestIdleClientOutlivesEveryNodeThatItKnew(t *testing.T) {
 		}
 		l.healthy(c, append(slices.Repeat([]client.NodeState{client.Removed}, 3), active(3)...)...)
 		l.driver.Sleep(2 * time.Second)
+		l.status(l.client(old...)) // one that has never looked anything up
 		l.status(idle)
 		l.expect(idle, "k", "k")
 	})
