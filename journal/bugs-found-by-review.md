@@ -28,3 +28,32 @@ None of these has been reproduced.
   cannot know whether the membership is out of date. [The promises](../docs/promises.md) list this as an assumption.
 - The longer log is 1 to 2 GiB. Sixteen snapshots of 512 MiB, sharing 64 MiB/s, would outlast it above about 8 MiB/s of writes.
 - Status asks the nodes only in clusters of up to 32. A larger one can look healthy for up to 3 s.
+
+## Rules that look optional
+
+Each of these rules was taken out in `test/planted`, and the simulator noticed. A seed is the first random one that
+failed; the numbers shift whenever the code does.
+
+| Rule | Caught by |
+|---|---|
+| Support is kept outside Raft, and gates votes | seed 118 |
+| The lease is given up before a transfer | `TestLeaderHandsOverAndHearsNoMore` |
+| An idle range still ends a stuck transfer | `TestHandoverThatTheHeirNeverHearsOf` |
+| A current read picks its timestamp after waiting | seed 858 |
+| ...and not below the last applied stamp | seed 455 |
+| A failed condition waits for the write that failed it | seed 4 |
+| A hold waits for writes in flight and for locks | seed 257 |
+| A release confirms that the hold lasted | `TestReadAcrossRangesOutlastsItsHold` |
+| A lock-free read has a second round | seed 5 |
+| Resolves tile the spans before a decision is dropped | seed 63 |
+| No commit after the deadline | `TestPrepareAnsweredAfterTheAbort` |
+| No decision is dropped before it | seed 12, and the same test |
+| A lock above the commit timestamp is a duplicate | `TestPrepareArrivesAfterItsTransactionResolved` |
+| A marker reads through the markers below it | seed 6 |
+| Settling writes keys that were overwritten since | seed 1 |
+| Collection stops at an unsettled marker | seed 20 |
+| A collected deletion reads as never written, and uncovers nothing | `TestCollectedDeletionReadsAsNeverWritten`, seed 2 |
+| A restarted replica asks more than whoever is up | `TestOldDiskDoesNotVote` |
+
+Raft's proposal forwarding is off, and has no test of its own: only leaders propose, and no replica accepts a proposal
+from the network. Every replica checks the order of stamps as it applies.

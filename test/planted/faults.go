@@ -17,6 +17,9 @@ var faults = []fault{
 	}},
 
 	// Leases.
+	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
+		{"consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},
+	}},
 	{name: "serving after the lease ends", edits: []edit{
 		{"lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
 		{"lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
@@ -84,6 +87,9 @@ var faults = []fault{
 	}},
 
 	// Transactions.
+	{name: "committing after the deadline", scenario: "TestPrepareAnsweredAfterTheAbort", edits: []edit{
+		{"replica/write.go", "at > c.Deadline || ", ""},
+	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
 		{"replica/write.go", "reads := t.Attempt > 0 || !isBlind(t) ||", "reads := t.Attempt > 0 ||"},
 	}},
@@ -133,6 +139,9 @@ var faults = []fault{
 	}},
 
 	// History.
+	{name: "a cached deletion outlives its collection", scenario: "TestCollectedDeletionReadsAsNeverWritten", edits: []edit{
+		{"replica/read.go", "v.At <= r.applied.Threshold {", "false {"},
+	}},
 	{name: "collecting under a pin", edits: []edit{
 		{"replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
 	}},
