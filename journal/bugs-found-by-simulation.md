@@ -1,0 +1,22 @@
+# Bugs found by simulation
+
+Of the first 200 seeds, 197 passed. The rates below are from the run that
+found each bug. A seed replays only on the commit where it failed, since any change moves every later random choice.
+
+| Bug | Seen in | Cause | Fix |
+|---|---|---|---|
+| **A removed replica gave stale as-of answers.** | 1 of 3,000 seeds (513 at `645ed4c`) | Its removal was logged and applied between two heartbeats. The news that the range had left the closed set went only to the new members, and the message that it was removed was lost. Its closed time ran on without the writes. | The leader remembers whom it told that the range was idle, and tells those when it is not (`c9e8f61`). |
+| **`Now` returned 0**, or a few million. | 1% of seeds | After a restart a node gave its clock before that had passed the ceiling on disk. | Only clocks that have caught up count (`1d2eb04`; see [now](now.md)). |
+| **Pinned history was refused as too old.** | 6 of 3,000 (520 at `645ed4c`) | A replica that was cut off when the pin was taken judged by its own clock, and the router took its word. | Only the horizon is sure to come with every pin. Between it and the window's edge a replica waits for the next policy, or sends the reader elsewhere (`c9e8f61`). |
+| **A range never elected again** after a split. | 11 of 3,000 (197 at `645ed4c`) | One member caught up by a snapshot of the parent from after the split, so it had no replica of the child and could not vote. A second had an old or empty disk. Only leaders sent snapshots. | A replica with no leader sends one to a member that has none (`c9e8f61`). |
+| **A snapshot was offered for ever.** | 958 at `645ed4c` | The follower already had one as new and refused. Raft took that as a failure, and still had no entries to send. | That refusal counts as success (`c9e8f61`). |
+| **A range waited for the vote of a removed member.** | 1 of 5,000 | Of four voters one was removed and one wiped. The other two restarted with the removal in their logs but not its commit, which is not synced by itself. They needed three votes of four. | A descriptor names the term of the entry that made it. The removed member answers with it, which proves the commit. |
+| **Followers supported a removed leader for ever.** | 1 of 4,000 | It answered their question with "resigned", and they dropped that as a message from a non-member. | They hear it. |
+| **A follower slept through its leader's removal.** | 1 of the same 4,000 | It was still in the closed set of the leader before, whose disk was then wiped. A covered follower asks nothing. | Only the set of the current term's leader lets a follower sleep. |
+
+Six of the eight involve a replica that is joining, leaving or missing. Five are failures to make progress, which
+no check of answers would have found: they show only because each run ends by healing everything and demanding rest.
+
+For the removed member's vote, two other fixes were considered. Syncing the commit index at each change of members leaves
+the case where the leader's own disk is the one lost. Letting a removed member vote for anyone is safe going from four
+voters to three, but not from three to two, where one real vote would then elect.
