@@ -52,6 +52,7 @@ type Checker struct {
 	// open holds the last round's unknown outcomes that had not taken effect by its end.
 	open     []*record.Op
 	receipts int
+	edges    []edge
 }
 
 // New returns a checker of keys that have never been written.
@@ -88,6 +89,7 @@ func (c *Checker) Check(round *record.Round) *Verdict {
 	t.settleOutcomes()
 	t.replay()
 	t.checkEvidence()
+	t.followEdge()
 	for _, op := range round.Ops {
 		t.checkAnswer(op)
 		t.checkWindow(op)

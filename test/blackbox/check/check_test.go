@@ -97,7 +97,10 @@ func newStory() *story {
 	s.add("history", record.Op{Kind: record.History, Spans: []record.Span{record.One(b)}, AsOf: 59, At: 59, Pinned: true,
 		Rows: []record.Row{{Key: b, Version: paid}, {Key: b, Version: bad}, {Key: b, Version: good}}})
 	s.add("now", record.Op{Kind: record.Now, At: 60})
-	s.add("expired", record.Op{Kind: record.Expired, AsOf: 10, At: 10, Born: s.named["good"].Interval, Seen: 20e6, Outcome: record.TooOld, Earliest: 10e6})
+	s.add("expired", record.Op{Kind: record.Expired, AsOf: 10, At: 10, Born: s.named["good"].Interval, Outcome: record.TooOld, Earliest: 10e6})
+	for when := time.Duration(0); when < s.named["expired"].Call; when += 100 * time.Millisecond {
+		s.Pulses = append(s.Pulses, record.Pulse{When: when, Now: record.Timestamp(when.Microseconds())})
+	}
 	return s
 }
 
@@ -194,6 +197,21 @@ func TestAnUnknownOutcomeMayLandInTheNextRound(t *testing.T) {
 		next.leaveReceipt(record.Version{Value: first.named[name].Then[0].Value, At: 1500})
 		if broken := rules(checker.Check(next.Round)); !slices.Equal(broken, want) {
 			t.Errorf("%s: it breaks %q, and should break %q", name, broken, want)
+		}
+	}
+}
+
+// The read is 24 s old, with 10 s of retention.
+func TestTheWindowCatchesUpAfterAnOutage(t *testing.T) {
+	for outage, want := range map[record.Interval][]Rule{
+		{Call: 5 * time.Second, Return: 23 * time.Second}: nil,
+		{Call: 1 * time.Second, Return: 13 * time.Second}: {NotRefused},
+	} {
+		s := newStory()
+		s.named["expired"].Outcome = record.OK
+		s.Pulses = slices.DeleteFunc(s.Pulses, func(p record.Pulse) bool { return outage.Call < p.When && p.When < outage.Return })
+		if broken := rules(New().Check(s.Round)); !slices.Equal(broken, want) {
+			t.Errorf("after an outage of %v it breaks %q, and should break %q", outage, broken, want)
 		}
 	}
 }

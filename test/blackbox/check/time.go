@@ -3,31 +3,69 @@ package check
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
-// Grace is how far the edge of the retention window may be from where the test's clock puts it.
-const Grace = 3 * time.Second
+const (
+	// grace is how far the edge of the retention window may be from where the test puts it.
+	grace = 3 * time.Second
+	// outage is the longest silence of the meta range through which the edge must go on moving.
+	outage = time.Second
+)
+
+// edge is where the window must have got to by some moment.
+type edge struct {
+	when time.Duration
+	at   record.Timestamp
+}
+
+// followEdge works out where the window starts at each pulse. It is the retention behind the
+// cluster's time, but for this: it stands still while the meta range is down, and after that or a
+// jump of the clocks it catches up at twice real time. The test asks for one and a half times.
+func (t *trial) followEdge() {
+	t.edges = t.edges[max(len(t.edges)-1, 0):]
+	for _, pulse := range t.round.Pulses {
+		next := edge{pulse.When, pulse.Now - record.Timestamp(t.round.Retention.Microseconds())}
+		if len(t.edges) > 0 {
+			last := t.edges[len(t.edges)-1]
+			if gap := pulse.When - last.when; gap <= outage {
+				last.at += record.Timestamp(gap.Microseconds() * 3 / 2)
+			}
+			next.at = min(next.at, last.at)
+		}
+		t.edges = append(t.edges, next)
+	}
+}
+
+// overdue returns how far outside the window a read's timestamp was when it was sent.
+func (t *trial) overdue(op *record.Op) time.Duration {
+	known := sort.Search(len(t.edges), func(i int) bool { return t.edges[i].when > op.Call })
+	if known == 0 {
+		return 0
+	}
+	return time.Duration(t.edges[known-1].at-op.AsOf) * time.Microsecond
+}
 
 // checkWindow checks that a time is refused once it has left the window, and not before or under a pin.
-// It measures age on the test's monotonic clock, since a step of the wall clocks must not erase history.
+// A refusal is judged by the test's monotonic clock, since a step of the wall clocks must not erase history.
 func (t *trial) checkWindow(op *record.Op) {
 	retention, known := t.round.Retention, op.Born != record.Interval{}
 	switch {
 	case op.Outcome == record.TooOld && op.Pinned:
 		t.violate(WrongRefusal, op, firstKey(op), "a pin held it: %s", op.Error)
-	case op.Outcome == record.TooOld && known && op.Return-op.Born.Call < retention-Grace:
+	case op.Outcome == record.TooOld && known && op.Return-op.Born.Call < retention-grace:
 		t.violate(WrongRefusal, op, firstKey(op), "it was at most %v old: %s", op.Return-op.Born.Call, op.Error)
 	case op.Outcome == record.TooOld && op.Kind == record.Expired && op.Earliest <= op.AsOf:
 		t.violate(WrongRefusal, op, firstKey(op), "the refusal of %d names %d as the earliest readable time", op.AsOf, op.Earliest)
 	case op.Outcome == record.TooOld:
-		t.Tally["refused past retention"]++
-	case op.Outcome == record.OK && op.Kind == record.Expired:
-		if age := min(op.Call-op.Born.Return, time.Duration(op.Seen-op.AsOf)*time.Microsecond); age > retention+Grace {
-			t.violate(NotRefused, op, 0, "it was at least %v old, the retention is %v, and nothing pinned it", age, retention)
+		if t.Tally["refused past retention"]++; op.Kind == record.Expired && t.overdue(op) > grace {
+			t.Tally["refused past retention, where serving would have failed the test"]++
 		}
+	case op.Outcome == record.OK && op.Kind == record.Expired && t.overdue(op) > grace:
+		t.violate(NotRefused, op, 0, "it was at least %v outside the window, and nothing pinned it", t.overdue(op))
 	case op.Outcome == record.OK && op.Pinned && known && op.Call-op.Born.Return > retention:
 		t.Tally["served past retention under a pin"]++
 	}

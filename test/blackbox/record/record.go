@@ -117,7 +117,7 @@ const (
 	// Plan lists what a rewind would change if it committed just after At: a preview, or the
 	// changes of a rewind that did.
 	Plan Kind = "plan"
-	// Expired reads a key that nothing ever pins, at a time that has left the window.
+	// Expired reads a key that no other call touches or pins, at a time that may have left the window.
 	Expired Kind = "expired"
 )
 
@@ -166,8 +166,6 @@ type Op struct {
 	Born Interval `json:",omitzero"`
 	// Pinned is set if one of the test's pins holds all that it reads.
 	Pinned bool `json:",omitzero"`
-	// Seen is the latest commit timestamp that the test knew of before the call.
-	Seen Timestamp `json:",omitzero"`
 
 	Outcome Outcome
 	Error   string `json:",omitzero"`
@@ -219,6 +217,12 @@ type Fault struct {
 	Interval
 }
 
+// Pulse is a moment at which the meta range was seen to answer, and the cluster's time just before it.
+type Pulse struct {
+	When time.Duration
+	Now  Timestamp
+}
+
 // Round is a stretch of traffic, and the evidence gathered after it. It accounts for every commit
 // after Start, up to and including End.
 type Round struct {
@@ -227,6 +231,7 @@ type Round struct {
 	Retention  time.Duration
 	Ops        []*Op
 	Faults     []Fault
+	Pulses     []Pulse
 
 	// The evidence shows what became of each write, whatever its client was told. A write either
 	// leaves a receipt, which nothing overwrites, or is to keys whose history is pinned from Start.

@@ -103,6 +103,9 @@ func (t *Traffic) Finish(ctx context.Context) (*record.Round, error) {
 	for _, w := range t.workers {
 		round.Ops, w.ops = append(round.Ops, w.ops...), nil
 	}
+	t.mu.Lock()
+	round.Pulses, t.pulses = t.pulses, nil
+	t.mu.Unlock()
 	if err != nil {
 		return round, err
 	}

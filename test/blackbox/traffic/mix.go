@@ -134,7 +134,7 @@ func (w *worker) lookAround(group record.Span) {
 		w.call(w.newOp(record.Now), w.native.now)
 	default:
 		m, op := w.ago(w.round.Retention+w.upTo(10*time.Second)), w.newOp(record.Expired)
-		op.AsOf, op.Born, op.Seen, op.Replica = m.at, m.born, w.latest(), w.rand.IntN(4)
+		op.AsOf, op.Born, op.Replica = m.at, m.born, w.rand.IntN(4)
 		w.call(op, w.native.expired)
 	}
 }

@@ -173,9 +173,9 @@ func (n native) now(ctx context.Context, op *record.Op) error {
 
 func (n native) expired(ctx context.Context, op *record.Op) (err error) {
 	if op.At = op.AsOf; op.Replica == 0 {
-		_, _, err = n.GetMany(ctx, [][]byte{n.space.unpinned()}, timestamp(op.AsOf))
+		_, _, err = n.GetMany(ctx, [][]byte{n.space.unpinned(op.ID)}, timestamp(op.AsOf))
 	} else {
-		_, err = n.Scan(ctx, []client.Span{client.Key(n.space.unpinned())}, client.ScanOptions{At: timestamp(op.AsOf), Replica: op.Replica}).Collect()
+		_, err = n.Scan(ctx, []client.Span{client.Key(n.space.unpinned(op.ID))}, client.ScanOptions{At: timestamp(op.AsOf), Replica: op.Replica}).Collect()
 	}
 	return err
 }

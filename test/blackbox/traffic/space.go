@@ -17,7 +17,7 @@ const shelves = 8
 //
 //	k/00017          key 17; the first half of these is pinned, and the second half is not
 //	r/3/000000004711 the receipt of operation 4711, a write to the second half
-//	x                never written or pinned
+//	x/4712           never written; only operation 4712 reads it, since a scan may leave a pin behind
 type Space struct {
 	Prefix string
 	Groups int
@@ -70,7 +70,7 @@ func (s Space) receipts(id int64) []client.Span {
 	return spans
 }
 
-func (s Space) unpinned() []byte { return []byte(s.Prefix + "x") }
+func (s Space) unpinned(id int64) []byte { return fmt.Appendf(nil, "%sx/%d", s.Prefix, id) }
 
 // SplitKeys returns where to divide the space so that its keys lie in so many ranges.
 func (s Space) SplitKeys(seed uint64, ranges int) [][]byte {

@@ -5,6 +5,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sort"
 	"sync"
@@ -50,9 +51,10 @@ type Traffic struct {
 	// Splits counts the ranges that it has split.
 	Splits atomic.Int64
 
-	round   *record.Round
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	round     *record.Round
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+	stopPulse func()
 	// floor is the oldest timestamp that a call may name: the start of the round before.
 	floor record.Timestamp
 	// firstIDs holds the first operation of the round before, and of this one.
@@ -63,6 +65,7 @@ type Traffic struct {
 	moments []moment // oldest first
 	rewinds []*record.Op
 	seen    record.Timestamp
+	pulses  []record.Pulse
 }
 
 // moment is a timestamp, and when it was the present.
@@ -96,11 +99,32 @@ func Open(ctx context.Context, config Config) (*Traffic, error) {
 	if err := t.prepare(ctx); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
+	ctx, t.stopPulse = context.WithCancel(ctx)
+	go t.takePulse(ctx)
 	return t, nil
+}
+
+// takePulse notes when the meta range answers, between rounds too: only then can the window's edge move.
+func (t *Traffic) takePulse(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		now, err := t.clients[0].Clock(attempt)
+		if err == nil {
+			_, err = t.clients[0].GetRewind(attempt, math.MaxUint32)
+		}
+		if cancel(); errors.Is(err, client.ErrNotFound) {
+			t.mu.Lock()
+			t.pulses = append(t.pulses, record.Pulse{When: t.Clock(), Now: record.Timestamp(now)})
+			t.mu.Unlock()
+		}
+	}
 }
 
 // Close releases the test's pins, if it can, and disconnects.
 func (t *Traffic) Close() (err error) {
+	if t.stopPulse != nil {
+		t.stopPulse()
+	}
 	if t.round != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
