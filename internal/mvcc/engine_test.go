@@ -167,7 +167,7 @@ func TestSpanReadsStopAtTheirLimits(t *testing.T) {
 func TestSplitKey(t *testing.T) {
 	split := func(f *fixture) (key string, share float64) {
 		f.read(func(r *Reader) {
-			k, left, total, err := r.SplitKey()
+			k, left, total, err := r.SplitKey(0)
 			f.must(err)
 			key, share = string(k), float64(left)/float64(total)
 		})

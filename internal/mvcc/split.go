@@ -2,21 +2,30 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 )
 
 // maxCuts bounds the memory of SplitKey. Its answer is within 2/maxCuts of the best one.
 const maxCuts = 512
 
-// cut is a key, and the bytes stored below it.
+// fewCuts is too few to tell where the newest writes are.
+const fewCuts = 256
+
+// cut is a key, the bytes stored below it, and when it was last written.
 type cut struct {
 	key  []byte
 	left uint64
+	at   int64
 }
 
-// SplitKey returns the key that comes closest to halving the view's stored bytes, the bytes below
-// it and the total. The key is nil if the view holds fewer than two. It reads the whole view.
-func (r *Reader) SplitKey() (key []byte, left, total uint64, err error) {
+// SplitKey returns the key to split the view at, the stored bytes below it and the total. The key is nil
+// if the view holds fewer than two. It reads the whole view.
+//
+// The split halves the bytes, unless the newest writes are all on one side, as with ascending keys. The
+// other side will then not grow, so it gets up to full bytes, or a multiple of that. A full of 0 always halves.
+func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err error) {
 	lower, upper := r.view.Space.bounds(r.view.Span)
 	it, err := cloneWithin(r.it, lower, upper)
 	if err != nil {
@@ -28,17 +37,17 @@ func (r *Reader) SplitKey() (key []byte, left, total uint64, err error) {
 		gap, next uint64
 	)
 	for it.First(); it.Valid(); it.Next() {
-		prefix, _, ok := splitVersion(it.Key())
+		prefix, at, ok := splitVersion(it.Key())
 		if !ok {
 			return nil, 0, 0, errors.Join(errMalformed, it.Close())
 		}
 		if name := nameOf(prefix); total == 0 || !bytes.Equal(name, last.key) {
-			last = cut{append(last.key[:0], name...), total}
+			last = cut{append(last.key[:0], name...), total, at}
 		}
 		total += uint64(len(it.Key()) + valueSize(it))
 		// Keeping the start of each key that reaches the next mark keeps both ends of a huge one.
 		if total > next && last.left > 0 && (len(cuts) == 0 || cuts[len(cuts)-1].left < last.left) {
-			cuts = append(cuts, cut{bytes.Clone(last.key), last.left})
+			cuts = append(cuts, cut{bytes.Clone(last.key), last.left, last.at})
 			if next = total + gap; len(cuts) >= 2*maxCuts {
 				gap = total / maxCuts
 				cuts = thin(cuts, gap)
@@ -51,12 +60,37 @@ func (r *Reader) SplitKey() (key []byte, left, total uint64, err error) {
 	if last.left > 0 {
 		cuts = append(cuts, last)
 	}
+	target := aim(cuts, total, full)
+	miss := func(left uint64) uint64 { return max(left, target) - min(left, target) }
 	for _, c := range cuts {
-		if key == nil || min(c.left, total-c.left) > min(left, total-left) {
+		if key == nil || miss(c.left) < miss(left) {
 			key, left = c.key, c.left
 		}
 	}
 	return key, left, total, nil
+}
+
+// aim returns how many bytes should lie below the split.
+func aim(cuts []cut, total, full uint64) uint64 {
+	half := total / 2
+	if full == 0 || len(cuts) < fewCuts {
+		return half
+	}
+	byAge := slices.SortedStableFunc(slices.Values(cuts), func(a, b cut) int { return cmp.Compare(b.at, a.at) })
+	newest := byAge[:len(cuts)/16]
+	if newest[0].at == byAge[len(cuts)/2].at { // one transaction shows no direction
+		return half
+	}
+	slices.SortFunc(newest, func(a, b cut) int { return cmp.Compare(a.left, b.left) })
+	cold := max(1, (half+full/2)/full) * full
+	// Quartiles let a few writes fall elsewhere.
+	switch low, high := newest[len(newest)/4].left, newest[len(newest)*3/4].left; {
+	case low > half:
+		return min(low, cold)
+	case high < half:
+		return total - min(total-high, cold)
+	}
+	return half
 }
 
 // thin drops the cuts whose neighbours on both sides are within gap of each other.

@@ -23,14 +23,12 @@ type load struct {
 	since    time.Duration
 	requests uint32
 	rate     uint32
-	// busy counts the periods in a row above splitLoad.
-	busy int
 	// keys has the latest sampled keys, in a ring.
 	keys [][]byte
 	next int
-	// rising counts up for each sampled write whose key is above the last one's, and down for each below.
-	rising    int
-	lastWrite []byte
+	// candidate is the middle of the last period's requests, if it was busy. proven is the one before, if it
+	// divided that period's too. A stream of ascending keys has moved on by then, and no split would share it.
+	candidate, proven []byte
 }
 
 func (l *load) count(q *Request) {
@@ -43,24 +41,34 @@ func (l *load) count(q *Request) {
 	key := FirstKey(q.Request)
 	l.keys[l.next] = append(l.keys[l.next][:0], key...)
 	l.next = (l.next + 1) % samples
-	if q.GetTxn() != nil {
-		l.rising = min(max(0, l.rising+2*bytes.Compare(key, l.lastWrite)-1), samples)
-		l.lastWrite = append(l.lastWrite[:0], key...)
-	}
 }
-
-func (l *load) ascending() bool { return l.rising > samples/2 }
 
 func (l *load) renew(now time.Duration) {
 	if elapsed := now - l.since; elapsed >= loadPeriod {
 		l.rate, l.requests, l.since = uint32(float64(l.requests)/elapsed.Seconds()), 0, now
-		if l.busy++; l.rate < splitLoad {
-			l.busy = 0
+		candidate := l.candidate
+		l.candidate, l.proven = nil, nil
+		if l.rate >= splitLoad {
+			l.candidate = l.middle()
+			if l.divides(candidate) {
+				l.proven = candidate
+			}
 		}
 		if l.rate == 0 {
 			*l = load{since: now}
 		}
 	}
+}
+
+// divides reports whether key has at least a quarter of the sampled requests on each side.
+func (l *load) divides(key []byte) bool {
+	below := 0
+	for _, sampled := range l.keys {
+		if bytes.Compare(sampled, key) < 0 {
+			below++
+		}
+	}
+	return min(below, len(l.keys)-below) >= samples/4
 }
 
 // middle returns a key with a good share of the sampled requests on each side, or nil if one key has most.
@@ -79,10 +87,9 @@ func (l *load) middle() []byte {
 
 // SplitPlan says why and where a range should split.
 type SplitPlan struct {
-	// Full says that the range has outgrown its size, and should be measured and halved.
-	Full bool
-	// Key is where to split for load. With Full, it is the point that ascending keys have reached:
-	// a split there leaves a full range behind rather than a half-empty one.
+	// Limit is set if the range has outgrown that size, and should be measured and split.
+	Limit uint64
+	// Key is otherwise where to split for load.
 	Key []byte
 }
 
@@ -93,15 +100,10 @@ func (r *Replica) PlanSplit() (plan SplitPlan, ok bool) {
 	if r.desc.Id == pb.MetaRange || limit == 0 || !r.mayLog() {
 		return plan, false
 	}
-	plan.Full = r.applied.Bytes > limit
-	switch {
-	case plan.Full && r.load.ascending():
-		plan.Key = slices.Clone(r.load.lastWrite)
-	case !plan.Full && r.load.busy >= 2 && !r.load.ascending():
-		// Ascending keys are left alone: all their load would follow the right half.
-		plan.Key = r.load.middle()
+	if r.applied.Bytes > limit {
+		return SplitPlan{Limit: limit}, true
 	}
-	return plan, plan.Full || plan.Key != nil
+	return SplitPlan{Key: r.load.proven}, r.load.proven != nil
 }
 
 // Measured corrects the estimate of the replica's size by the error found in an earlier one.

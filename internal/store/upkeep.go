@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -118,7 +117,7 @@ func (s *Store) startSplit(r *replica.Replica, plan replica.SplitPlan, n *note) 
 
 // chooseSplit returns the key to split at, or nil, and the share of the bytes below it.
 func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []byte, share float32, err error) {
-	if !plan.Full {
+	if plan.Limit == 0 {
 		return plan.Key, 0.5, nil
 	}
 	var reader *mvcc.Reader
@@ -132,7 +131,8 @@ func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []b
 	if err != nil {
 		return nil, 0, err
 	}
-	middle, left, total, err := reader.SplitKey()
+	// A range that is left full keeps a little room for later versions.
+	key, left, total, err := reader.SplitKey(plan.Limit - plan.Limit/16)
 	_ = reader.Close() // it fails only with the error that SplitKey has returned
 	if err != nil {
 		return nil, 0, err
@@ -141,16 +141,12 @@ func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []b
 	err = s.onLoop(func() {
 		r.Measured(estimate, total)
 		again, _ := r.PlanSplit()
-		still, key = again.Full, again.Key
+		still = again.Limit != 0
 	})
-	switch {
-	case err != nil || !still || middle == nil:
+	if err != nil || !still || key == nil {
 		return nil, 0, err
-	case bytes.Compare(key, middle) > 0:
-		return key, 1, nil
-	default:
-		return middle, float32(left) / float32(total), nil
 	}
+	return key, float32(left) / float32(total), nil
 }
 
 // split makes key the first of a range, if this node leads the range that holds it.
