@@ -62,7 +62,7 @@ func (o Options) pebble() *pebble.Options {
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newTimeCollector},
-		CacheSize:                   o.Memory,
+		CacheSize:                   o.Memory * usableMemory / 100,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 2 * softMemtables,
 		L0CompactionThreshold:       8, // Pebble counts each sublevel as two

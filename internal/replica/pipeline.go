@@ -13,6 +13,10 @@ const (
 	entryBytes = 256 << 10
 	// maxBytesInFlight is how much may be stamped and unapplied before writes are refused.
 	maxBytesInFlight = 32 << 20
+	// A write of bulkBytes waits while bulkInFlight is replicating. Heartbeats and small writes queue
+	// behind those bytes, and each is copied several times on its way.
+	bulkBytes    = 1 << 20
+	bulkInFlight = 4 << 20
 	// maxCommandBytes keeps every entry within a packet (transport.MaxRequest). One that no packet
 	// could carry would never commit, and nor would any after it.
 	maxCommandBytes = 52 << 20

@@ -217,6 +217,10 @@ func (r *Replica) serve(q *Request) (answered bool) {
 
 // serveChange serves the requests that would keep a leader from handing over.
 func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
+	// A commit does not wait, since it has locks in other ranges.
+	if r.lead.bytes >= bulkInFlight && q.GetTxn().SizeVT()+q.GetPrepare().SizeVT() >= bulkBytes {
+		return q.wait("earlier large writes to replicate")
+	}
 	switch op := q.Op.(type) {
 	case *pb.Request_Txn:
 		return r.transact(q, op.Txn, safe)

@@ -28,6 +28,8 @@ func limitHeap(total int64) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 		// Pebble then keeps its cache and memtables, whose share the store sets, outside Go's heap.
 		heap -= total * 35 / 100
+		// The C allocator holds on to freed blocks of several MiB, which large values make.
+		heap -= max(0, total-512<<20) / 6
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)

@@ -102,6 +102,8 @@ type sizes struct {
 	page                       query.Limits
 	engine, cache              int64
 	segment, logLimit, logKeep int64
+	// logCache has room for the largest entry, which would otherwise be read back once for each use.
+	logCache                   int64
 	snapshotChunk, choreBudget int
 	getters, scanners          int
 }
@@ -109,7 +111,7 @@ type sizes struct {
 func sizesFor(cfg Config) sizes {
 	if cfg.Simulated {
 		return sizes{
-			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10,
+			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 16,
 			getters: 1, scanners: 1,
 		}
@@ -118,7 +120,7 @@ func sizesFor(cfg Config) sizes {
 	return sizes{
 		page: query.Limits{Bytes: 1 << 20, Work: 60_000}, engine: memory * 35 / 100, cache: memory * 12 / 100,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
-		getters: 8, scanners: min(max(1, runtime.GOMAXPROCS(0)/2), 4),
+		logCache: max(memory/32, 40<<20), getters: 8, scanners: min(max(1, runtime.GOMAXPROCS(0)/2), 4),
 	}
 }
 

@@ -72,8 +72,9 @@ func appendRequest(batch []byte, req *pb.Request, size int, id uint64) []byte {
 }
 
 // bufferPool recycles buffers by powers of two. Unlike gRPC's pool it does not clear them, since
-// every user overwrites the whole length, and it has no gap between 32 KiB and 1 MiB.
-type bufferPool [24]sync.Pool
+// every user overwrites the whole length, and it has no gap between 32 KiB and 1 MiB. Buffers
+// over 2 MiB are not kept, for rounding those up wastes more than reuse saves.
+type bufferPool [22]sync.Pool
 
 var buffers = new(bufferPool)
 

@@ -1,0 +1,114 @@
+//go:build long
+
+package limits
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/pb"
+)
+
+func describe(took []time.Duration) string {
+	if len(took) == 0 {
+		return "none"
+	}
+	at := func(percent int) time.Duration { return took[(len(took)-1)*percent/100].Round(100 * time.Microsecond) }
+	return fmt.Sprintf("%d, with median %v, p99 %v and worst %v", len(took), at(50), at(99), at(100))
+}
+
+func (r *rig) elections() uint64 {
+	return r.node(0).Elections + r.node(1).Elections + r.node(2).Elections
+}
+
+func (r *rig) checkMemory(limit uint64) {
+	r.Helper()
+	for i := range r.Endpoints() {
+		peak := r.node(i).PeakMemory
+		if r.Logf("process %d peaked at %d MiB", i, peak/mib); peak > limit {
+			r.Errorf("that is over its %d MiB", limit/mib)
+		}
+	}
+}
+
+// rebuild gives process 0 an empty disk, and waits until it has all its replicas back.
+func (r *rig) rebuild() time.Duration {
+	r.Helper()
+	r.Terminate(0)
+	r.must(os.RemoveAll(r.DataDir(0)))
+	r.must(r.Restart(0))
+	return r.eventually(2*time.Minute, func() error {
+		id := r.node(0).ID
+		if slices.ContainsFunc(r.ranges(), func(one client.Range) bool { return !slices.Contains(one.Voters, id) }) {
+			return errors.New("the new node lacks a range")
+		}
+		return r.healthy()
+	})
+}
+
+func TestLargestRequests(t *testing.T) {
+	for _, memory := range []int{2048 * mib, 256 * mib} {
+		t.Run(fmt.Sprint(memory/mib, "MiB"), func(t *testing.T) {
+			l := newRig(t, devcluster.Options{
+				NodeArgs: withMemory(memory), SplitKeys: [][]byte{[]byte("b"), []byte("t")},
+				// A split would hold an election of its own.
+				Settings: &pb.Settings{RangeBytes: 1 << 40, Retention: (5 * time.Second).Microseconds()},
+			}).newLedger()
+			l.must(l.write(100, "a", "b", "t"))
+			time.Sleep(2 * time.Second)
+			before := l.elections()
+			stopSmall := l.traffic(false)
+			stopLarge := l.repeat(12, func(worker, _ int) error {
+				name := func(prefix string, i int) string { return fmt.Sprint(prefix, worker, "/", i) }
+				size, names := keys.MaxTxnBytes/4-kib, []string{name("a", 0), name("a", 1)}
+				switch worker % 3 {
+				case 0:
+					size, names = keys.MaxValue, []string{name("u", 0)} // in the range of the small traffic
+				case 1:
+					names = append(names, name("a", 2), name("a", 3))
+				case 2:
+					names = append(names, name("b", 0), name("b", 1))
+				}
+				err := l.write(size, names...)
+				if errors.Is(err, client.ErrOverloaded) {
+					err = nil
+				}
+				return errors.Join(err, l.read(names[0]))
+			})
+			time.Sleep(20 * time.Second)
+			t.Logf("large writes: %s; small: %s", describe(stopLarge()), describe(stopSmall()))
+			if n := l.elections() - before; n > 0 {
+				t.Errorf("there were %d elections", n)
+			}
+			l.audit()
+			l.checkMemory(uint64(memory))
+		})
+	}
+}
+
+func TestSnapshotOfAFullRange(t *testing.T) {
+	const memory = 256 * mib
+	l := newRig(t, devcluster.Options{NodeArgs: withMemory(memory)}).newLedger()
+	l.load(490_000, kib, numbered("a"))
+	time.Sleep(5 * time.Second)
+	stop := l.traffic(false)
+	time.Sleep(8 * time.Second)
+	t.Log("before:", describe(stop()))
+
+	stop = l.traffic(false)
+	took := l.rebuild()
+	during := stop()
+	t.Logf("while %d MiB in %d range were rebuilt in %v: %s", l.node(0).Bytes/mib, len(l.ranges()), took, describe(during))
+	if n := l.node(0).Snapshots; n > 2 {
+		t.Errorf("it took %d snapshots, with the meta range's", n)
+	}
+	l.audit()
+	l.checkMemory(memory)
+}
