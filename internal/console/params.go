@@ -102,7 +102,7 @@ func (v *visit) namedSpans() ([]client.Span, error) {
 // spans is for pages that only look, and so cover every key unless told otherwise.
 func (v *visit) spans() ([]client.Span, error) {
 	spans, err := v.namedSpans()
-	if len(spans) == 0 {
+	if v.unscoped = len(spans) == 0; v.unscoped {
 		spans = []client.Span{client.All()}
 	}
 	return spans, err

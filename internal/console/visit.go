@@ -52,6 +52,8 @@ type visit struct {
 	zone *time.Location
 	// now is the cluster's time, or this machine's until the cluster has said.
 	now client.Timestamp
+	// unscoped is set if the page covers every key because it names none.
+	unscoped bool
 	// ready holds the sections that have not been sent.
 	ready bytes.Buffer
 	// begun is set once the status and the top of the page have been sent, and answered if
@@ -163,6 +165,8 @@ type failure struct {
 	Title    string
 	Message  string
 	Earliest *moment
+	// Mild is set if the user has done nothing wrong.
+	Mild bool
 }
 
 var failures = []failure{
@@ -186,6 +190,9 @@ func (v *visit) explain(err error) failure {
 		}
 	}
 	f.Message = text.Message(err.Error())
+	if v.unscoped && errors.Is(err, client.ErrDenied) { // as on the first page that most users see
+		f.Title, f.Message, f.Mild = "Start with a prefix", "You do not have the right to look at every key. Type a prefix that you have been granted.", true
+	}
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
 		f.Earliest = v.moment(e.Earliest)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/text"
@@ -20,7 +21,7 @@ func Tag(tag string) string {
 // Phase says how far a rewind has got, and what holds it up.
 func Phase(r client.Rewind) string {
 	s := r.Phase.String()
-	if r.WaitingForRange != 0 && !r.Ended() {
+	if r.WaitingForRange != 0 && !r.Ended() && !strings.HasPrefix(r.Detail, "waiting for range") {
 		s += fmt.Sprintf(", waiting for range %d", r.WaitingForRange)
 	}
 	if r.Detail != "" {

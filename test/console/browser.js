@@ -20,9 +20,10 @@ export function startBrowser() {
  * @param {import("node:test").TestContext} t
  * @param {import("playwright-core").Browser} browser
  * @param {string} url
+ * @param {import("playwright-core").BrowserContextOptions} [options]
  */
-export async function openConsole(t, browser, url, timezoneId = "Europe/Berlin") {
-  const context = await browser.newContext({ timezoneId, viewport: { width: 1280, height: 720 }, permissions: ["clipboard-read", "clipboard-write"] });
+export async function openConsole(t, browser, url, { timezoneId = "Europe/Berlin", ...options } = {}) {
+  const context = await browser.newContext({ ...options, timezoneId, viewport: { width: 1280, height: 720 }, permissions: ["clipboard-read", "clipboard-write"] });
   const page = await context.newPage();
   /** @type {string[]} */
   const faults = [];

@@ -1,4 +1,4 @@
-// A cluster under `ebb dev`, and the ebb command pointed at it.
+// Clusters of real processes, and the ebb command pointed at them.
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -27,17 +27,48 @@ async function freePorts(count) {
   return first;
 }
 
+const scratch = mkdtempSync(join(tmpdir(), "ebb-console-"));
+process.on("exit", () => rmSync(scratch, { recursive: true }));
+
+const binary = process.env.EBB_TEST_BINARY ?? join(scratch, "ebb");
+if (!process.env.EBB_TEST_BINARY) {
+  execFileSync("go", ["build", "-buildvcs=false", "-o", binary, "./cmd/ebb"], { cwd: new URL("../..", import.meta.url) });
+}
+
+/**
+ * Returns a function that runs the ebb command with some flags, and returns what it prints.
+ * @param {string[]} flags
+ * @returns {(args: string[], input?: string) => string}
+ */
+function commandWith(...flags) {
+  return (args, input) => execFileSync(binary, [...flags, ...args], { input, encoding: "utf8", stdio: "pipe" });
+}
+
+/**
+ * Starts a process that runs until it is stopped, or until this one ends.
+ * @param {string[]} args
+ */
+function launch(...args) {
+  const child = spawn(binary, [...args, "--memory", "256MiB"], { stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(child, "exit");
+  process.on("exit", () => child.kill());
+  return { child, stop: () => (child.kill(), ended) };
+}
+
+/** Starts a cluster of one node with TLS and logins, on which the command runs as root. */
+export async function startSecureCluster() {
+  const [certs, address] = [join(scratch, "certs"), `127.0.0.1:${await freePorts(1)}`];
+  commandWith()(["certs", "--dir", certs, "--hosts", "127.0.0.1"]);
+  const { stop } = launch("node", "--data", join(scratch, "secure"), "--listen", address, "--certs", join(certs, "node"), "--log-level", "error");
+  const ebb = commandWith("--endpoints", address, "--ca", join(certs, "ca.crt"), "--token-file", join(certs, "root.token"));
+  ebb(["init"]);
+  return { url: `https://${address}/`, ebb, stop };
+}
+
 /** @param {number} nodes */
 export async function startCluster(nodes) {
-  const dir = mkdtempSync(join(tmpdir(), "ebb-console-"));
-  const binary = process.env.EBB_TEST_BINARY ?? join(dir, "ebb");
-  if (!process.env.EBB_TEST_BINARY) {
-    execFileSync("go", ["build", "-buildvcs=false", "-o", binary, "./cmd/ebb"], { cwd: new URL("../..", import.meta.url) });
-  }
   const port = await freePorts(nodes);
-  const args = ["dev", "--dir", join(dir, "data"), "--nodes", `${nodes}`, "--port", `${port}`, "--memory", "256MiB"];
-  const dev = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"] });
-  const ended = once(dev, "exit");
+  const { child: dev, stop } = launch("dev", "--dir", join(scratch, "dev"), "--nodes", `${nodes}`, "--port", `${port}`);
   let url = "";
   for await (const line of createInterface(dev.stdout)) {
     url = line.match(/^console: (.*)/)?.[1] ?? "";
@@ -45,13 +76,7 @@ export async function startCluster(nodes) {
   }
   if (!url) throw new Error("ebb dev did not print the console's address");
 
-  /**
-   * @param {string[]} args
-   * @param {string} [input]
-   */
-  const ebb = (args, input) =>
-    execFileSync(binary, ["--endpoints", `127.0.0.1:${port}`, ...args], { input, encoding: "utf8", stdio: "pipe", maxBuffer: 1 << 28 });
-
+  const ebb = commandWith("--endpoints", `127.0.0.1:${port}`);
   return {
     url,
     ebb,
@@ -68,10 +93,6 @@ export async function startCluster(nodes) {
     signal(address, signal) {
       process.kill(Number(execFileSync("pgrep", ["-P", `${dev.pid}`, "-f", `listen[ =]${address}`])), signal);
     },
-    async stop() {
-      dev.kill("SIGINT");
-      await ended;
-      rmSync(dir, { recursive: true });
-    },
+    stop,
   };
 }

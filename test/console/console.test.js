@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { openConsole, reboundHost, screenshot, startBrowser } from "./browser.js";
-import { startCluster } from "./cluster.js";
+import { startCluster, startSecureCluster } from "./cluster.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -177,7 +177,7 @@ test("picks a moment by keyboard, and shares it with someone in another zone", a
   await press(page, "Copy link");
   await see(page, "Copied");
 
-  const theirs = await openConsole(t, browser, await page.evaluate(() => navigator.clipboard.readText()), "Asia/Tokyo");
+  const theirs = await openConsole(t, browser, await page.evaluate(() => navigator.clipboard.readText()), { timezoneId: "Asia/Tokyo" });
   await see(theirs, /As of .* \+09:00/);
   /** @type {string[]} */
   const shown = [];
@@ -241,6 +241,25 @@ test("keeps another site in the same browser from reading and rewinding", async 
   }
   assert.equal((await page.goto(data.replace("127.0.0.1", reboundHost)))?.status(), 403);
   assert.equal(cluster.json("rewinds").length, rewinds);
+});
+
+test("logs a user in over TLS, and rewinds in their name", async (t) => {
+  const secure = await startSecureCluster();
+  t.after(secure.stop);
+  const password = secure.ebb(["users", "add", "support"]).trim();
+  secure.ebb(["users", "grant", "support", "history,rewind", "--prefix", "invoice/"]);
+  secure.ebb(["put", keyOf(0), "wrong"]);
+  const page = await openConsole(t, browser, secure.url, { httpCredentials: { username: "support", password }, ignoreHTTPSErrors: true, colorScheme: "dark" });
+  await see(page, "Start with a prefix");
+  await screenshot(page, "login");
+  await press(page, "Health");
+  await see(page, 'user "support" does not have the admin right');
+  await page.goto(`${secure.url}console/rewind?prefix=invoice/&at=-1m`);
+  await confirm(page, "INC-89", "invoice/");
+  await see(page, "It changed 1 key");
+  await see(page, "by support");
+  await screenshot(page, "dark");
+  assert.equal(secure.ebb(["scan", "--prefix", "invoice/"]), "");
 });
 
 test("shows what holds a rewind up, cancels it, and follows the next to its end", { timeout: 120_000 }, async (t) => {
