@@ -217,6 +217,21 @@ func (c *Client) Activity(ctx context.Context, spans []Span, opts ActivityOption
 	return a, a.fill(buckets)
 }
 
+// SomeWrite returns the time of some write to spans after from, up to and including to, or 0 if there
+// was none. It stops at the first that it finds, where Activity reads them all.
+func (c *Client) SomeWrite(ctx context.Context, spans []Span, from, to Timestamp) (Timestamp, error) {
+	kind := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(from), Width: int64(max(to-from, 1))}}}
+	for page, err := range c.pages(ctx, query{spans: spans, at: to, limit: 1, kind: kind}) {
+		if err != nil {
+			return 0, err
+		}
+		if len(page.Buckets) > 0 {
+			return Timestamp(page.Buckets[0].FirstWrite), nil
+		}
+	}
+	return 0, nil
+}
+
 func (a *Activity) fill(buckets []*pb.Bucket) error {
 	lines := map[string]int{}
 	for _, b := range buckets {

@@ -32,7 +32,7 @@ var files embed.FS
 type Connect func(*http.Request) (db *client.Client, user string)
 
 // Route is a pattern for an http.ServeMux, and its handler. The server must have checked the
-// caller's login and the request's Host.
+// caller's login and the request's Host, and must refuse other origins' POSTs.
 type Route struct {
 	Pattern string
 	Handler http.Handler
@@ -91,7 +91,6 @@ var isolation = map[string]string{
 // isolate lets another site do one thing: link to a page, which then opens out of its reach.
 // Even a request whose answer it cannot read is refused, since the time taken says what is there.
 func isolate(next http.Handler) http.Handler {
-	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range isolation {
 			w.Header().Set(name, value)

@@ -73,7 +73,7 @@ func (v *visit) data() error {
 	return v.section("rows", "Reading", func() (any, error) {
 		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], client.AsOfNow), Start: start, Limit: pageRows + 1})
 		rows, next, err := paginate(listing, func(r client.Row) dataRow {
-			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, previewBytes), r.Tag, keyLink(r.Key, at[0]), v.moment(r.At)}
+			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, keyLink(r.Key, at[0]), v.moment(r.At)}
 		})
 		exact := v.Here().With("at", listing.At().String())
 		pages := v.pagerOf("start", "")
@@ -149,7 +149,7 @@ func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error)
 			InForce: picked >= older.At && (replaced == 0 || picked < replaced),
 		})
 		if newer = older; older.Exists {
-			rows[len(rows)-1].Value = text.Short(older.Value, previewBytes)
+			rows[len(rows)-1].Value = text.Short(older.Value, room(older.Value))
 		}
 	}
 	return map[string]any{"Rows": rows, "Pager": v.pagerOf("from", next)}, nil

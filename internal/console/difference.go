@@ -16,8 +16,8 @@ import (
 
 const (
 	shownFields = 12
-	// contextBytes is how much of two values' common start is shown before they differ.
-	contextBytes = 40
+	// binaryBytes replaces previewBytes for a value that is not text, whose bytes take four characters each.
+	binaryBytes = 24
 	// pathBudget bounds the sum of a document's paths, which grows as the square of its depth.
 	pathBudget = 1 << 20
 	// maxIndented is the largest document that is indented, for the same reason.
@@ -43,37 +43,46 @@ func differ(before, after client.Version) difference {
 		return d
 	}
 	var f field
-	skip := commonStart(before.Value, after.Value)
+	limit := min(room(before.Value), room(after.Value))
+	skip := commonStart(before.Value, after.Value, limit)
 	if before.Exists {
-		f.Before = excerpt(before.Value, skip)
+		f.Before = excerpt(before.Value, skip, limit)
 	}
 	if after.Exists {
-		f.After = excerpt(after.Value, skip)
+		f.After = excerpt(after.Value, skip, limit)
 	}
 	return difference{Fields: []field{f}}
 }
 
-// commonStart returns how much of two values to leave out, so that an excerpt reaches where they differ.
-func commonStart(a, b []byte) int {
+// room returns how much of a value a list shows.
+func room(value []byte) int {
+	if utf8.Valid(value) {
+		return previewBytes
+	}
+	return binaryBytes
+}
+
+// commonStart returns how much of two values to leave out, so that limit bytes reach where they differ.
+func commonStart(a, b []byte, limit int) int {
 	same := 0
 	for same < min(len(a), len(b)) && a[same] == b[same] {
 		same++
 	}
-	if same < previewBytes-contextBytes {
+	if same < limit*3/4 {
 		return 0
 	}
-	skip := same - contextBytes
+	skip := same - limit/4
 	for i := 1; i < utf8.UTFMax && !utf8.RuneStart(a[skip]); i++ {
 		skip--
 	}
 	return skip
 }
 
-func excerpt(value []byte, skip int) string {
+func excerpt(value []byte, skip, limit int) string {
 	if skip == 0 {
-		return text.Short(value, previewBytes)
+		return text.Short(value, limit)
 	}
-	return "…" + text.Short(value[skip:], previewBytes)
+	return "…" + text.Short(value[skip:], limit)
 }
 
 // leaves is the scalars and empty containers of a document, as they are written, so that 1.10 and
@@ -140,7 +149,7 @@ func differByField(before, after []byte) (d difference) {
 		case len(d.Fields) == shownFields:
 			d.More++
 		default:
-			skip := commonStart(was, is)
+			skip := commonStart(was, is, previewBytes)
 			d.Fields = append(d.Fields, field{text.Short([]byte(path), previewBytes), showLeaf(was, skip), showLeaf(is, skip)})
 		}
 	}

@@ -29,7 +29,7 @@ func TestDiffer(t *testing.T) {
 		{"two documents", `{"a":1}{}`, `{"a":2}`, []field{{"", `{"a":1}{}`, `{"a":2}`}}},
 		{"too deep", deep + "1", deep + "2", []field{{"", deep + "1", deep + "2"}}},
 		{"binary and empty", "\xff\x00", "", []field{{"", `"\xff\x00"`, `""`}}},
-		{"a long common start", long + "1", long + "2", []field{{"", "…" + long[:contextBytes] + "1", "…" + long[:contextBytes] + "2"}}},
+		{"a long common start", long + "1", long + "2", []field{{"", "…" + long[:previewBytes/4] + "1", "…" + long[:previewBytes/4] + "2"}}},
 		{"the same", "x", "x", nil},
 	} {
 		if got := differ(holding(test.before), holding(test.after)).Fields; !reflect.DeepEqual(got, test.want) {

@@ -52,6 +52,9 @@ type visit struct {
 	zone *time.Location
 	// now is the cluster's time, or this machine's until the cluster has said.
 	now client.Timestamp
+	// turns has an item for each visit that is reading data, and turn is set if this is one.
+	turns chan struct{}
+	turn  bool
 	// unscoped is set if the page covers every key because it names none.
 	unscoped bool
 	// ready holds the sections that have not been sent.
@@ -67,24 +70,23 @@ func (c *console) handler(p page) http.Handler {
 		// Not a deadline, which would replace the client's timeout for each request.
 		defer time.AfterFunc(pageTimeout, cancel).Stop()
 		defer cancel()
-		v := &visit{Page: p, ctx: ctx, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
+		v := &visit{Page: p, ctx: ctx, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		v.db, v.User = c.connect(r)
-		v.finish(c.serve(v))
+		v.finish(v.serve())
 	})
 }
 
-func (c *console) serve(v *visit) (err error) {
+func (v *visit) serve() error {
 	_ = http.NewResponseController(v.w).SetReadDeadline(time.Now().Add(pageTimeout))
 	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxForm)
 	if err := v.r.ParseForm(); err != nil {
 		return mistakef("the address or the form is damaged: %v", err)
 	}
-	select {
-	case c.turns <- struct{}{}:
-		defer func() { <-c.turns }()
-	case <-time.After(turnTimeout):
-		return &client.Error{Kind: client.ErrOverloaded, Message: "this node is working on too many pages; try again, or use another node"}
-	}
+	defer func() {
+		if v.turn {
+			<-v.turns
+		}
+	}()
 	now, err := v.db.Clock(v.ctx)
 	if err != nil {
 		return err
@@ -108,12 +110,29 @@ func (v *visit) section(name, doing string, load func() (any, error)) error {
 				<-sent
 			}
 		}()
+		if err := v.takeTurn(); err != nil {
+			return nil, err
+		}
 		return load()
 	}()
 	if err != nil {
 		return err
 	}
 	return v.add(name, data)
+}
+
+// takeTurn is only for sections, so that starting, following and cancelling a rewind never wait behind others' counts.
+func (v *visit) takeTurn() error {
+	if v.turn {
+		return nil
+	}
+	select {
+	case v.turns <- struct{}{}:
+		v.turn = true
+		return nil
+	case <-time.After(turnTimeout):
+		return &client.Error{Kind: client.ErrOverloaded, Message: "this node is working on too many pages; try again, or use another node"}
+	}
 }
 
 func (v *visit) add(name string, data any) error {

@@ -30,22 +30,46 @@ type Chart struct {
 // Fetch counts the chart's writes. now is the cluster's time.
 func (c Chart) Fetch(ctx context.Context, db *client.Client, now client.Timestamp) (client.Activity, error) {
 	end := cmp.Or(c.To, now)
-	fetch := func(from client.Timestamp) (client.Activity, error) {
-		width := cmp.Or(c.Width, RoundWidth(end.Time().Sub(from.Time()), c.Columns))
-		return db.Activity(ctx, c.Spans, client.ActivityOptions{From: from, To: c.To, Width: width})
-	}
-	activity, err := fetch(cmp.Or(c.From, end.Add(-recent)))
+	activity, err := c.fetch(ctx, db, cmp.Or(c.From, end.Add(-recent)), end)
 	if e, ok := errors.AsType[*client.Error](err); ok && (c.Clip || c.From == 0) && e.Earliest > 0 && e.Earliest < end {
-		activity, err = fetch(e.Earliest + min((end-e.Earliest)/10, 2e6)) // the window's edge moves meanwhile
+		return c.fetch(ctx, db, e.Earliest+min((end-e.Earliest)/10, 2e6), end) // the window's edge moves meanwhile
 	}
-	if err != nil || c.From != 0 || len(activity.Tags) == 0 {
+	return activity, err
+}
+
+func (c Chart) fetch(ctx context.Context, db *client.Client, from, end client.Timestamp) (_ client.Activity, err error) {
+	start := from
+	if c.From == 0 {
+		if start, err = c.skipBlank(ctx, db, from, end); err != nil {
+			return client.Activity{}, err
+		}
+	}
+	width := cmp.Or(c.Width, RoundWidth(end.Time().Sub(start.Time()), c.Columns))
+	activity, err := db.Activity(ctx, c.Spans, client.ActivityOptions{From: start, To: c.To, Width: width})
+	if err != nil || start == from || len(activity.Tags) == 0 {
 		return activity, err
 	}
-	first := slices.MinFunc(activity.Tags, byOnset).FirstWrite
-	if first-activity.From > 3*(activity.To-first) { // most of the chart would be blank
-		return fetch(first - 1)
+	blank := int((slices.MinFunc(activity.Tags, byOnset).FirstWrite - activity.From - 1) / client.Timestamp(activity.Width.Microseconds()))
+	activity.From, activity.Buckets = activity.From.Add(time.Duration(blank)*activity.Width), activity.Buckets-blank
+	for i := range activity.Tags {
+		activity.Tags[i].Writes = activity.Tags[i].Writes[blank:]
 	}
 	return activity, nil
+}
+
+// skipBlank returns a time shortly before the first write if most of the chart would be blank, and
+// otherwise from. Looking for one write is cheap, as is finding none, since blocks know their times.
+func (c Chart) skipBlank(ctx context.Context, db *client.Client, from, end client.Timestamp) (client.Timestamp, error) {
+	start := from
+	for upTo := end; ; upTo = start {
+		found, err := db.SomeWrite(ctx, c.Spans, from, upTo)
+		if err != nil || found == 0 {
+			return start, err
+		}
+		if start = found - 1 - (end-found)/4; start-from < 3*(end-start) {
+			return from, nil
+		}
+	}
 }
 
 func byOnset(x, y client.TagActivity) int { return cmp.Compare(x.FirstWrite, y.FirstWrite) }
