@@ -191,6 +191,26 @@ test("picks a moment by keyboard, and shares it with someone in another zone", a
   assert.deepEqual(shown, Object.entries(invoices("--as-of", at)).flat());
 });
 
+test("adds a prefix, zooms in, switches to UTC and explains a bad time", async (t) => {
+  const page = await openConsole(t, browser, `${cluster.url}?prefix=invoice/&last=15m`);
+  await press(page, "Add a prefix");
+  await page.keyboard.type("account/");
+  await press(page, "Show");
+  await see(page, "Writes to prefix invoice/, prefix account/");
+  await page.locator(".labels").getByText("deploy-4711").click();
+  const columns = await page.getByText(/a column is/).innerText();
+  await press(page, "Zoom in");
+  await page.waitForURL(/around=/);
+  assert.notEqual(await page.getByText(/a column is/).innerText(), columns);
+  await press(page, "Times in Europe/Berlin");
+  await see(page, /UTC to .* UTC/);
+  assert.match(await page.getByLabel("Moment", { exact: true }).inputValue(), / UTC$/);
+  await page.getByLabel("From").fill("teatime");
+  await press(page, "Show");
+  await see(page, '"teatime" is not a time');
+  await screenshot(page, "mistake");
+});
+
 test("shows keys, values and tags as text", async (t) => {
   const markup = `</code><img src=x onerror="throw 1">`;
   const odd = String.raw`"odd/\x00\xff\u202e\r\n"`;
@@ -265,7 +285,14 @@ test("logs a user in over TLS, and rewinds in their name", async (t) => {
 test("shows what holds a rewind up, cancels it, and follows the next to its end", { timeout: 120_000 }, async (t) => {
   const plan = `${cluster.url}rewind?prefix=invoice/&tag=rewind:3&at=${cluster.json("rewinds", "1")[0].to}`;
   const [first, second, health] = [await openConsole(t, browser, plan), await openConsole(t, browser, plan), await openConsole(t, browser, `${cluster.url}health`)];
-  await see(health, "Healthy.");
+  /** @param {RegExp} text */
+  const refreshUntil = async (text) => {
+    while (!text.test(await health.locator("main").innerText())) {
+      await sleep(500, undefined, { signal: t.signal });
+      await health.reload();
+    }
+  };
+  await refreshUntil(/Healthy\./);
   await screenshot(health, "healthy");
 
   // Two nodes are a majority of a range's three replicas, and not of the five that keep rewinds' records.
@@ -275,10 +302,7 @@ test("shows what holds a rewind up, cancels it, and follows the next to its end"
   const resume = () => paused.forEach((address) => cluster.signal(address, "SIGCONT"));
   t.after(resume);
   paused.forEach((address) => cluster.signal(address, "SIGSTOP"));
-  while (!/range unavailable.*node down/is.test(await health.locator("main").innerText())) {
-    await sleep(500, undefined, { signal: t.signal });
-    await health.reload();
-  }
+  await refreshUntil(/range unavailable.*node down/is);
   await screenshot(health, "health");
 
   await confirm(first, "to be cancelled", "invoice/");
