@@ -64,9 +64,8 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 	}}
 	n.lanes[1] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 2<<32)), longestGap: 8 * time.Second, kinds: []fault{
 		{"cut off from nodes", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
-		// Some clients go on asking a leader that others have seen replaced.
-		{"cut off with some clients", 1, cut(func(f Flow, in side) bool { return (f.Dialler != Clients || f.Unlucky) && in(f.From) != in(f.To) })},
-		{"partition with some clients", 2, cut(func(f Flow, in side) bool { return (f.Dialler != Clients || f.Unlucky) && in(f.From) != in(f.To) })},
+		{"cut off with some clients", 1, (*lane).strand},
+		{"partition with some clients", 2, (*lane).strand},
 		{"cut off from all", 1, cut(func(f Flow, in side) bool { return in(f.From) != in(f.To) })},
 		{"partition", 2, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
 		{"cut one link", 2, cut(func(f Flow, in side) bool { return in(f.From) && in(f.To) })},
@@ -217,6 +216,16 @@ func cut(held func(Flow, side) bool) func(*lane, []int) error {
 		}
 		return nil
 	}
+}
+
+// strand cuts nodes off with about half of the clients that are connected to them. Those go on
+// asking leaders that the others have seen replaced.
+func (l *lane) strand(nodes []int) error {
+	began := time.Now()
+	return cut(func(f Flow, in side) bool {
+		spared := f.Dialler == Clients && f.Opened.Before(began) && f.Opened.UnixMicro()%2 == 0
+		return !spared && in(f.From) != in(f.To)
+	})(l, nodes)
 }
 
 func (l *lane) slow(nodes []int) error {

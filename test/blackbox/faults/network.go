@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -14,8 +13,8 @@ const Clients = -1
 // Flow is the bytes that go one way on the connections that one party has dialled to another.
 type Flow struct {
 	Dialler, From, To int
-	// Unlucky is set for half of the connections, at random.
-	Unlucky bool
+	// Opened is when the connection was made.
+	Opened time.Time
 }
 
 // network carries every connection to a node, through a proxy at the node's advertised address.
@@ -112,9 +111,9 @@ func (n *network) relay(caller net.Conn, dialler, node int, back string) {
 	n.mu.Lock()
 	n.conns[caller] = true
 	n.mu.Unlock()
-	unlucky := rand.IntN(2) == 0
-	go n.pump(Flow{dialler, dialler, node, unlucky}, caller, callee)
-	n.pump(Flow{dialler, node, dialler, unlucky}, callee, caller)
+	opened := time.Now()
+	go n.pump(Flow{dialler, dialler, node, opened}, caller, callee)
+	n.pump(Flow{dialler, node, dialler, opened}, callee, caller)
 	n.mu.Lock()
 	delete(n.conns, caller)
 	n.mu.Unlock()

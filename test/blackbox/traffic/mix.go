@@ -60,7 +60,7 @@ func (w *worker) past(op *record.Op) record.Timestamp {
 
 // work makes one of a team worker's calls.
 func (w *worker) work() {
-	group := w.groupOf(w.number / teamSize)
+	group := w.groupOf(w.team)
 	switch n := w.rand.IntN(100); {
 	case n < 30:
 		w.call(w.someRead(group), w.door.read)
@@ -77,6 +77,12 @@ func (w *worker) work() {
 	default:
 		w.lookAround(group)
 	}
+}
+
+// watch reads one key. It makes no write that would hang at a leader that has been cut off, and
+// soon gives up on any other, so it is still asking when that leader's lease ends.
+func (w *worker) watch() {
+	_ = w.callWithin(100*time.Millisecond, w.newOp(record.Get, w.someKeys(w.groupOf(w.team), 1)...), w.door.read) // the record has the error
 }
 
 func (w *worker) someRead(group record.Span) *record.Op {

@@ -24,6 +24,8 @@ const (
 	stay     = 700 * time.Millisecond
 	// rewinders is how many rewinds are started at a time.
 	rewinders = 3
+	// Each team has a watcher, who only reads, and shares a client only with other watchers.
+	clients = teamSize + 4
 )
 
 // Config describes the traffic.
@@ -77,7 +79,7 @@ type moment struct {
 // Open connects. Each client has its own connections and its own idea of the time.
 func Open(ctx context.Context, config Config) (*Traffic, error) {
 	t := &Traffic{Config: config}
-	for range teamSize {
+	for range clients {
 		c, err := client.Open(config.Client)
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
@@ -92,16 +94,33 @@ func Open(ctx context.Context, config Config) (*Traffic, error) {
 		}
 		t.doors = append(t.doors, d)
 	}
-	for i := range teams*teamSize + rewinders + 1 {
-		t.workers = append(t.workers, &worker{Traffic: t, number: i, rand: rand.New(rand.NewPCG(config.Seed, uint64(i)+1)),
-			native: t.clients[i%teamSize], door: t.doors[i%teamSize]})
-	}
+	t.hire()
 	if err := t.prepare(ctx); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	ctx, t.stopPulse = context.WithCancel(ctx)
 	go t.takePulse(ctx)
 	return t, nil
+}
+
+// hire makes the workers. Watchers make a third of the calls.
+func (t *Traffic) hire() {
+	add := func(client, team int, act func(*worker), gap time.Duration) {
+		number := len(t.workers)
+		t.workers = append(t.workers, &worker{Traffic: t, number: number, team: team, act: act, gap: gap,
+			rand: rand.New(rand.NewPCG(t.Seed, uint64(number)+1)), native: t.clients[client], door: t.doors[client]})
+	}
+	gap := time.Second * teams * (teamSize + 3) / time.Duration(t.Rate)
+	for team := range teams {
+		for client := range teamSize {
+			add(client, team, (*worker).work, gap)
+		}
+		add(teamSize+team%(clients-teamSize), team, (*worker).watch, gap/3)
+	}
+	for client := range rewinders {
+		add(client, 0, (*worker).rewindSome, time.Second)
+	}
+	add(0, 0, (*worker).split, 3*time.Second)
 }
 
 // takePulse notes when the meta range answers, between rounds too: only then can the window's edge move.
@@ -144,17 +163,11 @@ func (t *Traffic) Close() (err error) {
 // Start starts a round's traffic.
 func (t *Traffic) Start(ctx context.Context) {
 	ctx, t.stop = context.WithCancel(ctx)
-	for i, w := range t.workers {
-		act, gap := w.work, time.Second*teams*teamSize/time.Duration(t.Rate)
-		if i == len(t.workers)-1 {
-			act, gap = w.split, 3*time.Second
-		} else if i >= teams*teamSize {
-			act, gap = w.rewindSome, time.Second
-		}
+	for _, w := range t.workers {
 		t.running.Go(func() {
 			for ctx.Err() == nil {
-				pause := time.After(time.Duration(w.rand.Int64N(int64(2 * gap))))
-				act()
+				pause := time.After(w.upTo(2 * w.gap))
+				w.act(w)
 				select {
 				case <-pause:
 				case <-ctx.Done():
@@ -194,7 +207,10 @@ func (t *Traffic) latest() record.Timestamp {
 // worker is one caller, with one call in flight.
 type worker struct {
 	*Traffic
-	number int
+	number, team int
+	// act is what it does, about once in each gap.
+	act    func(*worker)
+	gap    time.Duration
 	rand   *rand.Rand
 	native native
 	door   door
