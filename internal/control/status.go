@@ -193,9 +193,9 @@ func (d *diagnosis) userRange(r *pb.Route, settled bool) {
 		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
 	case settled && !d.live[r.Leader]:
 		unavailable("%s", cmp.Or(d.reasons[rg.Id], fmt.Sprintf("range %d (%s) has no leader", rg.Id, keys.Format(rg.Span))))
-	case up < d.wanted:
+	case up < d.wanted || len(down) > 0:
 		d.status.UnderReplicated++
-		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, d.wanted)
+		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, max(d.wanted, up+len(down)))
 	}
 }
 
