@@ -83,6 +83,9 @@ func (s *Store) turn(m *mail) {
 	}
 	s.releaseSynced()
 	for _, q := range m.requests {
+		if q.GetPage() == nil {
+			s.foreground++
+		}
 		s.dispatch(q)
 	}
 	s.runTimers()
@@ -96,6 +99,7 @@ func (s *Store) turn(m *mail) {
 		s.checkRoom()
 		s.heartbeat()
 		s.adjustBeat()
+		s.adjustScanners()
 	}
 
 	s.seal()

@@ -78,8 +78,10 @@ type Store struct {
 	cancel context.CancelFunc
 	tasks  *sched.Group
 
-	inbox        inbox
-	gets, scans  *lane
+	inbox       inbox
+	gets, scans *lane
+	// foreground counts the requests other than pages since the last heartbeat.
+	foreground   int
 	coordinator  *txn.Coordinator
 	coordinating atomic.Int64
 	// glance is renewed with every heartbeat, for callers that cannot wait for the loop.
@@ -120,7 +122,7 @@ func sizesFor(cfg Config) sizes {
 	return sizes{
 		page: query.Limits{Bytes: 1 << 20, Work: 60_000}, engine: memory * 35 / 100, cache: memory * 12 / 100,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
-		logCache: max(memory/32, 40<<20), getters: 8, scanners: min(max(1, runtime.GOMAXPROCS(0)/2), 4),
+		logCache: max(memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8),
 	}
 }
 
