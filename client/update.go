@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -35,6 +36,9 @@ func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Ver
 	return at, err
 }
 
+// staleAfter is the wait for a claim, beyond a few round trips, after which the other keys are read again.
+const staleAfter = 100 * time.Millisecond
+
 // update is one call of Update.
 //
 // It claims only the keys that others are after. A claim is short, and while it is held everyone
@@ -45,7 +49,8 @@ type update struct {
 	f    func([]Version) ([]Write, error)
 
 	// hot marks the keys to claim. It only grows, which bounds the races that can be lost.
-	hot []bool
+	hot     []bool
+	busiest int
 	// seen is what the last attempt read.
 	seen []*pb.Version
 	// claim keeps its age across attempts, and so its place in every queue.
@@ -76,38 +81,75 @@ func (u *update) attempt(ctx context.Context) (Timestamp, error) {
 }
 
 func (u *update) read(ctx context.Context) error {
+	began := u.c.rt.Mono()
 	read, err := u.c.get(ctx, u.keys, Current, route.ReadOptions{Separately: true})
 	if err != nil {
 		return err
 	}
-	// An attempt that failed with nothing changed has yielded to a claim, on a key that it cannot tell.
-	same := func(a, b *pb.Version) bool { return a.GetAt() == b.GetAt() }
-	yielded := u.seen != nil && slices.EqualFunc(u.seen, read.Versions, same)
-	var hot [][]byte
-	for i, key := range u.keys {
-		u.hot[i] = u.hot[i] || yielded
-		if u.seen != nil && !same(u.seen[i], read.Versions[i]) {
-			u.hot[i] = true
-			u.c.contended.add(key, read.At)
-		}
-		if u.hot[i] = u.hot[i] || u.c.contended.has(key, read.At); u.hot[i] {
-			hot = append(hot, key)
-		}
-	}
+	u.chooseClaims(read)
 	u.seen = slices.Clone(read.Versions)
-	if len(hot) == 0 {
+	if !slices.Contains(u.hot, true) {
 		return nil
 	}
 	if u.claim == nil {
 		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: read.At}
 	}
-	if read, err = u.c.get(ctx, hot, Current, route.ReadOptions{Claim: u.claim}); err != nil {
+	queued := u.c.rt.Mono()
+	if err := u.reread(ctx, true, route.ReadOptions{Claim: u.claim}); err != nil {
 		return err
 	}
-	claimed := read.Versions
+	if u.c.rt.Mono()-queued < staleAfter+4*(queued-began) {
+		return nil
+	}
+	// After a long wait the other keys have probably changed, and one more read costs less than a wasted turn.
+	return u.reread(ctx, false, route.ReadOptions{Separately: true})
+}
+
+// chooseClaims marks the keys to claim. The first claim is for one key only, the busiest: a second
+// would be held, and keep others waiting, all the while that the update queues for the first.
+// An update that loses even so is by then near the front of every queue.
+func (u *update) chooseClaims(read *pb.GetResult) {
+	same := func(a, b *pb.Version) bool { return a.GetAt() == b.GetAt() }
+	// An attempt that failed with nothing changed has yielded to a claim, on a key that it cannot tell.
+	yielded := u.seen != nil && slices.EqualFunc(u.seen, read.Versions, same)
+	busiest := -1
+	for i, key := range u.keys {
+		changed := u.seen != nil && !same(u.seen[i], read.Versions[i])
+		if changed {
+			u.c.contended.add(key, read.At)
+		}
+		if !changed && !yielded && !u.c.contended.has(key, read.At) {
+			continue
+		}
+		u.hot[i] = u.hot[i] || u.claim != nil && (changed || yielded)
+		if busiest < 0 || read.Versions[i].GetAt() > read.Versions[busiest].GetAt() {
+			busiest = i
+		}
+	}
+	if u.claim == nil && busiest >= 0 {
+		u.hot[busiest], u.busiest = true, busiest
+	}
+}
+
+// reread renews what has been seen of the keys that are hot, or of those that are not.
+func (u *update) reread(ctx context.Context, hot bool, opts route.ReadOptions) error {
+	var keys [][]byte
+	for i, key := range u.keys {
+		if u.hot[i] == hot {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	read, err := u.c.get(ctx, keys, Current, opts)
+	if err != nil {
+		return err
+	}
+	versions := read.Versions
 	for i := range u.keys {
-		if u.hot[i] {
-			u.seen[i], claimed = claimed[0], claimed[1:]
+		if u.hot[i] == hot {
+			u.seen[i], versions = versions[0], versions[1:]
 		}
 	}
 	return nil
@@ -124,8 +166,8 @@ func (u *update) txn(writes []Write) (*pb.Txn, error) {
 	wire.Claim, wire.Yields = u.claim.GetOwner(), true
 	// The range of the first write commits in one log entry, and every other range takes two.
 	// So the key that others are waiting for goes first.
-	if hot := slices.Index(u.hot, true); hot >= 0 {
-		if i := slices.IndexFunc(wire.Then, func(w *pb.Write) bool { return bytes.Equal(w.Key, u.keys[hot]) }); i > 0 {
+	if u.claim != nil {
+		if i := slices.IndexFunc(wire.Then, func(w *pb.Write) bool { return bytes.Equal(w.Key, u.keys[u.busiest]) }); i > 0 {
 			wire.Then[0], wire.Then[i] = wire.Then[i], wire.Then[0]
 		}
 	}

@@ -33,3 +33,18 @@ Since those runs, an update's transaction also *yields*: it fails at once on ano
 that fails with nothing changed cannot tell which key was claimed, and then claims them all.
 
 `BenchmarkHotKey` in `client` makes the same comparison on real processes.
+
+## Claim one key, not every contended one
+
+On 27 machines with 5 to 12 ms between them, a turn took about 80 ms, and 35,439 of 5 million requests timed out, all
+transfers. Three things made a queue worse than its length: a claim on a warm account was held while its owner queued for the
+hottest, which turned warm accounts hot; after a long wait the other account had changed, so the turn was wasted; and the
+oldest claimant, served first, was the one about to give up. Now the first claim is for the busiest key alone, the others are
+read again after a long wait, and a turn is not given to a request with less time left than a claim lasts.
+
+On those machines this changed little: a third of the transfers still timed out (14,466 in 20 s, against 16,946). The
+hottest accounts are offered about 120 transfers a second, and one turn is a round trip to the client and two rounds of Raft,
+so no ordering can serve them. What would: handing the turn on when the transaction reaches its anchor, with the value that it
+will write, so that a turn is one round trip. That shows uncommitted values to the next caller's function and needs
+conditions to be checked against writes in flight. It is not built. Merging a client's queued updates into one transaction
+would scale further, but the key's history would lose the values in between.

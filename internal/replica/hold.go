@@ -12,7 +12,9 @@ const (
 	// holdLife bounds how long a dead reader can keep writers waiting.
 	holdLife = 500 * time.Millisecond
 	// claimLife does the same for a client that has claimed the next turn at a key.
-	claimLife = 100 * time.Millisecond
+	claimLife = 250 * time.Millisecond
+	// maxClaimants is the length of queue at which a range refuses claimants who would join its end.
+	maxClaimants = 256
 )
 
 // hold keeps writers off some keys. It lives only in the leader's memory: a reader learns from

@@ -121,15 +121,20 @@ func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
 	q.arrived, q.age = r.now(), ageOf(q.Request, r.env.Clock.Now())
 	r.load.count(q)
+	claims := q.GetGet().GetClaim() != nil
+	if claims {
+		// A turn given to a client that is about to give up is lost, and the oldest go first.
+		q.Deadline -= claimLife
+	}
 	if r.serve(q) {
 		return
 	}
-	if len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() {
+	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
+	if len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() || claims && q.behindClaim && at >= maxClaimants {
 		r.env.Refused++
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
-	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
 	r.waiters = slices.Insert(r.waiters, at, q)
 	r.env.Host.Wake(r)
 }
@@ -160,7 +165,7 @@ func (r *Replica) retryWaiters() {
 	r.waiters = waiting[:0]
 	for _, q := range waiting {
 		switch {
-		case (q.behind == nil || !q.behind.queued) && r.serve(q):
+		case (q.behind == nil || !q.behind.queued) && (r.now() < q.Deadline || !q.behindClaim) && r.serve(q):
 		case r.now() >= q.Deadline:
 			q.queued, q.behind = false, nil
 			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
