@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/ebbkv/ebb/internal/closed"
 	"github.com/ebbkv/ebb/internal/consensus"
 	"github.com/ebbkv/ebb/internal/lease"
@@ -8,8 +10,12 @@ import (
 	"github.com/ebbkv/ebb/internal/replica"
 )
 
-// packetBytes is the size past which a neighbour's messages go in a further packet.
-const packetBytes = 1 << 20
+const (
+	// packetBytes is the size past which a neighbour's messages go in a further packet.
+	packetBytes = 1 << 20
+	// replayTime is how long after its start a node keeps its backlog to itself.
+	replayTime = 15 * time.Second
+)
 
 type neighbours struct {
 	byNode map[uint32]*neighbour
@@ -170,7 +176,8 @@ func (s *Store) greet(n *neighbour) bool {
 		return false
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	h.DiskFull, h.Overloaded = s.env.DiskFull, s.env.Overloaded
+	// A node that is replaying its log is behind by its own past, and its leaders need not wait for it.
+	h.DiskFull, h.Overloaded = s.env.DiskFull, s.env.Overloaded && s.env.Leases.Uptime() > replayTime
 	s.packetFor(n).Heartbeat = h
 	return true
 }
