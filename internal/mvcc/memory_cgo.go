@@ -4,4 +4,4 @@ package mvcc
 
 // usableMemory is the percentage of its budget that Pebble is given. In a build with cgo it takes
 // memory from the C allocator, whose free lists use up the rest.
-const usableMemory = 65
+const usableMemory = 60

@@ -117,6 +117,9 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		if index := lo + uint64(i); index >= firstRecent {
 			entries[i] = g.recent[index-firstRecent]
 		} else if entries[i], err = g.load(index); err != nil {
+			if fatal := g.log.opts.Fatal; fatal != nil {
+				fatal(err)
+			}
 			return nil, err
 		}
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the entries that are kept in memory while they wait for Release.
 	CacheBytes int64
+	// Fatal, if set, is told when an entry cannot be read back. Raft would only panic.
+	Fatal func(error)
 }
 
 // Log holds the entries and hard states of many Raft groups.

@@ -24,7 +24,7 @@ func requestMemory(total int64) int64 { return total / 8 }
 // limitHeap makes the collector run seldom while there is room. GOGC and GOMEMLIMIT override it.
 func limitHeap(total int64) {
 	// The rest is for the program itself, and for the heap's bursts past its limit.
-	heap := total*85/100 - 32<<20
+	heap := total*85/100 - 48<<20
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 		// Pebble then keeps its cache and memtables, whose share the store sets, outside Go's heap.
 		heap -= total * 35 / 100

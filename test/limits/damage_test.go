@@ -158,6 +158,34 @@ func TestDamagedTableStopsTheNode(t *testing.T) {
 	l.must(l.compare(0))
 }
 
+// A leader reads its log back only for a follower that has fallen behind.
+func TestLogDamagedWhileRunning(t *testing.T) {
+	l := newRig(t, devcluster.Options{}).newLedger()
+	leader := int(l.ranges()[0].Leader) - 1
+	behind := (leader + 1) % 3
+	l.Terminate(behind)
+	l.load(4000, kib, numbered("a"))
+	paths, err := filepath.Glob(filepath.Join(l.DataDir(leader), "store/raft/*.log"))
+	l.must(err)
+	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
+	l.must(err)
+	_, err = file.WriteAt(make([]byte, 4*kib), 2*mib)
+	l.must(errors.Join(err, file.Close()))
+	l.must(l.Restart(behind))
+	select {
+	case crash := <-l.Crashes():
+		if !strings.Contains(crash.Error(), "exit status 1") || !strings.Contains(crash.Error(), advice) {
+			t.Error(crash)
+		}
+	case <-time.After(20 * time.Second):
+		t.Fatal("the leader has not noticed")
+	}
+	l.must(os.RemoveAll(l.DataDir(leader)))
+	l.must(l.Restart(leader))
+	l.eventually(time.Minute, l.healthy)
+	l.must(l.compare(0))
+}
+
 // Some damage looks like a crash or an old disk. The node must then catch up without contradicting itself,
 // even though the newest writes were only on it and one other.
 func TestHiddenDamageHeals(t *testing.T) {

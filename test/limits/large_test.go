@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/devcluster/devtest"
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
@@ -54,7 +57,7 @@ func (r *rig) rebuild() time.Duration {
 }
 
 func TestLargestRequests(t *testing.T) {
-	for _, memory := range []int{2048 * mib, 256 * mib} {
+	for _, memory := range []int{2048 * mib, 1024 * mib, 512 * mib, 256 * mib} {
 		t.Run(fmt.Sprint(memory/mib, "MiB"), func(t *testing.T) {
 			l := newRig(t, devcluster.Options{
 				NodeArgs: withMemory(memory), SplitKeys: [][]byte{[]byte("b"), []byte("t")},
@@ -111,4 +114,15 @@ func TestSnapshotOfAFullRange(t *testing.T) {
 	}
 	l.audit()
 	l.checkMemory(memory)
+}
+
+// The drill checks every answer, and has more data than the nodes have memory.
+func TestDrillInTheLeastMemory(t *testing.T) {
+	const memory = 256 * mib
+	r := newRig(t, devcluster.Options{NodeArgs: withMemory(memory)})
+	out, err := exec.CommandContext(t.Context(), devtest.Binary(t), "drill", "--endpoints", strings.Join(r.Endpoints(), ","),
+		"--invoices", "1000000", "--corrupt", "300000").CombinedOutput()
+	t.Logf("%s", out)
+	r.must(err)
+	r.checkMemory(memory)
 }

@@ -99,3 +99,34 @@ func TestSplitByLoad(t *testing.T) {
 		})
 	}
 }
+
+// Fresh keys are written among deleted ones just as those are collected, and as their range splits.
+func TestSplitDuringCollection(t *testing.T) {
+	const count = 10_000
+	l := newRig(t, devcluster.Options{Settings: &pb.Settings{Retention: (2 * time.Second).Microseconds()}}).newLedger()
+	for round := range 3 {
+		key := numbered(fmt.Sprint("a", round, "/"))
+		var puts, deletes client.Txn
+		for i := range count {
+			puts.Then, deletes.Then = append(puts.Then, client.Put([]byte(key(i)), nil)), append(deletes.Then, client.Delete([]byte(key(i))))
+		}
+		for _, txn := range []client.Txn{puts, deletes} {
+			_, err := l.Txn(t.Context(), txn)
+			l.must(err)
+		}
+		collected := l.node(0).CollectedBytes
+		stop := l.repeat(1, func(_, n int) error {
+			time.Sleep(5 * time.Millisecond)
+			fresh := key(n * 7919 % count)
+			if n%20 == 0 {
+				if err := l.Split(t.Context(), []byte(fresh)); err != nil {
+					return err
+				}
+			}
+			return l.write(100, fresh)
+		})
+		l.eventually(time.Minute, func() error { return atLeast(int(l.node(0).CollectedBytes-collected), count*40, "bytes collected") })
+		stop()
+		l.audit()
+	}
+}
