@@ -6,8 +6,8 @@ The figures are from `test/limits`: three nodes of two cores, on a 32-core machi
 
 **Problem.** Halving a range that ascending keys have filled leaves every range half empty for good.
 
-**First version.** The leader sampled one request in 16 and counted how many first keys were above the last. It never
-worked on real processes. A load in batches fills a range before 33 samples are taken, and concurrent writers arrive out of order.
+**First version.** The leader sampled one request in 16 and counted how many first keys were above the last. It failed
+all three ascending loads below. Batches fill such a range before the 33 samples that it needed, and concurrent writers presumably arrived too far out of order.
 
 **What is built.** Choosing a split key reads the whole range anyway, and the versions carry timestamps. If the newest sixteenth
 of the keys lie mostly on one side, the other side is cut off at 15/16 of the limit. That needs no state, so it survives a change of leader.
