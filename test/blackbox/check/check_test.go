@@ -216,6 +216,14 @@ func TestTheWindowCatchesUpAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestAStaleReadIsNamed(t *testing.T) {
+	s := newStory()
+	s.named["lone get"].Rows[0] = s.named["undone"].Rows[1]
+	if v := New().Check(s.Round).Violations; len(v) != 1 || v[0].Op != s.named["lone get"] {
+		t.Fatalf("%+v", v)
+	}
+}
+
 func TestThePictureShowsTheViolationAndTheFaults(t *testing.T) {
 	s := newStory()
 	s.named["count"].Count--

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -144,10 +146,29 @@ func (t *trial) checkSerial() {
 	for _, number := range slices.Sorted(maps.Keys(t.groups)) {
 		g := t.groups[number]
 		if result := porcupine.CheckOperationsTimeout(g.model(), g.history, searchLimit); result != porcupine.Ok {
-			t.violate(NotSerializable, nil, record.GroupSpan(number).From, "Porcupine's result for group %d is %s", number, result)
+			stuck := g.firstLeftOut()
+			t.violate(NotSerializable, stuck.op, record.GroupSpan(number).From, "Porcupine's result for group %d is %s, and its longest order stops at %v", number, result, stuck)
 			return
 		}
 	}
+}
+
+// firstLeftOut returns the step that ended first, of those that the longest serial order lacks.
+func (g *group) firstLeftOut() *step {
+	_, info := porcupine.CheckOperationsVerbose(g.model(), g.history, searchLimit)
+	placed := map[any]bool{}
+	if orders := slices.Concat(info.PartialLinearizationsOperations()...); len(orders) > 0 {
+		for _, op := range slices.MaxFunc(orders, func(a, b []porcupine.Operation) int { return len(a) - len(b) }) {
+			placed[op.Input] = true
+		}
+	}
+	rank := func(op porcupine.Operation) int64 {
+		if placed[op.Input] {
+			return math.MaxInt64
+		}
+		return op.Return
+	}
+	return slices.MinFunc(g.history, func(a, b porcupine.Operation) int { return cmp.Compare(rank(a), rank(b)) }).Input.(*step)
 }
 
 // Picture writes a web page with the timeline of the group that a violation concerns: its
@@ -158,7 +179,7 @@ func (v *Verdict) Picture(w io.Writer, violation Violation, faults []record.Faul
 		g = &group{}
 	}
 	var lanes []int64 // each operation is drawn in the first lane that is free at its call
-	slices.SortFunc(g.history, func(a, b porcupine.Operation) int { return int(a.Call - b.Call) })
+	slices.SortFunc(g.history, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	for i, op := range g.history {
 		lane := slices.IndexFunc(lanes, func(busyUntil int64) bool { return busyUntil < op.Call })
 		if lane < 0 {

@@ -79,8 +79,7 @@ func (w *worker) work() {
 	}
 }
 
-// watch reads one key. It makes no write that would hang at a leader that has been cut off, and
-// soon gives up on any other, so it is still asking when that leader's lease ends.
+// watch reads one key, and gives up soon.
 func (w *worker) watch() {
 	_ = w.callWithin(100*time.Millisecond, w.newOp(record.Get, w.someKeys(w.groupOf(w.team), 1)...), w.door.read) // the record has the error
 }

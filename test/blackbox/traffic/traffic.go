@@ -24,8 +24,9 @@ const (
 	stay     = 700 * time.Millisecond
 	// rewinders is how many rewinds are started at a time.
 	rewinders = 3
-	// Each team has a watcher, who only reads, and shares a client only with other watchers.
-	clients = teamSize + 4
+	// Watchers only read, each through a client of its own, and so seldom that the client's idea of
+	// the time is out of date. A busy client tells a deposed leader that time has moved on.
+	watchers = 60
 )
 
 // Config describes the traffic.
@@ -79,7 +80,7 @@ type moment struct {
 // Open connects. Each client has its own connections and its own idea of the time.
 func Open(ctx context.Context, config Config) (*Traffic, error) {
 	t := &Traffic{Config: config}
-	for range clients {
+	for range teamSize + watchers {
 		c, err := client.Open(config.Client)
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
@@ -103,19 +104,21 @@ func Open(ctx context.Context, config Config) (*Traffic, error) {
 	return t, nil
 }
 
-// hire makes the workers. Watchers make a third of the calls.
+// hire makes the workers.
 func (t *Traffic) hire() {
 	add := func(client, team int, act func(*worker), gap time.Duration) {
 		number := len(t.workers)
 		t.workers = append(t.workers, &worker{Traffic: t, number: number, team: team, act: act, gap: gap,
 			rand: rand.New(rand.NewPCG(t.Seed, uint64(number)+1)), native: t.clients[client], door: t.doors[client]})
 	}
-	gap := time.Second * teams * (teamSize + 3) / time.Duration(t.Rate)
+	gap := time.Second * teams * teamSize / time.Duration(t.Rate)
 	for team := range teams {
 		for client := range teamSize {
 			add(client, team, (*worker).work, gap)
 		}
-		add(teamSize+team%(clients-teamSize), team, (*worker).watch, gap/3)
+	}
+	for i := range watchers {
+		add(teamSize+i, i%teams, (*worker).watch, time.Second)
 	}
 	for client := range rewinders {
 		add(client, 0, (*worker).rewindSome, time.Second)
