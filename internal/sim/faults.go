@@ -68,7 +68,7 @@ var faults = []fault{
 // storm runs traffic and overlapping faults, about one in each gap, and returns when all have ended.
 func (c *cluster) storm(length, gap time.Duration) {
 	w := c.world
-	end := w.Now() + length
+	end, struck := w.Now()+length, false
 	clients, harm, draw := c.traffic(end), sched.NewGroup(c.driver), mix(w, faults)
 	c.network.Weather.LossOdds, c.network.Weather.DuplicateOdds = pick(w, 0, 1000, 100), pick(w, 0, 50)
 	c.network.Weather.StragglerOdds, c.network.Weather.MaxDelay = pick(w, 0, 1000, 100), pick(w, 50*time.Millisecond, 3*time.Second)
@@ -78,6 +78,7 @@ func (c *cluster) storm(length, gap time.Duration) {
 			c.logf("sim", "fault: %s, %s", f.name, m.address)
 			if undo := f.do(c, m); undo != nil {
 				c.counts["fault "+f.name]++
+				struck = true
 				lasts := pick(w, w.Spread(time.Millisecond, time.Second), w.Between(500*time.Millisecond, 3*time.Second))
 				c.driver.Sleep(min(lasts, end+time.Second/2-w.Now()))
 				c.logf("sim", "fault ends: %s, %s", f.name, m.address)
@@ -85,7 +86,10 @@ func (c *cluster) storm(length, gap time.Duration) {
 			}
 		})
 	}
-	harm.Wait()
+	if harm.Wait(); !struck { // no fault that was drawn could apply
+		c.counts["fault crash"]++
+		c.crash(c.victim())
+	}
 	clients.Wait()
 }
 
