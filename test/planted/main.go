@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	seeds   = flag.Int("n", 5000, "how many random seeds a fault may survive")
+	seeds   = flag.Int("n", 20000, "how many random seeds a fault may survive")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
 )
 
