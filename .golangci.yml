@@ -1,6 +1,7 @@
 version: "2"
 run:
   timeout: 10m
+  build-tags: [long]
 linters:
   default: standard
   enable:
@@ -59,7 +60,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(node|control|rewind|placement|meta|store|txn|replica|consensus|closed|lease|hlc|route)/
+        path-except: internal/(node|control|rewind|placement|meta|store|txn|replica|consensus|closed|lease|hlc|route|raftlog|query|cache|turn|ballast)/
       - linters: [forbidigo]
         path: _test\.go
       # A method that only satisfies an interface needs no comment.
