@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"sort"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/keys"
@@ -88,17 +87,11 @@ func (u *User) lacks(right pb.Grant_Right, spans []*pb.Span) *pb.Span {
 		if span == nil {
 			span = keys.All()
 		}
-		if !encloses(u.spans[right], span) {
+		if !keys.Covers(u.spans[right], span) {
 			return span
 		}
 	}
 	return nil
-}
-
-// encloses reports whether a set, whose spans do not touch, holds all of span.
-func encloses(set []*pb.Span, span *pb.Span) bool {
-	i := sort.Search(len(set), func(i int) bool { return keys.Below(span.Start, set[i].End) })
-	return i < len(set) && keys.Encloses(set[i], span)
 }
 
 func (u *User) denied(right pb.Grant_Right, what string) error {

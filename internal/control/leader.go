@@ -122,7 +122,7 @@ func (l *leader) report(ctx context.Context, records *meta.Snapshot, r *pb.Repor
 	if registered == nil || registered.Token != sender.Token {
 		return nil, pb.Errorf(pb.Code_DENIED, "the registry does not know this folder as node %d", sender.GetId())
 	}
-	if meta.Gone(registered) {
+	if registered.Gone() {
 		return &pb.ReportResult{Update: records.Since(r.Edition)}, nil
 	}
 	if sender.Revision > registered.Revision || len(r.Lost) > 0 {

@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"github.com/ebbkv/ebb/internal/meta"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -49,7 +48,7 @@ func (p *picture) heardFrom(now time.Duration, id uint32) *heard {
 
 func (p *picture) live(now time.Duration, n *pb.Node) bool {
 	h := p.heardFrom(now, n.Id)
-	return h.status != nil && now-h.at < liveFor && !meta.Gone(n)
+	return h.status != nil && now-h.at < liveFor && !n.Gone()
 }
 
 // ranges returns up to limit states that tile the start of span, and whether all have settled.

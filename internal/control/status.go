@@ -117,7 +117,7 @@ func (d *diagnosis) finish() *pb.Status {
 func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, f Facts) {
 	s := &pb.NodeStatus{Node: n, Live: d.live[n.Id]}
 	d.status.Nodes = append(d.status.Nodes, s)
-	if meta.Gone(n) {
+	if n.Gone() {
 		return
 	}
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()

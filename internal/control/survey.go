@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/meta"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/turn"
@@ -69,7 +68,7 @@ func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control)
 	defer cancel()
 	answers := make([]*pb.Response, len(nodes))
 	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {
-		if meta.Gone(nodes[i]) {
+		if nodes[i].Gone() {
 			return
 		}
 		var err error

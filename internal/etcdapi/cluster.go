@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/ebbkv/ebb/internal/auth"
-	"github.com/ebbkv/ebb/internal/pb"
 )
 
 // The calls here are those that clients make on connecting, and that etcdctl's endpoint commands make.
@@ -43,7 +42,7 @@ func (c *call) memberList(*etcd.MemberListRequest) (*etcd.MemberListResponse, er
 	}
 	resp := &etcd.MemberListResponse{Header: c.header(c.router.Seen())}
 	for _, node := range cluster.GetNodes() {
-		if node.State != pb.Node_REMOVED && node.State != pb.Node_LOST {
+		if !node.Gone() {
 			urls := []string{scheme + node.Address}
 			resp.Members = append(resp.Members, &etcd.Member{ID: uint64(node.Id), Name: fmt.Sprint("node-", node.Id), PeerURLs: urls, ClientURLs: urls})
 		}

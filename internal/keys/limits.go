@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -60,16 +61,6 @@ func invalid(format string, args ...any) error { return pb.Errorf(pb.Code_INVALI
 func within(what string, n int, unit string, limit int) error {
 	if n > limit {
 		return pb.Errorf(pb.Code_LIMIT, "%s has %d %s; the limit is %d", what, n, unit, limit)
-	}
-	return nil
-}
-
-// first returns the first error that is not nil.
-func first(errs ...error) error {
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -148,7 +139,7 @@ func CheckRead(keys [][]byte, at int64) error {
 			return err
 		}
 	}
-	return first(within("the get", len(keys), "keys", MaxTxnOps), checkTime(at))
+	return cmp.Or(within("the get", len(keys), "keys", MaxTxnOps), checkTime(at))
 }
 
 func checkGet(g *pb.Get) error {
@@ -177,7 +168,7 @@ func CheckTxn(t *pb.Txn) error {
 	if ops+len(t.GetConditions()) == 0 {
 		return invalid("the transaction is empty")
 	}
-	err := first(
+	err := cmp.Or(
 		within("the transaction", ops, "operations", MaxTxnOps),
 		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
 		CheckTag(t.Tag),
@@ -194,7 +185,7 @@ func CheckTxn(t *pb.Txn) error {
 	if len(t.Reads) > 0 {
 		err = CheckSpans(t.Reads)
 	}
-	return first(err, checkBranch(t.Then), checkBranch(t.Otherwise), within("the transaction", txnBytes(t), "bytes", MaxTxnBytes))
+	return cmp.Or(err, checkBranch(t.Then), checkBranch(t.Otherwise), within("the transaction", txnBytes(t), "bytes", MaxTxnBytes))
 }
 
 func txnBytes(t *pb.Txn) (n int) {
@@ -221,11 +212,11 @@ func checkCondition(c *pb.Condition) error {
 	}
 	switch c.Target {
 	case pb.Condition_WRITTEN_AT:
-		return first(CheckKey(c.Key), checkTime(c.At))
+		return cmp.Or(CheckKey(c.Key), checkTime(c.At))
 	case pb.Condition_VALUE:
-		return first(CheckKey(c.Key), within("the value", len(c.Value), "bytes", MaxValue))
+		return cmp.Or(CheckKey(c.Key), within("the value", len(c.Value), "bytes", MaxValue))
 	case pb.Condition_UNCHANGED_SINCE:
-		return first(checkSpan(c.Key, c.End), checkTime(c.At))
+		return cmp.Or(checkSpan(c.Key, c.End), checkTime(c.At))
 	}
 	return invalid("unknown kind of condition %d", c.Target)
 }
@@ -239,7 +230,7 @@ func checkWrite(w *pb.Write) error {
 	case w.Kind == pb.Write_DELETE_SPAN:
 		return checkSpan(w.Key, w.End)
 	case w.Kind == pb.Write_PUT, w.Kind == pb.Write_DELETE:
-		return first(CheckKey(w.Key), within("the value", len(w.Value), "bytes", MaxValue))
+		return cmp.Or(CheckKey(w.Key), within("the value", len(w.Value), "bytes", MaxValue))
 	}
 	return invalid("unknown kind of write %d", w.Kind)
 }
@@ -263,14 +254,8 @@ func checkBranch(writes []*pb.Write) error {
 	return nil
 }
 
-// IsPoint reports whether a span holds exactly one key.
-func IsPoint(s *pb.Span) bool {
-	n := len(s.GetStart())
-	return len(s.GetEnd()) == n+1 && s.End[n] == 0 && bytes.HasPrefix(s.End, s.Start)
-}
-
 func checkPage(p *pb.Page) error {
-	if err := first(CheckSpans(p.GetSpans()), checkTime(p.GetAt())); err != nil {
+	if err := cmp.Or(CheckSpans(p.GetSpans()), checkTime(p.GetAt())); err != nil {
 		return err
 	}
 	switch {
@@ -284,24 +269,24 @@ func checkPage(p *pb.Page) error {
 	case p.GetDiff() != nil:
 		return checkPast(p.GetDiff().From, p.At)
 	case p.GetPlan() != nil:
-		return first(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag))
+		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag))
 	case p.GetActivity() != nil:
 		q := p.GetActivity()
 		if q.Width <= 0 {
 			return invalid("a bucket must be at least a microsecond wide")
 		}
-		return first(checkPast(q.From, p.At), within("the chart", int((p.At-q.From)/q.Width), "buckets", MaxBuckets))
+		return cmp.Or(checkPast(q.From, p.At), within("the chart", int((p.At-q.From)/q.Width), "buckets", MaxBuckets))
 	}
 	return invalid("the page has no query")
 }
 
 func checkRewind(r *pb.StartRewind) error {
-	err := first(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
+	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
 	if err != nil {
 		return err
 	}
 	if r.GetUndoes() == 0 {
-		return first(CheckSpans(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
+		return cmp.Or(CheckSpans(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
 	}
 	if len(r.Spans) > 0 || r.To != 0 || r.OnlyTag != "" {
 		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
@@ -317,5 +302,5 @@ func checkPin(p *pb.PutPin) error {
 	if p.Ttl < 0 {
 		return invalid("a pin's lifetime is negative")
 	}
-	return first(checkText("the pin's name", pin.Name, MaxPinName), CheckSpans(pin.Spans), checkTime(pin.At))
+	return cmp.Or(checkText("the pin's name", pin.Name, MaxPinName), CheckSpans(pin.Spans), checkTime(pin.At))
 }

@@ -22,6 +22,12 @@ func Next(key []byte) []byte { return append(slices.Clip(key), 0) }
 // Point returns the span that holds only key.
 func Point(key []byte) *pb.Span { return &pb.Span{Start: key, End: Next(key)} }
 
+// IsPoint reports whether a span holds exactly one key.
+func IsPoint(s *pb.Span) bool {
+	n := len(s.GetStart())
+	return len(s.GetEnd()) == n+1 && s.End[n] == 0 && bytes.HasPrefix(s.End, s.Start)
+}
+
 // Prefix returns the span of the keys that start with prefix.
 func Prefix(prefix []byte) *pb.Span {
 	for i, b := range slices.Backward(prefix) {
@@ -104,6 +110,19 @@ func from(set []*pb.Span, key []byte) []*pb.Span {
 func Has(set []*pb.Span, key []byte) bool {
 	rest := from(set, key)
 	return len(rest) > 0 && bytes.Compare(rest[0].Start, key) <= 0
+}
+
+// Covers reports whether one span of a set holds all of span.
+func Covers(set []*pb.Span, span *pb.Span) bool {
+	rest := from(set, span.Start)
+	return len(rest) > 0 && Encloses(rest[0], span)
+}
+
+// Overlapping returns the spans of a set that overlap bounds. Unlike Clip it copies nothing,
+// which matters to a pass that takes many steps through 100,000 spans.
+func Overlapping(set []*pb.Span, bounds *pb.Span) []*pb.Span {
+	set = from(set, bounds.GetStart())
+	return set[:sort.Search(len(set), func(i int) bool { return !Below(set[i].Start, bounds.GetEnd()) })]
 }
 
 // Clip returns the part of a set that is within bounds.

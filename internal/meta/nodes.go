@@ -18,11 +18,6 @@ const Replicas = 3
 // Records of nodes are never deleted, so the highest id in the registry is the highest ever given.
 func nodeKey(id uint32) string { return fmt.Sprintf("%s%010d", nodePrefix, id) }
 
-// Gone reports whether a node has left the cluster for good.
-func Gone(n *pb.Node) bool {
-	return n.GetState() == pb.Node_REMOVED || n.GetState() == pb.Node_LOST
-}
-
 // FindNode returns the node with an id in a list that is sorted by id, or nil.
 func FindNode(nodes []*pb.Node, id uint32) *pb.Node {
 	i, found := slices.BinarySearchFunc(nodes, id, func(n *pb.Node, id uint32) int { return cmp.Compare(n.Id, id) })
@@ -45,7 +40,7 @@ func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err err
 			return nil
 		}
 		for _, n := range nodes {
-			if n.Address == joiner.Address && !Gone(n) {
+			if n.Address == joiner.Address && !n.Gone() {
 				n.State = pb.Node_LOST
 				tx.putMessage(nodeKey(n.Id), n)
 			}
@@ -73,14 +68,14 @@ func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) 
 	return db.changeNode(ctx, id, func(n *pb.Node, all []*pb.Node) error {
 		staying := 0
 		for _, other := range all {
-			if other != n && !Gone(other) && other.State != pb.Node_DECOMMISSIONING {
+			if other != n && !other.Gone() && other.State != pb.Node_DECOMMISSIONING {
 				staying++
 			}
 		}
 		switch {
 		case n.State == state, n.State == pb.Node_REMOVED && state == pb.Node_DECOMMISSIONING:
 			return nil
-		case Gone(n), state == pb.Node_REMOVED && n.State != pb.Node_DECOMMISSIONING:
+		case n.Gone(), state == pb.Node_REMOVED && n.State != pb.Node_DECOMMISSIONING:
 			return pb.Errorf(pb.Code_CONFLICT, "node %d is %s, so it cannot become %s", id, StateName(n.State), StateName(state))
 		case state == pb.Node_DECOMMISSIONING && staying < Replicas:
 			return pb.Errorf(pb.Code_CONFLICT,

@@ -98,7 +98,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	for i, n := range s.Nodes {
 		s.nodeWrittenAt = append(s.nodeWrittenAt, nodes[i].At)
 		s.Edition.Nodes = max(s.Edition.Nodes, nodes[i].At)
-		if Gone(n) {
+		if n.Gone() {
 			s.Policy.Lost = append(s.Policy.Lost, n.Id)
 		}
 		if n.State == pb.Node_REMOVED || n.Replaced {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -64,7 +63,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	c := &Cursor{walk: w}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
-		c.spans = overlapping(w.Spans, c.bounds)
+		c.spans = keys.Overlapping(w.Spans, c.bounds)
 	}
 	c.init(it, &r.view)
 	for c.next() {
@@ -78,13 +77,6 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	c.fail(it.Close())
 	r.ration -= c.work
 	return c.resume, c.err
-}
-
-// overlapping returns the spans of a set that overlap bounds. Unlike keys.Clip it copies nothing,
-// which matters to a pass that takes many steps through 100,000 spans.
-func overlapping(set []*pb.Span, bounds *pb.Span) []*pb.Span {
-	set = set[sort.Search(len(set), func(i int) bool { return keys.Below(bounds.GetStart(), set[i].End) }):]
-	return set[:sort.Search(len(set), func(i int) bool { return !keys.Below(set[i].Start, bounds.GetEnd()) })]
 }
 
 // Newest returns the present key's version as of Walk.UpTo.

@@ -145,7 +145,7 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 	if n == nil {
 		return pb.Errorf(pb.Code_NOT_FOUND, "there is no node %d", id)
 	}
-	if h, _ := m.node.greet(ctx, n.Address); !meta.Gone(n) && (id == m.id || h.GetNode().GetToken() == n.Token) {
+	if h, _ := m.node.greet(ctx, n.Address); !n.Gone() && (id == m.id || h.GetNode().GetToken() == n.Token) {
 		return pb.Errorf(pb.Code_CONFLICT, "node %d is running at %s, so it is not lost; decommission it, or stop it first", id, n.Address)
 	}
 	brief, cancel := m.patiently(ctx, metaPatience)

@@ -30,7 +30,7 @@ func told(k *pb.Known, news []*pb.Node) *pb.Known {
 	next := copyOf(k)
 	next.Nodes = merged(k.Nodes, news, combine)
 	for _, n := range news {
-		if n.State == pb.Node_LOST && !meta.Gone(meta.FindNode(k.Nodes, n.Id)) {
+		if n.State == pb.Node_LOST && !meta.FindNode(k.Nodes, n.Id).Gone() {
 			next.Unrecorded = append(slices.Clip(next.Unrecorded), n.Id)
 		}
 	}
@@ -39,7 +39,7 @@ func told(k *pb.Known, news []*pb.Node) *pb.Known {
 
 // combine returns base, but for a later address or a departure that only other knows of.
 func combine(base, other *pb.Node) *pb.Node {
-	moved, left := other.Revision > base.Revision, meta.Gone(other) && !meta.Gone(base)
+	moved, left := other.Revision > base.Revision, other.Gone() && !base.Gone()
 	if moved || left {
 		base = base.CloneVT()
 	}

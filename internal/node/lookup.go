@@ -8,7 +8,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/control"
 	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/meta"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -78,7 +77,7 @@ func (m *member) fetch(ctx context.Context, l *pb.Lookup) ([]*pb.Route, error) {
 		return resp.GetLookup().GetRoutes(), err
 	}
 	if l.Source != pb.Lookup_SURVEY && !m.metaDown.Load() {
-		if relay := nodes[int(m.id)%int(math.Sqrt(float64(len(nodes))))]; large && !l.Fresh && relay.Id != m.id && !meta.Gone(relay) {
+		if relay := nodes[int(m.id)%int(math.Sqrt(float64(len(nodes))))]; large && !l.Fresh && relay.Id != m.id && !relay.Gone() {
 			if routes, _ := pass(relay, pb.Lookup_META); len(routes) > 0 {
 				return routes, nil
 			}
@@ -92,7 +91,7 @@ func (m *member) fetch(ctx context.Context, l *pb.Lookup) ([]*pb.Route, error) {
 		if !large || standIn.Id == m.id {
 			break
 		}
-		if !meta.Gone(standIn) {
+		if !standIn.Gone() {
 			if routes, err := pass(standIn, pb.Lookup_SURVEY); err == nil {
 				return routes, nil
 			}

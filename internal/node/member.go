@@ -125,7 +125,7 @@ func (m *member) run() {
 // retireIfGone stops a node that the cluster has given up, and reports whether it has.
 func (m *member) retireIfGone() bool {
 	self := m.self()
-	if !meta.Gone(self) {
+	if !self.Gone() {
 		return false
 	}
 	refusal := pb.Errorf(pb.Code_WRONG_NODE, "node %d is %s and serves nothing; to use the machine again, empty its data folder and start it with --join",
@@ -145,7 +145,7 @@ func (m *member) peer(id uint32) *pb.Node {
 	if peer == nil {
 		m.wake.Notify() // it must have joined since the last report
 	}
-	if meta.Gone(peer) {
+	if peer.Gone() {
 		return nil
 	}
 	return peer

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/hlc"
 	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/meta"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
 )
@@ -28,7 +27,7 @@ const (
 // usually that among all but one. Otherwise the ranges' leaders are asked. If some range has none,
 // the rest must still be readable: a majority of nodes then waits out the spread of the clocks.
 func (m *member) now(ctx context.Context) (int64, error) {
-	nodes := slices.DeleteFunc(slices.Clone(m.known.Load().Nodes), meta.Gone)
+	nodes := slices.DeleteFunc(slices.Clone(m.known.Load().Nodes), (*pb.Node).Gone)
 	// A node gives its status only once its clock has passed all that it reached in an earlier life.
 	heard, answers := m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}})
 	var holders, leaders, leaderless uint32

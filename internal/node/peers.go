@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/meta"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
 )
@@ -49,7 +48,7 @@ func (m *member) news(highest uint32) *pb.Control_Meet {
 	nodes := m.known.Load().Nodes
 	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta(), Highest: nodes[len(nodes)-1].Id}
 	for _, n := range nodes {
-		if n.Revision > 0 || meta.Gone(n) || n.Id > highest {
+		if n.Revision > 0 || n.Gone() || n.Id > highest {
 			meet.Nodes = append(meet.Nodes, n)
 		}
 	}

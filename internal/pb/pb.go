@@ -50,3 +50,6 @@ func (r *Range) Member(node uint32) *Member {
 	}
 	return nil
 }
+
+// Gone reports whether a node has left the cluster for good.
+func (n *Node) Gone() bool { return n.GetState() == Node_REMOVED || n.GetState() == Node_LOST }

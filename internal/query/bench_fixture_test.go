@@ -142,7 +142,7 @@ func (b *bench) run(p *pb.Page, want int) {
 	var count uint64
 	for len(p.Spans) > 0 {
 		b.read(func(r *mvcc.Reader) {
-			page, err := query.Run(r, p)
+			page, err := query.Run(r, p, query.NodeLimits)
 			b.must(err)
 			count += page.Count
 			continueAfter(p, page)

@@ -195,7 +195,7 @@ func (w *world) pages(n *node, whole *pb.Page) *pb.PageResult {
 			var page *pb.PageResult
 			w.ask(n, r, func(reader *mvcc.Reader) {
 				var err error
-				page, err = query.RunWithin(reader, p, limits)
+				page, err = query.Run(reader, p, limits)
 				w.must(err)
 			})
 			if count > 10_000 || p.Limit > 0 && page.Count > p.Limit && p.GetActivity() == nil {

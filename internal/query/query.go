@@ -17,6 +17,9 @@ type Limits struct {
 	Work int
 }
 
+// NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
+var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000}
+
 // page is a query in progress.
 type page struct {
 	Limits
@@ -27,12 +30,7 @@ type page struct {
 }
 
 // Run answers a page whose timestamp is set.
-func Run(r *mvcc.Reader, p *pb.Page) (*pb.PageResult, error) {
-	return RunWithin(r, p, Limits{Bytes: 1 << 20, Work: 60_000})
-}
-
-// RunWithin is Run with other limits, so that a simulation of little data still has many pages.
-func RunWithin(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
+func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	if err := r.Readable(request.At); err != nil {
 		return nil, err
 	}

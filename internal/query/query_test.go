@@ -26,7 +26,7 @@ func loaded(t *testing.T, count int, key func(i int) []byte) func(*pb.Page) (*pb
 		if p.Spans == nil {
 			p.Spans = []*pb.Span{keys.All()}
 		}
-		w.read(n, n.replicas[0], nil, func(r *mvcc.Reader) { page, err = query.Run(r, p) })
+		w.read(n, n.replicas[0], nil, func(r *mvcc.Reader) { page, err = query.Run(r, p, query.NodeLimits) })
 		return page, err
 	}
 }

@@ -120,7 +120,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, r.earliest(q.keys()))}}
 	}
 	return r.offload(q, p.Limit == 0 || p.Limit > smallPage, func(reader *mvcc.Reader) (*pb.Response, error) {
-		result, err := query.RunWithin(reader, page, r.env.PageLimits)
+		result, err := query.Run(reader, page, r.env.PageLimits)
 		return &pb.Response{Result: &pb.Response_Page{Page: result}}, err
 	})
 }

@@ -217,10 +217,8 @@ func replaces(n, old *pb.Node, authoritative bool) bool {
 	if authoritative {
 		return n != old
 	}
-	return n.Revision > old.Revision || n.Revision == old.Revision && gone(n) && !gone(old)
+	return n.Revision > old.Revision || n.Revision == old.Revision && n.Gone() && !old.Gone()
 }
-
-func gone(n *pb.Node) bool { return n.State == pb.Node_REMOVED || n.State == pb.Node_LOST }
 
 func (d *Directory) node(id uint32) *pb.Node { return (*d.nodes.Load())[id] }
 

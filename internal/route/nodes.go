@@ -101,7 +101,7 @@ func (r *Router) shuffled(others bool) []target {
 		switch {
 		case others && n.Id == r.cfg.Self:
 			self = append(self, target{node: n.Id})
-		case !gone(n):
+		case !n.Gone():
 			nodes = append(nodes, target{node: n.Id})
 		}
 	}

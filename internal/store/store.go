@@ -120,7 +120,7 @@ func sizesFor(cfg Config) sizes {
 	}
 	memory := max(cfg.Memory, 128<<20)
 	return sizes{
-		page: query.Limits{Bytes: 1 << 20, Work: 60_000}, engine: memory * 35 / 100, cache: memory * 12 / 100,
+		page: query.NodeLimits, engine: memory * 35 / 100, cache: memory * 12 / 100,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
 		logCache: max(memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8),
 	}

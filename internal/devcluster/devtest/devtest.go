@@ -16,16 +16,6 @@ import (
 	"github.com/ebbkv/ebb/internal/devcluster"
 )
 
-// Root returns the folder of Ebb's main module.
-func Root(t testing.TB) string {
-	t.Helper()
-	root, err := findRoot()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return root
-}
-
 var findRoot = sync.OnceValues(func() (string, error) {
 	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/ebbkv/ebb").Output()
 	if err != nil {
