@@ -22,6 +22,7 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,10 @@ func Open(opts Options) (*Client, error) {
 	}
 	if opts.Timeout < 0 {
 		return nil, errorf(ErrInvalid, "the timeout is negative")
+	}
+	// gRPC would refuse to send it, and that would look like an unreachable node until the deadline.
+	if strings.ContainsFunc(opts.Token, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return nil, errorf(ErrInvalid, "that is not a token: a token is one line of ASCII, without the line break")
 	}
 	if opts.Token != "" && opts.TLS == nil {
 		return nil, errorf(ErrInvalid, "a token is sent only over TLS, and TLS is not set up")

@@ -97,6 +97,7 @@ func TestBadInputIsRefusedAtOnce(t *testing.T) {
 		"no spans are given":      second(s.Rewind(ctx, client.RewindPlan{To: 1})),
 		"a positive timestamp":    second(s.Preview(ctx, client.RewindPlan{Spans: s.all()})),
 		"host:port":               second(client.Open(client.Options{Endpoints: []string{"localhost"}})),
+		"not a token":             second(client.Open(client.Options{Token: "secret\n"})),
 		"only over TLS":           second(client.Open(client.Options{Token: "secret"})),
 	} {
 		if s.fails(err, client.ErrInvalid); !strings.Contains(err.Error(), want) {

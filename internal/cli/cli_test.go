@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -86,6 +87,19 @@ func TestUnknownOutcomeOutranksItsCause(t *testing.T) {
 	partial.Rows.Store(12)
 	if err := importFailure(client.ErrUnavailable, partial, "ebb rewind"); exitCode(err) != exitUnknown || !strings.Contains(err.Error(), "up to line 10") {
 		t.Errorf("exit code %d for %v", exitCode(err), err)
+	}
+}
+
+func TestTokenMistakesAreNamed(t *testing.T) {
+	t.Setenv("EBB_CA", "")
+	for content, says := range map[string]string{"\n": "is empty", "secret\n": "--ca"} {
+		a := app{endpointList: defaultEndpoint, timeout: time.Second, tokenFile: filepath.Join(t.TempDir(), "token")}
+		if err := os.WriteFile(a.tokenFile, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := a.clientOptions(); exitCode(err) != exitUsage || !strings.Contains(err.Error(), says) {
+			t.Errorf("a token file with %q: %v, want a usage error with %q", content, err, says)
+		}
 	}
 }
 

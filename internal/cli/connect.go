@@ -36,7 +36,12 @@ func (a *app) clientOptions() (client.Options, error) {
 		if err != nil {
 			return opts, usagef("reading the token: %w", err)
 		}
-		opts.Token = strings.TrimSpace(string(token))
+		if opts.Token = strings.TrimSpace(string(token)); opts.Token == "" {
+			return opts, usagef("the token file %q is empty; an administrator makes a new token with ebb users token NAME", path)
+		}
+	}
+	if opts.Token != "" && opts.TLS == nil {
+		return opts, usagef("a token is sent only over TLS: give the cluster's ca.crt with --ca or EBB_CA")
 	}
 	return opts, nil
 }

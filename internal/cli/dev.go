@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -72,6 +75,8 @@ func (a *app) runDev(ctx context.Context, options devcluster.Options) error {
 	cluster, err := devcluster.Start(ctx, options)
 	if ctx.Err() != nil && err != nil {
 		return nil
+	} else if saved, _ := devcluster.Saved(options.Dir); len(saved) == 0 && errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w; choose another --port", err)
 	} else if err != nil {
 		return err
 	}

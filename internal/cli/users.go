@@ -22,6 +22,9 @@ const rightsHelp = `Rights are held over key prefixes:
   rewind   rewind, undo and cancel; ebb rewind shows a preview first, which needs history
   admin    all of those; with --all, also users, nodes, settings and status`
 
+// spreadNote warns whoever tries a change at once: each node polls for the users.
+const spreadNote = "Nodes take this up within seconds."
+
 func usersCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "users",
@@ -107,6 +110,7 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 		return a.printJSON(map[string]string{"name": args[0]})
 	}
 	a.printf("Removed %s.", text.Value(args[0]))
+	a.notef(spreadNote)
 	return nil
 }
 
@@ -171,7 +175,11 @@ func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []
 	if err := a.client.PutUser(ctx, user, ""); err != nil {
 		return err
 	}
-	return a.printUsers(user)
+	if err := a.printUsers(user); err != nil || a.json {
+		return err
+	}
+	a.notef(spreadNote)
+	return nil
 }
 
 func prefixName(prefix []byte) string {
