@@ -22,6 +22,14 @@ var (
 	showLog     = flag.Bool("log", false, "show each scenario's log")
 )
 
+// share returns how many of n seeds to run: fewer with -short, which the race detector's run uses.
+func share(n uint64) uint64 {
+	if testing.Short() {
+		return (n + 4) / 5
+	}
+	return n
+}
+
 // calm returns a cluster of three ranges (from "", "e" and "j") on a sound network, which repairs nothing for a minute.
 func calm(nodes int) shape {
 	return shape{
@@ -34,7 +42,7 @@ func calm(nodes int) shape {
 // play runs a script in place of a random storm. The cluster is then healed and the record judged, as in any run.
 func play(t *testing.T, s shape, script func(c *cluster)) {
 	t.Parallel()
-	for seed := range *scriptSeeds {
+	for seed := range share(*scriptSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			opts := Options{Seed: seed}
 			if *showLog {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSeeds(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range share(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(Options{Seed: seed}).Err; err != nil {
@@ -21,7 +21,7 @@ func TestSeeds(t *testing.T) {
 
 func TestASeedReplaysAndLeavesNothingRunning(t *testing.T) {
 	before, traces := runtime.NumGoroutine(), map[uint64]bool{}
-	for seed := range uint64(3) {
+	for seed := range share(3) {
 		first, second := Run(Options{Seed: seed}), Run(Options{Seed: seed, Log: io.Discard})
 		if first.Trace != second.Trace || traces[first.Trace] {
 			t.Errorf("seed %d gave traces %x and %x; earlier seeds gave %v", seed, first.Trace, second.Trace, traces)
