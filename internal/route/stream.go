@@ -13,9 +13,14 @@ const (
 	// orderedWidth is how many ranges a scan in key order reads at once. One without order reads
 	// nodeWidth for each node, up to a bound that is lower if its pages are large.
 	orderedWidth = 16
-	nodeWidth    = 4
-	listingWidth = 128
-	totalsWidth  = 1024
+	// Small ranges take a round trip each and little else, so an ordered scan widens until about
+	// flightBytes are on their way, up to smallWidth ranges and a fair share of each node's queue.
+	flightBytes    = 16 << 20
+	smallWidth     = 256
+	smallNodeWidth = 16
+	nodeWidth      = 4
+	listingWidth   = 128
+	totalsWidth    = 1024
 	// prefetchBytes bounds the pages that wait for the consumer. Those in flight come on top.
 	// Any lane may use the first half. The second is kept for the lanes nearest the consumer, or the
 	// far ones would take it all and leave the near ones to be read one page at a time.
@@ -59,6 +64,8 @@ type stream struct {
 	// width grows to maxWidth. A scan with a limit starts narrow, so as not to read far past it.
 	width, maxWidth int
 	busy, bytes     int
+	// pageBytes is a running estimate of a page's size, quick to rise and slow to fall.
+	pageBytes int
 	// wanted is the scan's left, less the items in the page that is being delivered.
 	wanted uint64
 }
@@ -112,6 +119,16 @@ func (st *stream) size() {
 	if st.width = st.maxWidth; st.left > 0 {
 		st.width = 1
 	}
+}
+
+// resize fits the width of an ordered scan without a limit to the size of its pages.
+func (st *stream) resize(pageBytes int) {
+	if !st.ordered || st.query.Limit > 0 || st.opts.Narrow {
+		return
+	}
+	st.pageBytes = max(pageBytes, st.pageBytes*7/8)
+	st.maxWidth = max(orderedWidth, min(flightBytes/st.pageBytes, smallWidth, smallNodeWidth*len(*st.r.dir.nodes.Load())))
+	st.width = min(st.width, st.maxWidth)
 }
 
 func (st *stream) unopened() bool { return len(st.queued) > 0 || !st.cutter.done() }
@@ -217,6 +234,7 @@ func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
 		size += 256
 		l.pages = append(l.pages, fetched{page, size})
 		st.bytes += size
+		st.resize(size)
 	}
 	if len(heirs) > 0 {
 		st.lanes = slices.Insert(st.lanes, slices.Index(st.lanes, l)+1, heirs...)
