@@ -49,7 +49,8 @@ last changes to the mix.
 the old leader, did not catch it in 9 rounds. Adding fast readers that never write did not in 22, nor in 2 rounds of nothing but that
 fault. The reason is a second defence: a client sends the highest timestamp it has seen, and a leader will not answer below it. Any client
 that has lately heard from any node is safe. With 60 clients that each read about once a second, the same 2 rounds caught a stale get, 0.9 s
-into a partition.
+into a partition. In the ordinary mix of faults it then took 16 rounds: a get, again 0.9 s into a partition, missed an acknowledged rewind.
+So a short run says little about leases.
 
 ## Where the test was wrong
 
