@@ -87,6 +87,14 @@ func (l *lab) within(limit time.Duration, missing func() error) {
 	}
 }
 
+// asSoonAs returns within a millisecond of a condition coming true.
+func (l *lab) asSoonAs(holds func() bool) {
+	l.t.Helper()
+	for deadline := l.world.Now() + 30*time.Second; !holds(); l.driver.Sleep(time.Millisecond) {
+		l.check(l.world.Now() < deadline, "it never came to pass")
+	}
+}
+
 // add starts n empty machines that have each other, and then others, in their join lists.
 func (l *lab) add(n int, others ...string) []*machine {
 	added := make([]*machine, n)

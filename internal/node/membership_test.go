@@ -139,19 +139,43 @@ func TestRollingRestart(t *testing.T) {
 		machines, c := l.cluster(3, client.Settings{}, alphabet()...)
 		for i := range 6 {
 			m, next := machines[i%3], machines[(i+1)%3]
+			back := func(m *machine) {
+				l.asSoonAs(func() bool { return i < 3 && len(l.status(c).Problems) == 0 || i >= 3 && m.node.Ready() })
+			}
 			l.stop(m)
 			l.start(m)
-			for i < 3 && len(l.status(c).Problems) > 0 || i >= 3 && !m.node.Ready() {
-				l.driver.Sleep(time.Millisecond)
-			}
+			back(m)
 			l.stop(next)
 			for _, key := range alphabet() {
 				l.put(c, key, "v")
 			}
 			l.start(next)
-			l.driver.Sleep(10 * time.Second)
+			back(next)
 		}
 	})
+}
+
+// An operator who has replaced a disk stops another node the moment that status is clean.
+func TestCleanStatusMeansThatARepairIsOver(t *testing.T) {
+	for _, second := range []int{0, 2} {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(3, client.Settings{}, alphabet()...)
+				l.stop(machines[1])
+				machines[1].disk = vfs.NewMem()
+				l.start(machines[1])
+				l.asSoonAs(func() bool {
+					status := l.status(c)
+					return len(status.Nodes) == 4 && len(status.Problems) == 0
+				})
+				l.stop(machines[second])
+				for _, key := range alphabet() {
+					l.expect(c, key, key)
+					l.put(c, key, "v")
+				}
+			})
+		})
+	}
 }
 
 func TestDeclareLostWhileMetaIsDown(t *testing.T) {
