@@ -110,6 +110,8 @@ func TestSilentNodeIsReplacedOnlyAfterTheGracePeriod(t *testing.T) {
 			case order.Range != 2:
 			case waited < grace:
 				t.Fatalf("order %v after only %v", order, waited)
+			case order.Remove != 0 && order.Add == 0 && led.Route.Range.Member(4) == nil:
+				t.Fatalf("order %v removes a replica before its replacement is added", order)
 			case order.Add == 4:
 				led = state(2, "", "", 2, 1, 1)
 				led.Route.Range.Members = append(led.Route.Range.Members, &pb.Member{Node: 4})
