@@ -111,6 +111,15 @@ func (c *cluster) newClock() world.Clock {
 	}
 }
 
+// joinList returns a machine's --join. A new node is given every address, so that one is a member's.
+// A restarted one has only the founders', however many of them have left.
+func (c *cluster) joinList(m *machine) []string {
+	if m.id == 0 {
+		return c.others()
+	}
+	return c.others()[:c.nodes]
+}
+
 // start boots a machine that is down.
 func (c *cluster) start(m *machine) {
 	if m.life != nil {
@@ -134,7 +143,7 @@ func (c *cluster) start(m *machine) {
 	}
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
-		Join: c.others(), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
+		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
 		Usage: func() (float64, uint64) { return 0, 0 }, Fatal: fatal,
 	}
 	l.booting.Go(func() {

@@ -20,7 +20,7 @@ type trouble struct {
 	// lost lists the nodes whose disks were wiped, and leaving the machines asked to leave.
 	lost    []uint32
 	leaving []*machine
-	// jumped is set if enough wall clocks were stepped to move cluster time.
+	// jumped is set if cluster time has leapt further ahead than the horizon can follow within the run.
 	jumped  bool
 	stepped []*machine
 	// ambush, if set, sees every message.
@@ -290,7 +290,7 @@ func (c *cluster) stepMinority(m *machine) (undo func()) {
 
 func (c *cluster) stepAll(*machine) (undo func()) {
 	by := c.stepSize()
-	c.jumped = true
+	c.jumped = c.jumped || by > patience
 	return c.onAll(c.machines, func(m *machine) func() { return c.step(m, by) })
 }
 
