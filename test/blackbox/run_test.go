@@ -54,3 +54,12 @@ func TestAgainstAGivenCluster(t *testing.T) {
 	o.ranges, o.duration, o.round = 10, 2*time.Second, time.Second
 	pass(t, o, "rewinds committed")
 }
+
+// The window's edge is worked out from the cluster's own answers. If those stopped being noted, no
+// expired read would be judged, and every run would pass.
+func TestExpiredReadsAreJudged(t *testing.T) {
+	o := quick(t)
+	o.client.Endpoints = devtest.Start(t, devcluster.Options{}).Endpoints()
+	o.ranges, o.retention, o.round = 10, 2*time.Second, 10*time.Second
+	pass(t, o, "refused past retention, where serving would have failed the test")
+}
