@@ -83,7 +83,7 @@ func randomShape(w *world.World) shape {
 		},
 		weather:  simnet.Weather{Latency: w.Spread(100*time.Microsecond, 5*time.Millisecond)},
 		syncTime: w.Spread(100*time.Microsecond, 10*time.Millisecond),
-		maxDrift: pick[int64](w, 100, 5000),
+		maxDrift: pick[int64](w, 100, 5000, 24_000),
 	}
 	s.splitKeys = some(w, keySpace[1:], 1+w.Rand.IntN(3))
 	return s
