@@ -15,7 +15,11 @@ and its runs last seconds.
 | **A member never catches up** if the log turns over while its snapshot is on the way. | Writes stop before progress is demanded. | The log may grow eight times as long around snapshots. | `TestSnapshotSlowerThanTheLog` |
 | **A transaction never commits** while one of its ranges is 500 ms slower than another, which aborts every attempt. | Faults end before progress is demanded. | After a slow attempt, the coordinator asks for more time. | `TestTransactionWithOneSlowRange` |
 | **Status said "Healthy"** just after two of three nodes were killed, and later called the meta range only under-replicated. | Its test had been given a 2 s pause. | Status asks the nodes, and counts the meta range's voters. | `TestStatusWithoutTheMetaRange` |
-| **Status said "Healthy"** while a repair had added a voter but not yet removed the lost one. Stopping a node then leaves two of four. | The simulator stops no node on the strength of a status. | A range with any voter down is under-replicated. | `TestRangeThatStillCountsALostVoterIsNotHealthy` |
+| **Status said "Healthy"** while a repair had added a voter but not yet removed the lost one. Stopping a node then leaves two of four. | The simulator stops no node on the strength of a status. | A range with any voter down is under-replicated. | `TestRangeThatStillCountsALostVoterIsNotHealthy`, `TestCleanStatusMeansThatARepairIsOver` |
+
+**The last "Healthy" was first seen as one failure of an empty-disk test.** In 32 runs of those two tests before the fix, 2 failed, with the
+lost node still a member of the stalled range. After it none of 32 did. A test in virtual time, which asks for status every
+millisecond, fails before the fix and passed 100 seeds after it.
 
 **A first fix that failed.** For the slow transaction I only stretched the deadline, from which ranges took their patience.
 One seed in 60 still starved: a prepare that arrived after its attempt had ended left a lock that now stood for 4 s, and

@@ -57,7 +57,7 @@ Five checks were wrong, rather than the store, and were replaced.
 | An empty collection backlog | After every clock jumps a day, the horizon moves for a day. | Demands it in runs without such a jump. |
 | A risen threshold in the list of ranges | That list was a cache. | Asks the nodes what they have collected. |
 | A leader in whichever node's list of ranges | A node that is cut off rightly knows none. | Asks each node in turn. |
-| That a wiped node rejoins | Its `--join` named only itself and removed nodes. | Starts nodes with every address. |
+| That a wiped node rejoins | Its `--join` named only itself and removed nodes. | Starts new nodes with every address. |
 
 I also dropped a rule before it ever ran: "refuse any read that is older than the window by a second". A node that has not
 heard from the meta range cannot know that no pin holds it. Refusal is demanded at the end of each run, on every replica.
