@@ -13,10 +13,13 @@ import (
 
 const (
 	joinTimeout = 10 * time.Second
-	// The pause between attempts to join doubles from firstJoinPause to lastJoinPause.
-	firstJoinPause = 25 * time.Millisecond
-	lastJoinPause  = 500 * time.Millisecond
-	complainEvery  = 10 * time.Second
+	// The pause between attempts to join grows from firstJoinPause to lastJoinPause once a cluster
+	// has answered. Until then it goes on to foundingJoinPause: a thousand founders may all be
+	// asking the same few nodes, which have the founding to do.
+	firstJoinPause    = 25 * time.Millisecond
+	lastJoinPause     = 500 * time.Millisecond
+	foundingJoinPause = 4 * time.Second
+	complainEvery     = 10 * time.Second
 )
 
 // keepJoining asks the nodes in --join for a place until the node has one. It cannot take a founder's
@@ -31,7 +34,9 @@ func (n *Node) keepJoining() {
 		if err == nil || !sched.Sleep(n.ctx, rt, sched.Jitter(rt, pause)) {
 			return
 		}
-		pause = min(2*pause, lastJoinPause)
+		if pause = min(4*pause, foundingJoinPause); pb.Is(err, pb.Code_UNAVAILABLE) {
+			pause = min(pause, lastJoinPause)
+		}
 		if rt.Mono()-complained > complainEvery {
 			complained = rt.Mono()
 			log.Warn("cannot join yet", "through", address, "error", err)
