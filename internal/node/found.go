@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// foundingWidth is how many nodes are called at once.
-	foundingWidth = 128
+	// foundingWidth is how many nodes are called at once. Many more handshakes than this leave a
+	// small machine no time to answer the caller, who then takes it for dead.
+	foundingWidth = 16
 	// foundersWait is how long a founder that is still starting is waited for.
 	foundersWait  = 10 * time.Second
 	foundingPause = 20 * time.Millisecond
@@ -123,7 +124,7 @@ func (n *Node) awaitAll(ctx context.Context, addresses []string) ([]*pb.HelloRes
 		}
 		slices.Sort(missing)
 		missing = slices.Compact(missing)
-		for i, h := range n.greetAll(ctx, missing) {
+		for i, h := range n.greetAll(ctx, missing, foundingWidth) {
 			byAddress[missing[i]] = h
 		}
 	}

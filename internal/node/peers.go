@@ -102,10 +102,13 @@ func (n *Node) others(addresses []string) []string {
 	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == n.cfg.Address })
 }
 
-// greetAll asks who is at each address. An address that does not answer has nil.
-func (n *Node) greetAll(ctx context.Context, addresses []string) []*pb.HelloResult {
+// greetingWidth is how many silent nodes are asked at once.
+const greetingWidth = 128
+
+// greetAll asks who is at each address, width at a time. An address that does not answer has nil.
+func (n *Node) greetAll(ctx context.Context, addresses []string, width int) []*pb.HelloResult {
 	hellos := make([]*pb.HelloResult, len(addresses))
-	sched.Parallel(n.cfg.Runtime, len(addresses), foundingWidth, func(i int) { hellos[i], _ = n.greet(ctx, addresses[i]) })
+	sched.Parallel(n.cfg.Runtime, len(addresses), width, func(i int) { hellos[i], _ = n.greet(ctx, addresses[i]) })
 	return hellos
 }
 
@@ -114,7 +117,7 @@ func (n *Node) greetAll(ctx context.Context, addresses []string) []*pb.HelloResu
 func (m *member) checkJoinList() bool {
 	addresses := sample(m.rt, m.node.others(m.node.cfg.Join))
 	var foreign []*pb.HelloResult
-	for _, h := range m.node.greetAll(m.ctx, addresses) {
+	for _, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
 		switch {
 		case h.GetNode().GetToken() == m.node.token:
 		case h.GetCluster() == m.cluster:
@@ -170,7 +173,7 @@ func (m *member) watchNeighbours() {
 			}
 		}
 		var excused []uint32
-		for i, h := range m.node.greetAll(m.ctx, addresses) {
+		for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
 			if h != nil && (h.Cluster == 0 || h.Cluster == m.cluster && h.Node.GetId() != silent[i]) {
 				excused = append(excused, silent[i])
 			}
