@@ -1,0 +1,33 @@
+# What got in the way of scale
+
+I went from 100 processes on one machine to 5, 10 and 27 machines. Asking for more gave no machines twice, and 27 of 30 the
+third time, so 300 were never tried. The figures are in `docs/scale.md`.
+
+**Idle wake-ups.** With ten neighbours an idle node used 4.0% of a core, nearly all of it waking for each heartbeat in turn. Cluster
+time agrees to within a network delay, so heartbeats now go at the same moments of it and a node wakes once: 2.3%.
+
+**Wake-ups under load.** Three nodes used about four of their six cores at any rate from 25,000 to 146,000 a second, since each
+packet and fsync costs far more than what it carries. A node that is short of CPU now proposes on a beat of 1 to 4 ms, aligned the
+same way. On a noisy machine, one run each, that gave 12,700 operations a CPU-second against 9,900 at 40,000 a second, and 26,800
+against 24,000 at 100,000. I had expected more. Reads, which have no beat, cause most of the wake-ups.
+
+**The network was the first surprise.** I planned for CPU, having counted messages. CPU was fine: 0.65 of a core a node. But a round
+trip on these machines is 3 to 12 ms, a nearly idle cluster has a p99 of 19 ms, and anything serial suffers. Hot accounts did
+(`hot-keys.md`); after the change described there, a later run on a cluster still rebalancing failed 1,040 transfers a second against
+830 at first, so I cannot claim that it helped on these machines.
+
+**Scans of small ranges.** An ordered scan read 16 ranges at once, which suits ranges of many pages. Over 4,500 small ones it took
+20.6 s. The width now follows the page size, and a like scan took 0.83 s. The two clusters differed, so not all of that is the change.
+
+**A restarted node stalled its neighbours.** Leaders refuse writes while a follower says that its compactions are behind. When a killed
+node came back, requests took up to 2.3 s, longer than when it died. I guessed that replaying its log made it say so, and silenced it for
+its first 15 s. The next run's longest request at the restart was 0.5 s. I did not confirm the cause any other way.
+
+**Founding.** A thousand empty nodes, each asking three seeds twice a second, kept the seeds at 160% CPU. They now back off to 4 s. That
+was not enough at 37 processes to a two-core machine, with or without seeds, and I cannot say whether the machines or Ebb gave out.
+At 270 nodes the founder opened 128 TLS connections at once and missed its caller's pings, so `ebb init` reported an unknown outcome for a
+cluster that had formed. It now opens 16.
+
+**Unexplained.** One rewind over 7,000 ranges took 24 s, with a node dead, 2,680 splits during it and 3,980 just before. Traffic never
+stalled for more than 2.2 s, so it was arming or giving attempts up. Its record did not keep why. On a fresh cluster of the same machines
+the run took 1.4 s, and twice on one machine 1.3 and 1.4 s. A job should keep the reasons for its failed attempts.
