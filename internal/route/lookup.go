@@ -23,6 +23,8 @@ const (
 	// repairPause and maxRepairs cap what one router asks of the meta range in a wide outage.
 	repairPause = 10 * time.Millisecond
 	maxRepairs  = 4096
+	// Wide lookups reach further and further while they come within explorationGap of each other.
+	explorationGap = time.Second
 	// surveyPause is the least time between two surveys in the background.
 	surveyPause = 200 * time.Millisecond
 )
@@ -169,8 +171,9 @@ type finder struct {
 	mu      sync.Mutex
 	wishes  []*wish
 	running bool
-	// prefetch belongs to the running task.
-	prefetch int
+	// The rest belongs to the running task. reach is the limit of the last wide lookup, which ended at explored.
+	prefetch, reach int
+	explored        time.Duration
 }
 
 func (f *finder) add(w *wish) {
@@ -221,7 +224,13 @@ func (f *finder) grant(w *wish) (*pb.Span, outcome) {
 	case !f.repair:
 		q.Span, q.Limit = f.r.dir.hole(key), uint32(f.prefetch)
 	case w.wide:
-		q.Limit = maxPrefetch
+		// Where one range has split its neighbours often have, and a lookup for each would be in series.
+		if f.r.rt.Mono()-f.explored > explorationGap {
+			f.reach = 0
+		}
+		f.reach = min(4*max(f.reach, firstPrefetch), maxPrefetch)
+		q.Span, q.Limit = &pb.Span{Start: key}, uint32(f.reach)
+		defer func() { f.explored = f.r.rt.Mono() }()
 	default:
 		// Ranges that sit side by side tend to have moved together.
 		q.Span = &pb.Span{Start: key}

@@ -369,3 +369,26 @@ func TestEachStopsAtAnError(t *testing.T) {
 		f.require(started < 100, "%d tries in a second", started)
 	})
 }
+
+func TestManyUnheardSplitsAreLearnedTogether(t *testing.T) {
+	const ranges = 500
+	run(t, 1, ranges, func(f *fake) {
+		all := span(0, 10*ranges)
+		touch := func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+			_, err := f.r.Do(ctx, &pb.Request{Op: &pb.Request_Page{Page: &pb.Page{
+				Spans: part, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}},
+			}}})
+			return err
+		}
+		f.succeeds(f.r.Each(f.ctx, all, 64, touch))
+		for i := range ranges {
+			f.split(key(10*i + 3))
+			f.split(key(10*i + 6))
+			f.succeeds(f.get(f.ctx, key(10*i+4))) // teaches the router that this range has split, but not all of how
+		}
+		before := count(f, (*pb.Request).GetLookup)
+		f.succeeds(f.r.Each(f.ctx, all, 64, touch))
+		lookups := count(f, (*pb.Request).GetLookup) - before
+		f.require(lookups < 20, "%d lookups", lookups)
+	})
+}
