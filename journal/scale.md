@@ -16,8 +16,10 @@ trip on these machines is 3 to 12 ms, a nearly idle cluster has a p99 of 19 ms, 
 (`hot-keys.md`); after the change described there, a later run on a cluster still rebalancing failed 1,040 transfers a second against
 830 at first, so I cannot claim that it helped on these machines.
 
-**Scans of small ranges.** An ordered scan read 16 ranges at once, which suits ranges of many pages. Over 4,500 small ones it took
-20.6 s. The width now follows the page size, and a like scan took 0.83 s. The two clusters differed, so not all of that is the change.
+**A scan took 20 s, and I fixed the wrong thing.** An ordered scan read 16 ranges at once, and over 4,500 small ones took 20.6 s. I made the
+width follow the page size, reran on a fresh cluster, got 0.83 s, and believed it. But the slow run had followed 3,980 splits that the
+client had not heard of. Repeating that took 13.6 s with the wider scan. The router looked up each split range separately and in series.
+Lookups that follow each other now reach further each time, and the same run takes 0.84 s. What the width alone gains I have not measured.
 
 **A restarted node stalled its neighbours.** Leaders refuse writes while a follower says that its compactions are behind. When a killed
 node came back, requests took up to 2.3 s, longer than when it died. I guessed that replaying its log made it say so, and silenced it for
@@ -28,6 +30,6 @@ was not enough at 37 processes to a two-core machine, with or without seeds, and
 At 270 nodes the founder opened 128 TLS connections at once and missed its caller's pings, so `ebb init` reported an unknown outcome for a
 cluster that had formed. It now opens 16.
 
-**Unexplained.** One rewind over 7,000 ranges took 24 s, with a node dead, 2,680 splits during it and 3,980 just before. Traffic never
-stalled for more than 2.2 s, so it was arming or giving attempts up. Its record did not keep why. On a fresh cluster of the same machines
-the run took 1.4 s, and twice on one machine 1.3 and 1.4 s. A job should keep the reasons for its failed attempts.
+**A rewind took 24 s, once.** It was in the same run as the slow scan: 7,000 ranges, a node dead, 2,680 splits during it and 3,980 just
+before. Traffic never stalled for more than 2.2 s. Its coordinator finds ranges with the same lookups, so those are the likely cause, but I
+could not show it: repeating the run gave 2.1 s before that fix and 2.2 s after. A job should keep the reasons for its failed attempts.
