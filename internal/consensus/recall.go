@@ -193,11 +193,33 @@ func (g *Group) witness(node uint32) *witness {
 // floor returns the position that a candidate's log must have reached.
 func (g *Group) floor() (floor position) {
 	for _, w := range g.recall.witnesses {
-		if floor.before(w.last) && !g.env.Lost(w.node) {
+		if floor.before(w.last) && !g.env.Lost(w.node) && !g.onlyLearned(w) {
 			floor = w.last
 		}
 	}
 	return floor
+}
+
+// onlyLearned reports whether a witness is a learner whose log can be left out of the floor. A learner
+// cannot stand, so waiting for a candidate with entries that it alone has would be waiting for ever.
+// Even if it has since been promoted, every quorum had another voter in it, and all of those have answered.
+func (g *Group) onlyLearned(w witness) bool {
+	if !w.descriptors[0].Member(w.node).GetLearner() {
+		return false
+	}
+	memberships := g.memberships()
+	newest := memberships[len(memberships)-1]
+	for _, desc := range memberships {
+		if desc.Generation > newest.Generation+1 {
+			return false
+		}
+	}
+	for _, m := range newest.Members {
+		if !m.Learner && m.Node != g.env.Node && !g.env.Lost(m.Node) && g.witness(m.Node) == nil {
+			return false
+		}
+	}
+	return newest.Member(w.node).GetLearner()
 }
 
 func (g *Group) tickRecall() (awake bool) {
