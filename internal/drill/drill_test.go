@@ -84,6 +84,9 @@ func TestThreeWorkersRepairOnlyTheTag(t *testing.T) {
 
 // Ebb lists at most 4 MiB of one key's discarded versions, and counts the rest.
 func TestDiscardedVersionsThatAreOnlyCounted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector the client cannot read 40 MB a second, and the node rightly refuses it")
+	}
 	t.Parallel()
 	c := small(t)
 	c.Cluster.Binary, c.Cluster.Nodes = devtest.Binary(t), 1
