@@ -18,7 +18,7 @@ We expected much from the read-ahead, since far ranges could take the whole budg
 Under traffic a scan still gets one core of two, to protect the foreground, so the repair gained nothing.
 
 What is left looks like a limit on bytes, not rows: values of 256 bytes, 16 KiB and 1 MiB all scan at 250 to 420 MB/s, and single scans sometimes reach twice that. Each page is a fresh megabyte
-on the node and another in the client, and clearing and copying those led both profiles after system calls. Our guess, not verified, is page faults on new heap, which are dear in a virtual machine. The next things to try are
+on the node and another in the client, and clearing and copying memory was near the top of both profiles. Our guess, not verified, is page faults on new heap, which are dear in a virtual machine. The next things to try are
 reusing page buffers on both sides, and reading past the block cache.
 
 ## p99 through the incident
@@ -27,15 +27,15 @@ By phase, in ms, over three runs: calm 9-18, bad deploy 177-209, as-of read 93-1
 an early build used about 4.2 of 6 cores at every rate from 25,000 to 146,000 a second. Go has no priorities, so a page or a compaction holds one of a node's two cores for milliseconds. Closing the gap needs background work that is admitted by
 the foreground's latency, in steps well under a millisecond, and that would slow the repair. It was not built.
 
-Thousands of requests also time out. In a shorter run that kept the breakdown, transfers had a p99 of 10 s while reads stayed near 50 ms. Transfers on one account take turns, and a turn is a read and a two-phase commit in series. When the deploy raises the latency
+Thousands of requests also time out. In a shorter run that kept the breakdown, transfers had a p99 of 10 s while reads had 20-220 ms. Transfers on one account take turns, and a turn is a read and a two-phase commit in series. When the deploy raises the latency
 of a write, the hottest account's turns fall behind their arrivals, and the queue outlasts the deploy. The same series bounds the hot account at 453 a second, or 2.2 ms a turn, against 1.0 ms for one write. Only a turn with one round of replication would close that.
 
 ## Failover
 
-A follower may not vote for 880 ms after its last promise, which leaves 120 ms of the one-second target for the election and the retry. The runs with the highest peak, and so the highest load during the fault, were the slowest.
+A follower's promise not to vote lasts 800 ms, which leaves 200 ms of the one-second target for the election and the retry. The run with the highest peak, and so the highest load during the fault, was the slowest.
 Two nodes must then carry 70% of what three could, and a backlog. A shorter lease is the obvious lever. We did not measure it against needless elections.
 
 ## Was etcd treated fairly?
 
-Our first runs had etcd at 3,700 to 9,800 operations a second. Three clusters were sharing one disk, and etcd's reads wait for its syncs. Alone it reached 14,000 to 18,000, so every row that compares the two runs one cluster at a time.
+Our first runs had etcd at 3,700 to 9,800 operations a second. Three clusters were sharing one disk. Alone it reached 14,000 to 18,000, so every row that compares the two runs one cluster at a time.
 Sending everything to its leader was cheaper for each operation but peaked lower (8,000 and 12,000), so the load goes to all three members.

@@ -6,7 +6,7 @@ check at the end that the answers tile the request: running out of lanes is that
 makes no progress, is an error. The test compares 1,000 random scans with a model while ranges split and move and a twentieth of the answers are lost.
 
 **A budget in bytes, not pages for each range.** A range may be one page or five hundred. With a fixed depth for each, the
-small ones would leave memory unused and the large ones would stall. Lanes share 64 MiB, and the one being consumed may always read two pages ahead,
+small ones would leave memory unused and the large ones would stall. Lanes share 128 MiB, half of it kept for those nearest the consumer, and the one being consumed may always read two pages ahead,
 or the others could starve it. This is reasoning; a fixed depth was not built.
 
 **A limit starts with one lane,** and the width doubles each time a range runs out. 15 rows from a span of 1,000 ranges read at most three pages, and
