@@ -62,3 +62,12 @@ failed; the numbers shift whenever the code does.
 
 Raft's proposal forwarding is off, and has no test of its own: only leaders propose, and no replica accepts a proposal
 from the network. Every replica checks the order of stamps as it applies.
+
+## A fix for a stall that lost a write
+
+`8902ca4` left a learner's log out of what a restarted voter demands, arguing that every quorum had another voter in it. With two voters
+and a learner being promoted, that other voter can be the restarted one. A write of 300 KiB, large enough to be sent right behind the
+promotion, committed on the leader and the learner; the leader came back with an old disk and elected the third. 100,000 seeds and an hour
+of the black-box test had passed on that commit. A reviewer asked to break the argument did so in six minutes, with a scripted run that
+failed on six seeds of six. The rule now needs three voters. In that script the range then has no leader, as before the first fix: the
+only copy of the write is on a replica that does not know that it may stand. Telling it so would end the wait, and is not built.

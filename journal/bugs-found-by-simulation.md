@@ -13,7 +13,7 @@ found each bug. A seed replays only on the commit where it failed, since any cha
 | **A range waited for the vote of a removed member.** | 1 of 5,000 | Of four voters one was removed and one wiped. The other two restarted with the removal in their logs but not its commit, which is not synced by itself. They needed three votes of four. | A descriptor names the term of the entry that made it. The removed member answers with it, which proves the commit. |
 | **Followers supported a removed leader for ever.** | 1 of 4,000 | It answered their question with "resigned", and they dropped that as a message from a non-member. | They hear it. |
 | **A follower slept through its leader's removal.** | 1 of the same 4,000 | It was still in the closed set of the leader before, whose disk was then wiped. A covered follower asks nothing. | Only the set of the current term's leader lets a follower sleep. |
-| **A restarted voter waited for a log that only a learner had.** | 1 of 100,000 (54681 at `6bc36de`); none in the 100,200 before it | The leader's disk was wiped while its last entries had reached only the learner. The voter took the learner's log as the least that a candidate must have, and a learner cannot stand. | A learner's log is left out once every voter has answered and no more than one change of members is pending. With two pending, or a split between them, the range can still wait. |
+| **A restarted voter waited for a log that only a learner had.** | 1 of 100,000 (54681 at `6bc36de`); none in the 100,200 before it | The leader's disk was wiped while its last entries had reached only the learner. The voter took the learner's log as the least that a candidate must have, and a learner cannot stand. | A learner's log is left out once all of three or more voters have answered and no more than one change of members is pending. Otherwise the range can still wait. The first form of this fix lost a write: see `bugs-found-by-review.md`. |
 
 Seven of the nine involve a replica that is joining, leaving or missing. Six are failures to make progress, which
 no check of answers would have found: they show only because each run ends by healing everything and demanding rest.

@@ -158,12 +158,7 @@ func (g *Group) memberships() []*pb.Range {
 
 // unheard returns a descriptor's voters that have not answered, or nil if enough have.
 func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {
-	voters, heard := 0, 0
-	for _, m := range desc.Members {
-		if !m.Learner {
-			voters++
-		}
-	}
+	voters, heard := countVoters(desc), 0
 	everyone := voters <= 3 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
 	for _, m := range desc.Members {
 		if m.Learner || m.Node == g.env.Node || g.env.Lost(m.Node) {
@@ -202,7 +197,8 @@ func (g *Group) floor() (floor position) {
 
 // onlyLearned reports whether a witness is a learner whose log can be left out of the floor. A learner
 // cannot stand, so waiting for a candidate with entries that it alone has would be waiting for ever.
-// Even if it has since been promoted, every quorum had another voter in it, and all of those have answered.
+// Even if it has since been promoted, every quorum had a third member in it, and all those have answered.
+// That takes three voters: with two, this replica and the learner may have been a quorum by themselves.
 func (g *Group) onlyLearned(w witness) bool {
 	if !w.descriptors[0].Member(w.node).GetLearner() {
 		return false
@@ -219,7 +215,16 @@ func (g *Group) onlyLearned(w witness) bool {
 			return false
 		}
 	}
-	return newest.Member(w.node).GetLearner()
+	return countVoters(newest) >= 3 && newest.Member(w.node).GetLearner()
+}
+
+func countVoters(desc *pb.Range) (voters int) {
+	for _, m := range desc.Members {
+		if !m.Learner {
+			voters++
+		}
+	}
+	return voters
 }
 
 func (g *Group) tickRecall() (awake bool) {
