@@ -108,16 +108,6 @@ func (g *Group) Lease() (bound int64, ok bool) {
 	return bound, bound > 0
 }
 
-// Pressed reports whether a live member cannot take users' writes, and why.
-func (g *Group) Pressed() (node uint32, diskFull bool) {
-	for _, f := range g.others {
-		if f.peer.Holds() && (f.peer.DiskFull || f.peer.Overloaded && f.voter) {
-			return f.peer.Node, f.peer.DiskFull
-		}
-	}
-	return 0, false
-}
-
 // Announce sends every follower a heartbeat, and with it the commit index.
 func (g *Group) Announce() {
 	if g.Leading() {

@@ -191,7 +191,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		answer = true
 	}
 	p.heard, p.wallAhead = t.now, h.Wall-t.now.Microseconds()
-	p.DiskFull, p.Overloaded = h.DiskFull, h.Overloaded
+	p.DiskFull, p.Overloaded, p.Swamped = h.DiskFull, h.Overloaded, h.Swamped
 
 	began := t.give(p, h)
 	renewed := t.take(p, h)

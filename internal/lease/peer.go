@@ -7,8 +7,8 @@ type Peer struct {
 	Node uint32
 	// Shared counts the ranges that the two nodes share. Their replicas keep it.
 	Shared int
-	// DiskFull and Overloaded are the peer's last word on whether it can take users' writes.
-	DiskFull, Overloaded bool
+	// DiskFull, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
+	DiskFull, Overloaded, Swamped bool
 
 	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
 	boot    uint64

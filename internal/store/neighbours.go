@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	"github.com/ebbkv/ebb/internal/closed"
 	"github.com/ebbkv/ebb/internal/consensus"
 	"github.com/ebbkv/ebb/internal/lease"
@@ -13,8 +11,8 @@ import (
 const (
 	// packetBytes is the size past which a neighbour's messages go in a further packet.
 	packetBytes = 1 << 20
-	// replayTime is how long after its start a node keeps its backlog to itself.
-	replayTime = 15 * time.Second
+	// swampedAt is the engine's pressure at which a node holds up even the leaders that have a quorum without it.
+	swampedAt = 2
 )
 
 type neighbours struct {
@@ -176,8 +174,7 @@ func (s *Store) greet(n *neighbour) bool {
 		return false
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	// A node that is replaying its log is behind by its own past, and its leaders need not wait for it.
-	h.DiskFull, h.Overloaded = s.env.DiskFull, s.env.Overloaded && s.env.Leases.Uptime() > replayTime
+	h.DiskFull, h.Overloaded, h.Swamped = s.env.DiskFull, s.env.Overloaded, s.engine.Pressure() >= swampedAt
 	s.packetFor(n).Heartbeat = h
 	return true
 }

@@ -1,0 +1,30 @@
+package consensus
+
+// Pressed returns a live member for whose sake the leader must refuse users' writes, or 0.
+//
+// A voter that is merely overloaded, as after a restart or a snapshot, holds nobody up while the
+// others make a quorum. It has a way to recover, since it refuses the writes to the ranges that it
+// leads. If that is not enough it becomes swamped, and then every leader waits for it.
+func (g *Group) Pressed() (node uint32, diskFull bool) {
+	voters, fit, swamped := 1, 1, false
+	for _, f := range g.others {
+		live := f.peer.Holds()
+		if live && f.peer.DiskFull {
+			return f.peer.Node, true
+		}
+		if !f.voter {
+			continue
+		}
+		switch voters++; {
+		case !live, swamped:
+		case f.peer.Overloaded, f.peer.Swamped:
+			node, swamped = f.peer.Node, f.peer.Swamped
+		default:
+			fit++
+		}
+	}
+	if !swamped && fit > voters/2 {
+		return 0, false
+	}
+	return node, false
+}
