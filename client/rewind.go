@@ -85,6 +85,20 @@ type Rewind struct {
 	// Coordinator is the node that runs it.
 	Coordinator uint32
 	Attempt     uint64
+	// Setbacks are what ended its earlier attempts or held it up, oldest first. Of many, the first and the latest are kept.
+	Setbacks []Setback
+}
+
+// Setback is something that ended an attempt at a rewind, or held it up.
+type Setback struct {
+	At      Timestamp
+	Attempt uint64
+	Phase   Phase
+	Why     string
+}
+
+func setbackOf(s *pb.Setback) Setback {
+	return Setback{At: Timestamp(s.At), Attempt: s.Attempt, Phase: Phase(s.Phase), Why: s.Why}
 }
 
 // Committed reports whether the rewind is visible to every read.
@@ -104,7 +118,7 @@ func rewindOf(j *pb.Job) Rewind {
 		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), To: Timestamp(j.To), OnlyTag: j.OnlyTag,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
-		Coordinator: j.Coordinator, Attempt: j.Attempt,
+		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
 }
 

@@ -158,6 +158,9 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, result object
 	undo := a.command("undo", id)
 	if !a.json {
 		a.printf("Rewind %s committed at %s", id, a.describe(job.At))
+		if job.Attempt > 1 {
+			a.printf("It took %d attempts. To see why: %s", job.Attempt, a.command("rewinds", id))
+		}
 	}
 	if count {
 		a.countRewound(ctx, job, result)

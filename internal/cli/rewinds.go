@@ -102,6 +102,11 @@ func addRewind(o object, r client.Rewind) object {
 	if r.Detail != "" {
 		o["detail"] = r.Detail
 	}
+	setbacks := []object{}
+	for _, s := range r.Setbacks {
+		setbacks = append(setbacks, object{"at": s.At, "attempt": s.Attempt, "phase": s.Phase.String(), "why": s.Why})
+	}
+	o["attempts"], o["setbacks"] = r.Attempt, setbacks
 	return o
 }
 
@@ -201,6 +206,9 @@ func (a *app) printRewind(r client.Rewind) {
 	}
 	if r.Committed() {
 		t.row("Committed", a.describe(r.At))
+	}
+	for _, s := range r.Setbacks {
+		t.row("Setback", a.showTime(s.At)+", "+view.Setback(s))
 	}
 	t.flush()
 }

@@ -15,14 +15,24 @@ type record struct {
 	Scope, State           string
 	Asked, Back, Committed *moment
 	// Running is set while it may yet commit.
-	Running bool
+	Running  bool
+	Troubles []trouble
+}
+
+type trouble struct {
+	At   *moment
+	What string
 }
 
 func jobLink(id uint64) link { return link{path: "rewinds/" + strconv.FormatUint(id, 10)} }
 
 func (v *visit) record(r client.Rewind) record {
+	var troubles []trouble
+	for _, s := range r.Setbacks {
+		troubles = append(troubles, trouble{v.moment(s.At), view.Setback(s)})
+	}
 	return record{
-		Rewind: r, Link: jobLink(r.ID), UndoesLink: jobLink(r.Undoes), Scope: view.Spans(r.Spans, r.SpanCount), State: view.Phase(r),
+		Rewind: r, Troubles: troubles, Link: jobLink(r.ID), UndoesLink: jobLink(r.Undoes), Scope: view.Spans(r.Spans, r.SpanCount), State: view.Phase(r),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
 	}
 }

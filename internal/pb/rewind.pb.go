@@ -101,6 +101,7 @@ type Job struct {
 	Detail          string                 `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"` // why it waits, or why it failed
 	Coordinator     uint32                 `protobuf:"varint,15,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Attempt         uint64                 `protobuf:"varint,16,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Setbacks        []*Setback             `protobuf:"bytes,17,rep,name=setbacks,proto3" json:"setbacks,omitempty"` // oldest first: the first and the latest few
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -247,6 +248,82 @@ func (x *Job) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *Job) GetSetbacks() []*Setback {
+	if x != nil {
+		return x.Setbacks
+	}
+	return nil
+}
+
+// Setback is something that ended one of a job's attempts, or held it up.
+type Setback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Phase         Job_Phase              `protobuf:"varint,3,opt,name=phase,proto3,enum=ebb.v1.Job_Phase" json:"phase,omitempty"`
+	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setback) Reset() {
+	*x = Setback{}
+	mi := &file_rewind_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setback) ProtoMessage() {}
+
+func (x *Setback) ProtoReflect() protoreflect.Message {
+	mi := &file_rewind_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setback.ProtoReflect.Descriptor instead.
+func (*Setback) Descriptor() ([]byte, []int) {
+	return file_rewind_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Setback) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Setback) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Setback) GetPhase() Job_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Job_ARMING
+}
+
+func (x *Setback) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // StartRewind records a job and returns it. The node that gets it coordinates.
 type StartRewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +341,7 @@ type StartRewind struct {
 
 func (x *StartRewind) Reset() {
 	*x = StartRewind{}
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +353,7 @@ func (x *StartRewind) String() string {
 func (*StartRewind) ProtoMessage() {}
 
 func (x *StartRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +366,7 @@ func (x *StartRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRewind.ProtoReflect.Descriptor instead.
 func (*StartRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{1}
+	return file_rewind_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StartRewind) GetToken() []byte {
@@ -346,7 +423,7 @@ type GetRewind struct {
 
 func (x *GetRewind) Reset() {
 	*x = GetRewind{}
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +435,7 @@ func (x *GetRewind) String() string {
 func (*GetRewind) ProtoMessage() {}
 
 func (x *GetRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +448,7 @@ func (x *GetRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRewind.ProtoReflect.Descriptor instead.
 func (*GetRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{2}
+	return file_rewind_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRewind) GetId() uint64 {
@@ -405,7 +482,7 @@ type CancelRewind struct {
 
 func (x *CancelRewind) Reset() {
 	*x = CancelRewind{}
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +494,7 @@ func (x *CancelRewind) String() string {
 func (*CancelRewind) ProtoMessage() {}
 
 func (x *CancelRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +507,7 @@ func (x *CancelRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRewind.ProtoReflect.Descriptor instead.
 func (*CancelRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{3}
+	return file_rewind_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CancelRewind) GetId() uint64 {
@@ -451,7 +528,7 @@ type ListRewinds struct {
 
 func (x *ListRewinds) Reset() {
 	*x = ListRewinds{}
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +540,7 @@ func (x *ListRewinds) String() string {
 func (*ListRewinds) ProtoMessage() {}
 
 func (x *ListRewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +553,7 @@ func (x *ListRewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRewinds.ProtoReflect.Descriptor instead.
 func (*ListRewinds) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{4}
+	return file_rewind_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRewinds) GetBefore() uint64 {
@@ -502,7 +579,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +591,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +604,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{5}
+	return file_rewind_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobList) GetJobs() []*Job {
@@ -542,7 +619,7 @@ var File_rewind_proto protoreflect.FileDescriptor
 const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\x8c\x04\n" +
+	"data.proto\"\xb9\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -561,7 +638,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x11waiting_for_range\x18\r \x01(\x04R\x0fwaitingForRange\x12\x16\n" +
 	"\x06detail\x18\x0e \x01(\tR\x06detail\x12 \n" +
 	"\vcoordinator\x18\x0f \x01(\rR\vcoordinator\x12\x18\n" +
-	"\aattempt\x18\x10 \x01(\x04R\aattempt\"T\n" +
+	"\aattempt\x18\x10 \x01(\x04R\aattempt\x12+\n" +
+	"\bsetbacks\x18\x11 \x03(\v2\x0f.ebb.v1.SetbackR\bsetbacks\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -570,7 +648,12 @@ const file_rewind_proto_rawDesc = "" +
 	"\x04DONE\x10\x03\x12\r\n" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"\xa2\x01\n" +
+	"\x06FAILED\x10\x05\"n\n" +
+	"\aSetback\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
+	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xa2\x01\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -603,27 +686,30 @@ func file_rewind_proto_rawDescGZIP() []byte {
 }
 
 var file_rewind_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rewind_proto_goTypes = []any{
 	(Job_Phase)(0),       // 0: ebb.v1.Job.Phase
 	(*Job)(nil),          // 1: ebb.v1.Job
-	(*StartRewind)(nil),  // 2: ebb.v1.StartRewind
-	(*GetRewind)(nil),    // 3: ebb.v1.GetRewind
-	(*CancelRewind)(nil), // 4: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),  // 5: ebb.v1.ListRewinds
-	(*JobList)(nil),      // 6: ebb.v1.JobList
-	(*Span)(nil),         // 7: ebb.v1.Span
+	(*Setback)(nil),      // 2: ebb.v1.Setback
+	(*StartRewind)(nil),  // 3: ebb.v1.StartRewind
+	(*GetRewind)(nil),    // 4: ebb.v1.GetRewind
+	(*CancelRewind)(nil), // 5: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),  // 6: ebb.v1.ListRewinds
+	(*JobList)(nil),      // 7: ebb.v1.JobList
+	(*Span)(nil),         // 8: ebb.v1.Span
 }
 var file_rewind_proto_depIdxs = []int32{
-	7, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
+	8, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
 	0, // 1: ebb.v1.Job.phase:type_name -> ebb.v1.Job.Phase
-	7, // 2: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	1, // 3: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
+	0, // 3: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	8, // 4: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	1, // 5: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
@@ -638,7 +724,7 @@ func file_rewind_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rewind_proto_rawDesc), len(file_rewind_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,6 +110,7 @@ func (c *coordinator) attempt() {
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
 		held := c.rt.Mono() - began
+		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.ranges, "cause", r.detail())
 		c.unfence(attempt)
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
@@ -165,6 +166,9 @@ func (c *coordinator) finish() {
 // setback records what the job waits for and pauses, or fails the job if waiting cannot help.
 func (c *coordinator) setback(t trouble) {
 	c.edit(func(job *pb.Job) {
+		if job.Detail != t.detail() {
+			c.noteSetback(job, t.detail())
+		}
 		job.WaitingForRange, job.Detail = t.rangeID, t.detail()
 		if undecided(job) && t.final() {
 			job.Phase, job.WaitingForRange = pb.Job_FAILED, 0

@@ -143,6 +143,7 @@ func (j *Jobs) ResolveFence(ctx context.Context, lock *pb.Lock) (*pb.Outcome, er
 func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.Job, error) {
 	return j.change(ctx, id, func(job *pb.Job) {
 		if undecided(job) && job.Attempt == attempt {
+			j.noteSetback(job, why)
 			job.Phase, job.Attempt, job.Detail = pb.Job_ARMING, attempt+1, why
 		}
 	})
@@ -180,11 +181,12 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 		if orphaned = 0; job.Phase == pb.Job_FENCING {
 			orphaned = job.Attempt
 		}
+		if !ended(job) {
+			j.noteSetback(job, fmt.Sprintf("its coordinator, node %d, went quiet, and node %d took over", job.Coordinator, j.cfg.Node))
+			job.Coordinator = j.cfg.Node
+		}
 		if undecided(job) {
 			job.Phase, job.Attempt = pb.Job_ARMING, job.Attempt+1
-		}
-		if !ended(job) {
-			job.Coordinator = j.cfg.Node
 		}
 	})
 	if err == nil && !ended(job) {

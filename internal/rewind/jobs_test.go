@@ -3,6 +3,7 @@ package rewind
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,9 +126,29 @@ func TestRangeLostMidway(t *testing.T) {
 			job := c.get(2, id, true)
 			c.check(job.Phase == want && job.WaitingForRange == down.Id && c.ranges[0].fences == 1, "%s: got %v", phase, job)
 			down.refusal = nil
-			c.wantEnd(id, pb.Job_DONE)
+			kept := c.wantEnd(id, pb.Job_DONE).Setbacks
+			c.check(len(kept) == 1 && kept[0].Attempt == 1 && strings.EqualFold(kept[0].Phase.String(), phase) &&
+				strings.Contains(kept[0].Why, "no majority"), "%s: the setbacks are %v", phase, kept)
 		})
 	}
+}
+
+func TestSetbacksAreBounded(t *testing.T) {
+	simulate(t, 1, 3, func(c *cluster) {
+		tries := 0
+		c.before = func(*pb.Request) {
+			tries++
+			c.ranges[0].refusal = pb.Errorf(pb.Code_UNAVAILABLE, "try %d %s", tries, strings.Repeat("é", maxWhy))
+		}
+		id := c.start(1, span(0, 1))
+		first := c.get(2, id, true).Setbacks[0].Why
+		c.main.Sleep(time.Minute)
+		c.before, c.ranges[0].refusal = nil, nil
+		kept := c.wantEnd(id, pb.Job_DONE).Setbacks
+		c.check(tries > maxSetbacks && len(kept) == maxSetbacks, "%d setbacks are kept of %d", len(kept), tries)
+		last := kept[len(kept)-1]
+		c.check(kept[0].Why == first && last.At > c.epoch+time.Minute.Microseconds() && len(last.Why) <= maxWhy, "got %v", kept)
+	})
 }
 
 func TestCoordinatorDies(t *testing.T) {
@@ -138,6 +159,7 @@ func TestCoordinatorDies(t *testing.T) {
 			job := c.wantEnd(c.start(1, span(0, 10)), pb.Job_DONE)
 			took := c.world.Now() - began
 			c.check(job.Coordinator == 1 && took < 2100*time.Millisecond && !c.fenced(), "%s: %v after %v", phase, job, took)
+			c.check(len(job.Setbacks) == 1 && strings.Contains(job.Setbacks[0].Why, "node 2, went quiet"), "%s: %v", phase, job)
 		})
 	}
 }

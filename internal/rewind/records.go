@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/meta"
@@ -26,6 +27,9 @@ const (
 	chunkSpans = 256
 	// maxSpanBytes leaves room for the job's pin in the one transaction that records both.
 	maxSpanBytes = keys.MaxTxnBytes * 3 / 4
+	// These keep a record small however long its job struggles.
+	maxSetbacks = 12
+	maxWhy      = 300
 )
 
 func keyOf(prefix string, id uint64) string { return fmt.Sprintf("%s%020d", prefix, id) }
@@ -63,6 +67,15 @@ func outcome(job *pb.Job, attempt uint64) *pb.Outcome {
 		return &pb.Outcome{At: job.At, Succeeded: true}
 	}
 	return &pb.Outcome{}
+}
+
+// noteSetback adds to a job's record why its present attempt and phase went wrong.
+func (j *Jobs) noteSetback(job *pb.Job, why string) {
+	if len(job.Setbacks) >= maxSetbacks {
+		job.Setbacks = slices.Delete(job.Setbacks, 1, 2) // the first is often the cause of the rest
+	}
+	why = strings.ToValidUTF8(why[:min(len(why), maxWhy)], "")
+	job.Setbacks = append(job.Setbacks, &pb.Setback{At: j.cfg.Clock.Now(), Attempt: job.Attempt, Phase: job.Phase, Why: why})
 }
 
 func getJob(tx *meta.Tx, id uint64) (*pb.Job, error) {

@@ -30,6 +30,11 @@ func Phase(r client.Rewind) string {
 	return s
 }
 
+// Setback says what went wrong in one attempt at a rewind.
+func Setback(s client.Setback) string {
+	return fmt.Sprintf("attempt %d, while %s: %s", s.Attempt, s.Phase, text.Message(s.Why))
+}
+
 // Effect says in a few words what a rewind does.
 func Effect(c client.Counts) string {
 	return fmt.Sprintf("%s (%s restored, %s deleted, %s revived)",
