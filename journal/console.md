@@ -10,7 +10,8 @@ policy can require Trusted Types.
 for a page of keys. After 150 ms the node sends what it has, with a line that a style rule hides once anything follows it. The cost is
 that an error after that moment arrives under status 200.
 
-**It keeps no state.** A preview is not held open between its page and the confirmation, so it pins nothing then. The form
+**It keeps no state.** A preview is not held open between its page and the confirmation, so at first it pinned nothing then, and a time near the window's edge could expire
+while someone read the page. It now leaves a pin for 15 minutes, named by a hash of the user and the plan, so that any node can renew it or drop it. The form
 carries the plan with its exact timestamp, and a nonce that becomes the rewind's token. Paging needed `Start` and `PlanChanges` in the client, since
 a preview could otherwise list its keys only after counting them all again.
 

@@ -1,15 +1,23 @@
 package console
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/view"
 )
 
-const shownSamples = 5
+const (
+	shownSamples = 5
+	// previewLife is how long a preview holds history for someone who has yet to confirm. No page stays open to renew it.
+	previewLife = 15 * time.Minute
+	pinTimeout  = time.Second
+)
 
 // planParams are the parameters that say what a rewind is.
 var planParams = []string{"prefix", "key", "all", "at", "tag", "undo"}
@@ -76,12 +84,32 @@ func (v *visit) preview() error {
 			return nil, err
 		}
 		return map[string]any{
-			"Undo": plan.Undo, "Scope": view.Spans(p.Spans, len(p.Spans)), "To": v.moment(p.To), "OnlyTag": p.OnlyTag, "At": v.moment(p.At),
+			"Held": v.hold(p), "Undo": plan.Undo, "Scope": view.Spans(p.Spans, len(p.Spans)), "To": v.moment(p.To), "OnlyTag": p.OnlyTag, "At": v.moment(p.At),
 			"Total": p.Total, "Tally": v.tally(p.Summary, rewindStyle), "Warnings": p.Warnings, "Samples": samples,
 			"Keys": v.Link("rewind/keys", planParams...).With("until", p.At.String()),
 			"Form": v.Link("rewinds", planParams...).With("nonce", rand.Text()), "Phrase": v.phrase(plan),
 		}, nil
 	})
+}
+
+// pinName is the same for every preview of one plan by one user, so that reloading renews a pin and confirming finds it.
+func (v *visit) pinName() string {
+	sum := sha256.Sum256([]byte(v.Link("", planParams...).With("user", v.User).String()))
+	return fmt.Sprintf("preview/console-%x", sum[:8])
+}
+
+// hold pins the history that a preview's rewind needs. It returns when the pin ends, or nil if there is none.
+func (v *visit) hold(p *client.Preview) *moment {
+	if p.Total.Keys() == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
+	defer cancel()
+	pin, err := v.db.Pin(ctx, v.pinName(), p.Spans, p.To, previewLife)
+	if err != nil {
+		return nil
+	}
+	return v.moment(pin.Expires)
 }
 
 // samples reads a preview's examples again, since it cuts their values short and they may differ only after that.
@@ -132,8 +160,12 @@ func (v *visit) start() error {
 	token := sha256.Sum256([]byte(v.Link("", planParams...).With("nonce", v.Param("nonce")).String()))
 	plan.Token = string(token[:])
 	job, err := v.db.StartRewind(v.ctx, plan)
-	if err == nil {
-		v.redirect(jobLink(job.ID))
+	if err != nil {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
+	defer cancel()
+	_ = v.db.Unpin(ctx, v.pinName()) // the job has its own, and if this fails the preview's expires
+	v.redirect(jobLink(job.ID))
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -157,4 +158,28 @@ func TestConsoleStartsARewindOnlyWhenMeantAndOnlyOnce(t *testing.T) {
 		wantText(t, b.visit(t, auth.Root, startRewind), "Rewind 1")
 	}
 	b.wantRewinds(t, 1)
+}
+
+func TestConsolePreviewPinsUntilItIsConfirmed(t *testing.T) {
+	b := startConsole(t, userWith("support", "a/", client.CanReadHistory, client.CanRewind))
+	wantPins := func(want ...string) {
+		t.Helper()
+		policy, err := b.root.Policy(t.Context())
+		check(t, err)
+		var got []string
+		for _, pin := range policy.Pins {
+			if strings.HasPrefix(pin.Name, "preview/console-") && pin.Expires != 0 {
+				got = append(got, pin.At.String())
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("previews pin %v, want %v", got, want)
+		}
+	}
+	for range 2 {
+		wantText(t, b.visit(t, "support", "GET rewind?prefix=a/&at=T&tag="), "is pinned until")
+		wantPins(b.before)
+	}
+	wantText(t, b.visit(t, "support", startRewind), "Rewind 1")
+	wantPins()
 }
