@@ -58,6 +58,8 @@ func TestUsageErrorsSayWhatToType(t *testing.T) {
 		"seq -f 'put k%g v' 10001 | ebb txn":            "operations",
 		"ebb retention 0s":                              "more than zero",
 		"ebb nodes remove 3":                            "decommission",
+		"ebb completion nosuch":                         "bash",
+		"ebb completion":                                "bash",
 		"ebb pin INC-88":                                "add",
 		"ebb import missing.csv":                        "missing.csv",
 		"ebb export --all --format xml":                 "jsonl or csv",

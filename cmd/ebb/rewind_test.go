@@ -82,6 +82,9 @@ func TestFindingDamage(t *testing.T) {
 		has("restored", "3").has("deleted", "1").has("revived", "1").says("discards_other_tags", "cuts_transactions")
 	s.run("ebb rewind --all --to %s --only-tag deploy-4711 --dry-run --conflicts --json", before).has("key", "invoice/1043")
 	s.run("ebb rewind --all --to %s --only-tag deploy-471 --dry-run", before).says("no write with that tag")
+	for _, flags := range []string{"--yes", "--yes --json", "--yes --no-preview"} {
+		s.exits(3, "ebb rewind --all --to %s --only-tag deploy-471 %s", before, flags).says("nothing matches", "deploy-471 ").prints("")
+	}
 	s.run(everything).prints(damaged)
 	s.run("ebb rewinds --json; ebb pin --json").prints("")
 }
@@ -112,4 +115,5 @@ func TestRewindAndUndo(t *testing.T) {
 	s.run("ebb undo 2 --yes --no-preview")
 	s.run(everything).prints(strings.Replace(original, "1042=42", "1042=0", 1))
 	s.run("ebb rewinds --json").has("id", "4 3 2 1").has("undoes", "2 <nil> 1 <nil>").has("reason", "   why")
+	s.run("ebb rewind --all --to %s --only-tag rewind:4 --yes --no-preview --json", before).has("id", "5")
 }

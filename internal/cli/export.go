@@ -70,19 +70,11 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 }
 
 func (a *app) export(ctx context.Context, f *exportFlags) error {
-	spans, err := a.spans(&f.spans)
+	s, err := a.snapshot(ctx, &f.spans, f.asOf, true)
 	if err != nil {
 		return err
 	}
-	at, err := a.instant(ctx, f.asOf)
-	if err != nil {
-		return err
-	}
-	why := ""
-	if !f.asOf.given() {
-		at, why = client.AsOfNow, asOfNowNote
-	}
-	rows := a.client.Scan(ctx, spans, client.ScanOptions{At: at})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at})
 	var count atomic.Int64
 	write := func(w io.Writer) error {
 		if !isTerminal(w) {
@@ -99,7 +91,7 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 	if err != nil {
 		return fmt.Errorf("the export failed after %s: %w", text.Count(count.Load(), "row"), err)
 	}
-	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), why)
+	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), s.why)
 	if a.json && f.output != "-" {
 		return a.printJSON(object{"count": count.Load(), "at": rows.At()})
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,8 +53,36 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) erro
 	}
 }
 
+// matchesNothing reports whether a plan names a tag that has neither changes nor conflicts, as a mistyped one has not.
+func matchesNothing(p *client.Preview) bool {
+	return p.Plan.OnlyTag != "" && p.Total.Keys()+p.Total.Conflicts == 0
+}
+
+func unmatchedTag(plan client.RewindPlan) error {
+	return exitf(exitNotFound, "nothing matches: no write tagged %s after that time is in force in those keys, so no rewind was started. "+
+		"`ebb activity` lists the tags", view.Tag(plan.OnlyTag))
+}
+
+// checkTag stands in for the preview in catching a mistyped tag. It looks for one match, and not for long:
+// whoever skips the preview is in a hurry, and may not have the right to see it.
+func (a *app) checkTag(ctx context.Context, plan client.RewindPlan) error {
+	if plan.OnlyTag == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	found, err := a.client.PlanChanges(ctx, plan, client.AsOfNow, client.ChangeOptions{Limit: 1, Unordered: true}).Collect()
+	if err == nil && len(found) == 0 {
+		return unmatchedTag(plan)
+	}
+	return nil
+}
+
 // approve shows a preview where the person will see it, and asks unless told not to.
 func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, error) {
+	if matchesNothing(p) {
+		return false, unmatchedTag(p.Plan)
+	}
 	out := a
 	if a.json || !yes && !isTerminal(a.rawStdout) {
 		out = a.aside()
@@ -89,7 +118,7 @@ func (a *app) printPreview(p *client.Preview) {
 	switch {
 	case p.Total.Keys() > 0:
 		a.printf("\nThis changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
-	case p.OnlyTag != "" && p.Plan.Undo == 0 && p.Total.Conflicts == 0:
+	case matchesNothing(p):
 		a.printf("\nThere is nothing to change: no write with that tag is in force. `ebb activity` lists the tags.")
 	default:
 		a.printf("\nThere is nothing to change.")

@@ -98,7 +98,11 @@ func (f *planFlags) check(a *app) error {
 func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
 	plan.Reason = f.reason
 	result := object{}
-	if !f.noPreview {
+	if f.noPreview {
+		if err := a.checkTag(ctx, plan); err != nil {
+			return err
+		}
+	} else {
 		progress := a.busy("Counting what would change")
 		preview, err := a.client.Preview(ctx, plan)
 		progress.stop()

@@ -131,7 +131,16 @@ func (a *app) root() *cobra.Command {
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
+	requireShell(root)
 	return root
+}
+
+// requireShell makes `ebb completion` fail without a shell that it knows. Cobra's own prints its help as if it were the script.
+func requireShell(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.Args = arguments(0, 0)
+	completion.RunE = func(*cobra.Command, []string) error { return usagef("say which shell: bash, zsh, fish or powershell") }
 }
 
 // endpoints returns the addresses from --endpoints, EBB_ENDPOINTS or the default.

@@ -12,8 +12,6 @@ import (
 
 func init() { register(groupData, scanCommand) }
 
-const asOfNowNote = " (--as-of now: it includes every acknowledged write)"
-
 type scanFlags struct {
 	spans                    spanFlags
 	asOf                     timeFlag
@@ -45,36 +43,48 @@ A current scan covers at most 256 ranges. Past that use --as-of now, as --all do
 	return cmd
 }
 
+// snapshot is some keys at one time.
+type snapshot struct {
+	spans []client.Span
+	at    client.Timestamp
+	why   string // explains a time that was not asked for
+}
+
+// snapshot reads the flags. Without a time, a wide read is as of now, which unlike a current one may cover any number of ranges.
+func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, wide bool) (s snapshot, err error) {
+	if s.spans, err = a.spans(spans); err != nil {
+		return s, err
+	}
+	if wide && !asOf.given() {
+		s.at, s.why = client.AsOfNow, " (--as-of now: it includes every acknowledged write)"
+		return s, nil
+	}
+	s.at, err = a.instant(ctx, asOf)
+	return s, err
+}
+
 func (a *app) scan(ctx context.Context, f *scanFlags) error {
-	spans, err := a.spans(&f.spans)
+	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.spans.all)
 	if err != nil {
 		return err
-	}
-	at, err := a.instant(ctx, f.asOf)
-	if err != nil {
-		return err
-	}
-	why := ""
-	if f.spans.all && !f.asOf.given() {
-		at, why = client.AsOfNow, asOfNowNote
 	}
 	if f.count {
-		return a.count(ctx, spans, at, f.limit, why)
+		return a.count(ctx, s, f.limit)
 	}
 	appendRow := a.appendRow
 	if f.keysOnly {
 		appendRow = a.appendRowKey
 	}
-	rows := a.client.Scan(ctx, spans, client.ScanOptions{At: at, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
 	n, err := list(a, rows.All(), bulk.RowSize, appendRow)
 	if err == nil {
-		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), why)
+		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), s.why)
 	}
 	return err
 }
 
-func (a *app) count(ctx context.Context, spans []client.Span, at client.Timestamp, limit countFlag, why string) error {
-	n, readAt, err := a.client.Count(ctx, spans, at)
+func (a *app) count(ctx context.Context, s snapshot, limit countFlag) error {
+	n, readAt, err := a.client.Count(ctx, s.spans, s.at)
 	if err != nil {
 		return err
 	}
@@ -86,6 +96,6 @@ func (a *app) count(ctx context.Context, spans []client.Span, at client.Timestam
 	} else {
 		a.printf("%d", n)
 	}
-	a.notef("Counted as of %s%s", a.describe(readAt), why)
+	a.notef("Counted as of %s%s", a.describe(readAt), s.why)
 	return err
 }
