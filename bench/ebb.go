@@ -15,12 +15,14 @@ import (
 	"github.com/ebbkv/ebb/internal/drill/dataset"
 	"github.com/ebbkv/ebb/internal/drill/traffic"
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 
 // ebbCluster is three Ebb nodes with default settings.
 type ebbCluster struct {
 	*devcluster.Cluster
-	client *client.Client
+	client  *client.Client
+	proxies *faults.Cluster // nil unless the trial is proxied
 }
 
 func (t *trial) ebbOptions(dir string) devcluster.Options {
@@ -33,24 +35,35 @@ func (t *trial) startEbb(ctx context.Context, dir string, retention time.Duratio
 	for _, k := range t.splits() {
 		options.SplitKeys = append(options.SplitKeys, t.data.Bytes(k))
 	}
-	processes, err := devcluster.Start(ctx, options)
+	c := &ebbCluster{}
+	var err error
+	if !t.proxied {
+		c.Cluster, err = devcluster.Start(ctx, options)
+	} else if c.proxies, err = faults.Start(ctx, options); err == nil {
+		c.Cluster = c.proxies.Cluster
+	}
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Open(client.Options{Endpoints: processes.Endpoints()})
-	if err != nil {
-		processes.Stop()
+	if c.client, err = client.Open(client.Options{Endpoints: c.Endpoints()}); err != nil {
+		c.Stop()
 		return nil, err
 	}
-	return &ebbCluster{processes, c}, nil
+	return c, nil
 }
 
 func (c *ebbCluster) Stop() {
-	_ = c.client.Close()
+	if c.client != nil {
+		_ = c.client.Close()
+	}
 	for i := range nodes {
 		c.Kill(i) // its data is about to be deleted
 	}
-	c.Cluster.Stop()
+	if c.proxies != nil {
+		c.proxies.Stop()
+	} else {
+		c.Cluster.Stop()
+	}
 }
 
 func (c *ebbCluster) store() traffic.Store { return drill.Store{Client: c.client} }

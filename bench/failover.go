@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/drill/dataset"
+	"github.com/ebbkv/ebb/internal/drill/latency"
 	"github.com/ebbkv/ebb/internal/drill/traffic"
 )
 
@@ -22,12 +23,31 @@ func (t *trial) kill(ctx context.Context) error {
 	return t.failover(ctx, "killed", t.cluster.Kill, t.cluster.Restart)
 }
 
-// pause is also how a leader that is cut off looks to the other nodes and to clients: silent, with its connections open.
 func (t *trial) pause(ctx context.Context) error {
 	return t.failover(ctx, "paused", t.cluster.Pause, func(node int) error {
 		t.cluster.Resume(node)
 		return nil
 	})
+}
+
+// cut has a cluster and a peak of its own, since every byte passes through a proxy. A leader that its
+// clients can still reach is the harder case: it answers their pings, so it must send them away itself.
+func (t *trial) cut(ctx context.Context) error {
+	t = &trial{options: t.options, system: t.system, results: t.results, proxied: true}
+	isolate := func(how string, fromClients bool) error {
+		var mend func()
+		return t.failover(ctx, how,
+			func(node int) { mend = t.cluster.(*ebbCluster).proxies.Isolate(node, fromClients) },
+			func(int) error { mend(); return nil })
+	}
+	err := t.start(ctx, 0, 0)
+	if err == nil {
+		err = isolate("cut off from all", true)
+	}
+	if err == nil {
+		err = isolate("cut off from the other nodes", false)
+	}
+	return errors.Join(err, t.stop())
 }
 
 func (t *trial) failover(ctx context.Context, how string, harm func(node int), heal func(node int) error) error {
@@ -36,6 +56,7 @@ func (t *trial) failover(ctx context.Context, how string, harm func(node int), h
 		return err
 	}
 	var gaps []float64
+	var others latency.Stats
 	for range faultsPerRun {
 		leader, err := t.cluster.leader(ctx)
 		if err != nil {
@@ -48,13 +69,16 @@ func (t *trial) failover(ctx context.Context, how string, harm func(node int), h
 		probeErr := t.writeToEveryRange(ctx)
 		gaps = append(gaps, time.Since(start).Seconds())
 		healErr := heal(leader)
-		run.Stop()
+		others.Add(run.Stop().Phase("fault"))
 		if err := errors.Join(probeErr, healErr, await(ctx, t.cluster.healthy), t.quiet(ctx)); err != nil {
 			return err
 		}
 	}
 	t.report("Writes resume, leader "+how+": median of 3, s", median(gaps))
 	t.report("Writes resume, leader "+how+": worst of 3, s", slices.Max(gaps))
+	t.report("Leader "+how+": offered ops/s", 0.7*peak.Offered)
+	t.report("Leader "+how+": slowest request, s", others.All().Millis(100)/1000)
+	t.report("Leader "+how+": failed requests", float64(others.Failed))
 	return nil
 }
 

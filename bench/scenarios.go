@@ -37,6 +37,7 @@ var scenarios = []scenario{
 	{"elections", "needless elections at peak, for -soak", (*trial).elections, true, false},
 	{"kill", "writes resume after the leader is killed, at 70% of peak", (*trial).kill, true, false},
 	{"pause", "writes resume after the leader is paused, at 70% of peak", (*trial).pause, true, false},
+	{"cut", "writes resume after the leader is cut off, at 70% of peak", (*trial).cut, false, true},
 	{"billing", "the billing mix at its peak, with collection running", (*trial).billing, false, false},
 	{"incident", "repair 3 million invoices in 200 ranges, at half of peak", (*trial).incident, false, true},
 	{"filtered", "find the same damage, and undo only its tag", (*trial).filtered, false, true},

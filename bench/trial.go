@@ -48,6 +48,8 @@ type trial struct {
 	*options
 	system  *system
 	results *table
+	// proxied puts Ebb's nodes behind proxies, which can cut them off.
+	proxied bool
 
 	cluster cluster // nil until a scenario needs it
 	data    *dataset.Set

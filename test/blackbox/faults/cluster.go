@@ -46,7 +46,9 @@ func startAt(ctx context.Context, options devcluster.Options, port int) (*Cluste
 	}
 	var proxyErr error
 	options.Port = port
-	options.Wrap = OnTwoCores
+	if options.Wrap == nil {
+		options.Wrap = OnTwoCores
+	}
 	options.NodeArgs = func(i int) []string {
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free
@@ -73,6 +75,13 @@ func (c *Cluster) Stop() {
 	}
 	c.Cluster.Stop()
 	c.network.close()
+}
+
+// Isolate cuts a node off from the other nodes, and perhaps from the clients too, until mend is called.
+func (c *Cluster) Isolate(node int, fromClients bool) (mend func()) {
+	return c.network.hold(func(f Flow) bool {
+		return (fromClients || f.Dialler != Clients) && (f.From == node) != (f.To == node)
+	})
 }
 
 // Await polls until lacks returns nil, and returns its last complaint if ctx ends first.
