@@ -26,7 +26,7 @@ func Initial(nodes []*pb.Node, splitKeys [][]byte) (meta *pb.Range, ranges []*pb
 		all[i] = &node{Node: Node{Node: &pb.Node{Id: n.Id, Zone: n.Zone}}}
 	}
 	zones := groupByZone(all)
-	meta = describe(pb.MetaRange, &pb.Span{}, spread(zones, metaVotersAmong(zones)))
+	meta = describe(pb.MetaRange, &pb.Span{}, apart(spread(zones, metaVotersAmong(zones))))
 
 	bounds := slices.CompactFunc(slices.SortedFunc(slices.Values(append([][]byte{nil}, splitKeys...)), bytes.Compare), bytes.Equal)
 	bounds = append(bounds, nil)
@@ -53,6 +53,17 @@ func describe(id uint64, span *pb.Span, voters []*node) *pb.Range {
 		r.Members = append(r.Members, &pb.Member{Node: n.Id, Since: 1})
 	}
 	return r
+}
+
+// apart swaps the meta range's voters for nodes of the same zones that stand far from each other in the ring.
+// They then share no other range, so failures that stop the meta range stop nothing else. A small ring has no such places.
+func apart(voters []*node) []*node {
+	for i, n := range voters {
+		if mates := n.zone.nodes; len(mates) > reach*len(voters) {
+			voters[i] = mates[i*len(mates)/len(voters)]
+		}
+	}
+	return voters
 }
 
 // interleave spaces each zone's nodes evenly round a ring.

@@ -55,3 +55,26 @@ func TestInitialSpreadsAdjacentRanges(t *testing.T) {
 		t.Fatalf("200 adjacent ranges are led by %d nodes and held by %d", len(leading), len(holding))
 	}
 }
+
+func TestTheMetaVotersOfALargeClusterShareNoOtherRange(t *testing.T) {
+	var nodes []*pb.Node
+	for i := range uint32(100) {
+		nodes = append(nodes, &pb.Node{Id: i + 1, Zone: string('a' + rune(i%3))})
+	}
+	var splits [][]byte
+	for i := range 5000 {
+		splits = append(splits, []byte{byte(i >> 8), byte(i)})
+	}
+	meta, ranges := Initial(nodes, splits)
+	for _, r := range ranges {
+		shared := 0
+		for _, m := range r.Members {
+			if meta.Member(m.Node) != nil {
+				shared++
+			}
+		}
+		if shared > 1 {
+			t.Fatalf("range %v has %d of the voters of %v", r, shared, meta)
+		}
+	}
+}
