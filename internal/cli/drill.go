@@ -76,7 +76,8 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "length of the traffic before the calm")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
 	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
-	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate with p99 <= 20 ms, starting from --rate")
+	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate within --p99, starting from --rate")
+	flags.DurationVar(&f.LadderLimit, "p99", f.LadderLimit, "the highest p99 at which the ladder counts a rate as served")
 	flags.Var(&f.step, "step", "how long the ladder measures each rate")
 	flags.Float64Var(&f.OfPeak, "of-peak", f.OfPeak, "after the ladder, run at this share of the peak")
 
@@ -117,8 +118,8 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 	switch {
 	case f.noIncident && f.Corrupt > 0:
 		return usagef("--no-incident damages nothing: leave out it or --corrupt")
-	case !f.ladder && (flags.Changed("step") || flags.Changed("of-peak")):
-		return usagef("--step and --of-peak need --ladder")
+	case !f.ladder && (flags.Changed("step") || flags.Changed("p99") || flags.Changed("of-peak")):
+		return usagef("--step, --p99 and --of-peak need --ladder")
 	case !flags.Changed("seed") && !f.printSplits && (f.Workers > 1 || f.RecordFile != ""):
 		return usagef("--worker and --record need a --seed, the same every time")
 	case !flags.Changed("seed"):

@@ -40,8 +40,9 @@ type Config struct {
 
 	// LadderStep, if set, first finds the peak rate by trying each rate that long, from Rate.
 	// The rest of the drill then runs at the share OfPeak of it.
-	LadderStep time.Duration
-	OfPeak     float64
+	LadderStep  time.Duration
+	OfPeak      float64
+	LadderLimit time.Duration // on p99
 
 	Filtered   bool // repair only the bad deploy's writes
 	RepairOnly bool // leave out the undo and the second rewind
@@ -63,7 +64,8 @@ func Default() Config {
 		Shape:   dataset.Shape{Prefix: "drill/", Invoices: 200_000, Corrupt: 100_000, Spans: 1, ValueSize: 256, Workers: 1},
 		Ranges:  200,
 		Mix:     "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Warmup: time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
-		Tell: func(string) {}, Progress: func(func() string) func() { return func() {} },
+		LadderLimit: traffic.LatencyLimit,
+		Tell:        func(string) {}, Progress: func(func() string) func() { return func() {} },
 	}
 }
 
@@ -91,7 +93,7 @@ func (c Config) Check() error {
 		return errors.New("the hot-key cap must be 0 or more, and the deploy's rate 0 or at least 100")
 	case !within(c.OfPeak, 0.01, 2):
 		return errors.New("the share of the peak must be 0.01 to 2")
-	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.Warmup < 0:
+	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
 	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.RepairOnly || c.Split || !c.RewindAt.IsZero()):
 		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")

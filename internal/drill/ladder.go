@@ -14,15 +14,15 @@ import (
 
 // climb finds the peak rate, and sets the rate for the rest of the drill from it.
 func (d *drill) climb(ctx context.Context) error {
-	d.tell("Looking for the highest rate with p99 <= %v.", traffic.LatencyLimit)
-	steps, peak, err := traffic.Climb(d.Rate, func(rate float64) (traffic.Step, error) { return d.step(ctx, rate) })
+	d.tell("Looking for the highest rate with p99 <= %v.", d.LadderLimit)
+	steps, peak, err := traffic.ClimbWithin(d.LadderLimit, d.Rate, func(rate float64) (traffic.Step, error) { return d.step(ctx, rate) })
 	if err != nil {
 		return err
 	}
 	if peak.Offered == 0 {
 		return errors.New("no rate was served within the limit")
 	}
-	d.report.Ladder, d.report.Peak = steps, peak.Served
+	d.report.Ladder, d.report.Peak, d.report.PeakLimit = steps, peak.Served, 1000*d.LadderLimit.Seconds()
 	d.Rate = math.Ceil(peak.Offered * d.OfPeak)
 	return nil
 }

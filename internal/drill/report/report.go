@@ -64,6 +64,7 @@ type Report struct {
 	Kills     []Kill         `json:"kills,omitempty"`
 	Checksums []Sum          `json:"checksums,omitempty"`
 	Peak      float64        `json:"peak_ops_per_s,omitempty"`
+	PeakLimit float64        `json:"peak_p99_limit_ms,omitempty"`
 	Ladder    []traffic.Step `json:"ladder,omitempty"`
 
 	Phases   []Phase  `json:"phases"`

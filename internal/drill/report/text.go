@@ -38,7 +38,7 @@ func (r *Report) String() string {
 		r.repairLines(line)
 	}
 	if len(r.Ladder) > 0 {
-		line("Peak", "%s operations a second at p99 <= 20 ms", Rate(r.Peak))
+		line("Peak", "%s operations a second at p99 <= %s", Rate(r.Peak), Millis(r.PeakLimit))
 	}
 	line("Traffic", "%s operations, %s a second; %s failed", text.Number(r.Ops), Rate(r.OpsPerS), text.Number(r.Failed))
 	if r.FirstError != "" {

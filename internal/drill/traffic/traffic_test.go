@@ -200,6 +200,15 @@ func TestClimbFindsThePeakFromEitherSide(t *testing.T) {
 	}
 }
 
+func TestClimbWithinALooserLimit(t *testing.T) {
+	_, peak, err := ClimbWithin(100*time.Millisecond, 5000, func(rate float64) (Step, error) {
+		return Step{Offered: rate, Served: rate, P50: 30, P99: rate / 200}, nil
+	})
+	if err != nil || peak.Offered > 20_000 || peak.Offered < 20_000/1.06 {
+		t.Errorf("the peak is %v (%v)", peak.Offered, err)
+	}
+}
+
 // BenchmarkRequest is the generator's and the record's cost for one request, plus that of a map lookup.
 func BenchmarkRequest(b *testing.B) {
 	c, _ := loaded(b, 1_000_000)
