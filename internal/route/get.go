@@ -78,7 +78,7 @@ func (r *Router) getOnce(ctx context.Context, ks [][]byte, at int64, o *ReadOpti
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.Pinned = &m.op, o.Pinned
 	c.begin()
-	resp, err := c.toReplica(o.Replica, 0)
+	resp, err := c.toReplica(o.Replica, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 // without an error only if the pages answer the whole query.
 func (r *Router) Pages(ctx context.Context, p *pb.Page, opts ...ReadOptions) iter.Seq2[*pb.PageResult, error] {
 	return func(yield func(*pb.PageResult, error) bool) {
-		s := &scan{r: r, opts: options(opts), query: p, at: p.GetAt(), left: p.GetLimit(), salt: r.rt.Uint64() | 1, yield: yield}
+		s := &scan{r: r, opts: options(opts), query: p, at: p.GetAt(), left: p.GetLimit(), yield: yield}
 		defer func() { s.pin.Release() }()
 		if err := s.run(ctx); err != nil {
 			yield(nil, err)
@@ -31,7 +31,7 @@ type scan struct {
 	r     *Router
 	opts  ReadOptions
 	query *pb.Page
-	salt  uint64
+	load  scanLoad
 	yield func(*pb.PageResult, error) bool
 	// at and pin do not change once pages are being fetched in parallel.
 	at  int64
@@ -110,7 +110,7 @@ func (s *scan) ask(ctx context.Context, spans []*pb.Span, at int64, limit uint64
 	c.req.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: at, Limit: limit, Query: s.query.Query}}
 	c.req.Pinned = s.opts.Pinned || s.pin.Held()
 	c.begin()
-	resp, err := c.toReplica(s.opts.Replica, s.salt)
+	resp, err := c.toReplica(s.opts.Replica, &s.load)
 	if err != nil {
 		return nil, err
 	}

@@ -201,6 +201,40 @@ func TestWhichReplicasAnswer(t *testing.T) {
 	})
 }
 
+func TestAnOldScanSharesItsPagesAmongReplicas(t *testing.T) {
+	for seed := range seeds(10) {
+		run(t, seed, 60, func(f *fake) {
+			// Each range lists its members in another order, as a new cluster's do.
+			for i := range uint32(60) {
+				f.move(key(10*int(i)), 2*i%3+1, (2*i+1)%3+1, (2*i+2)%3+1)
+			}
+			p := &pb.Page{Spans: span(0, 600), At: f.fill(600), Query: rowsQuery(false)}
+			f.rt.Sleep(time.Second)
+			f.succeeds(f.get(f.ctx, key(0)))
+			shares := func() (pages [4]int) {
+				f.delivered = nil
+				f.checkScan(p, ReadOptions{})
+				for _, req := range f.delivered {
+					if req.GetPage() != nil {
+						pages[req.Node]++
+					}
+				}
+				return pages
+			}
+			pages := shares()
+			f.require(slices.Min(pages[1:]) >= 45, "the nodes' shares of 180 pages are %v", pages[1:])
+			f.before = func(node uint32, req *pb.Request) *pb.Response {
+				if node == 2 && req.GetPage() != nil {
+					return refuse(pb.Code_UNAVAILABLE)
+				}
+				return nil
+			}
+			pages = shares()
+			f.require(pages[2] < 45, "a node that refuses every page was asked for %d of 180", pages[2])
+		})
+	}
+}
+
 func TestScansPinOnlyWhenTheyNeedTo(t *testing.T) {
 	for name, c := range map[string]struct {
 		age, pause time.Duration

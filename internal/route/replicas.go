@@ -29,6 +29,8 @@ type search struct {
 	// replica, if not 0, is the only one to ask. spread, if not 0, lets any replica be asked first.
 	replica int
 	spread  uint64
+	// load, if set, picks that replica.
+	load *scanLoad
 
 	// The round so far. It starts afresh when a newer generation or term is heard of.
 	generation, term uint64
@@ -57,7 +59,9 @@ func (s *search) next(route *pb.Route, self uint32) uint32 {
 		return voter(members, uint64(s.replica-1))
 	case s.spread != 0 && route.Range.Member(self) != nil:
 		first = self
-	case s.spread != 0:
+	case s.spread != 0 && s.load != nil && len(s.tried) == 0:
+		first = s.load.lightest(members, s.spread+route.Range.Id)
+	case s.spread != 0 && s.load == nil:
 		first = voter(members, s.spread+route.Range.Id)
 	}
 	for _, node := range [...]uint32{first, route.Leader} {
@@ -90,17 +94,14 @@ func voter(members []*pb.Member, n uint64) uint32 {
 // readAt returns the timestamp of an as-of read, which a follower may answer, and otherwise 0.
 func (c *call) readAt() int64 { return max(c.req.GetGet().GetAt(), c.req.GetPage().GetAt()) }
 
-func (c *call) toRange() (*pb.Response, error) { return c.toReplica(0, 0) }
+func (c *call) toRange() (*pb.Response, error) { return c.toReplica(0, nil) }
 
-// toReplica runs the call against its range. replica is as in ReadOptions. Old reads with the same
-// salt go to the same replica of a range, whose cache is then warm.
-func (c *call) toReplica(replica int, salt uint64) (*pb.Response, error) {
+// toReplica runs the call against its range. replica is as in ReadOptions. An old read goes to any
+// replica: the one with the least of the scan's load, or without a scan one at random.
+func (c *call) toReplica(replica int, load *scanLoad) (*pb.Response, error) {
 	s := search{replica: replica}
 	if at := c.readAt(); at > 0 && at < c.r.clock.Now()-closedAge {
-		if salt == 0 {
-			salt = c.r.rt.Uint64()
-		}
-		s.spread = salt>>1 + 1
+		s.spread, s.load = c.r.rt.Uint64()>>1+1, load
 	}
 	resp, err := c.run(&s)
 	c.resign(&s)
@@ -134,8 +135,10 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			c.awaitLeader(s, seg)
 			continue
 		}
+		s.load.add(node, 1)
 		resp := c.try(target{node: node}, timeout)
 		if resp.Error == nil {
+			s.load.add(node, -1)
 			c.served(s, seg, route, node)
 			return resp, nil
 		}
