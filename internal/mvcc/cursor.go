@@ -16,7 +16,7 @@ type Walk struct {
 	Spans []*pb.Span // a set
 	// From leaves out the keys below it.
 	From []byte
-	// The pass visits the keys that have a logical version in (After, UpTo].
+	// The pass visits the keys that have a logical version in (After, UpTo]. It may not see later ones.
 	After, UpTo int64
 	Reverse     bool
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
@@ -32,7 +32,7 @@ type Cursor struct {
 	spans  []*pb.Span
 	bounds *pb.Span
 	inSpan bool
-	upper  []byte // of the present span, until the scout has been given it
+	upper  []byte // of the present span
 	newest Version
 	// resume is set when the pass has ended early.
 	resume []byte
@@ -40,8 +40,14 @@ type Cursor struct {
 	passed, held []byte
 
 	// scout skips the blocks that have nothing in the window.
-	scout  *pebble.Iterator
-	misses int
+	scout    *pebble.Iterator
+	scouting bool // it has been given the present span
+	misses   int
+
+	// sieving means that the iterator itself skips the blocks that have only versions above UpTo.
+	sieving bool
+	// newer counts the keys that had such a version.
+	newer int
 }
 
 // The scout costs two seeks, so it is sent only when the keys sought seem sparse: when misses, less
@@ -49,6 +55,13 @@ type Cursor struct {
 const (
 	scoutAfter = 16
 	hitWeight  = 6
+)
+
+// Sieving costs a seek to begin, so it waits for sieveAfter keys that have newer versions. It also makes
+// every seek dear, since each level passes again over all that it skips, so it ends after sieveSeeks.
+const (
+	sieveAfter = 16
+	sieveSeeks = 32
 )
 
 // Each calls visit for every key of a pass, until it returns false or the budget is spent.
@@ -142,6 +155,8 @@ func (c *Cursor) advance() bool {
 		}
 		c.work += seekWork
 		return c.it.SeekLT(c.prefix)
+	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks):
+		return c.switchSieve()
 	case c.misses >= scoutAfter:
 		c.misses = scoutAfter - 2
 		return c.followScout()
@@ -161,7 +176,7 @@ func (c *Cursor) beginSpan() bool {
 	}
 	lower, upper := c.view.Space.bounds(keys.Intersect(span, c.bounds))
 	c.work += seekWork
-	c.upper, c.misses = upper, 0
+	c.upper, c.scouting, c.misses = upper, false, 0
 	c.it.SetBounds(lower, upper)
 	if c.walk.Reverse {
 		c.passed = append(c.passed[:0], span.End...)
@@ -170,10 +185,26 @@ func (c *Cursor) beginSpan() bool {
 	return c.it.SeekGE(lower)
 }
 
+// switchSieve starts or stops sieving, and moves to the next key. It changes no answer: a skipped block
+// may hold a deletion, but only of a version that is itself above UpTo.
+func (c *Cursor) switchSieve() bool {
+	c.seekKey = comparer.ImmediateSuccessor(c.seekKey[:0], c.prefix)
+	options := &pebble.IterOptions{LowerBound: c.prefix, UpperBound: c.upper}
+	if c.sieving = !c.sieving; c.sieving {
+		options.PointKeyFilters = timeFilter(0, c.walk.UpTo)
+	}
+	c.work += seekWork
+	c.it.SetOptions(options)
+	return c.it.SeekGE(c.seekKey)
+}
+
 func (c *Cursor) enter(prefix []byte, at int64) {
 	c.prefix = append(c.prefix[:0], prefix...)
 	c.at, c.clear, c.decodedAt, c.detached = at, math.MaxInt64, 0, false
 	c.serial++
+	if at > c.walk.UpTo {
+		c.newer++
+	}
 	if c.walk.Reverse {
 		c.climb(at)
 	}
@@ -225,11 +256,12 @@ func (c *Cursor) followScout() bool {
 			return false
 		}
 	}
-	if c.upper != nil {
+	if !c.scouting {
 		c.scout.SetBounds(c.prefix, c.upper)
-		c.upper = nil
+		c.scouting = true
 	}
 	c.work += 2 * seekWork
+	c.seeks++
 	c.seekKey = comparer.ImmediateSuccessor(c.seekKey[:0], c.prefix)
 	prefix, at := c.position(c.scout, c.scout.SeekGE(c.seekKey))
 	for steps := 0; prefix != nil && (at <= after || at > upTo) && c.work < c.walk.Budget; c.work++ {

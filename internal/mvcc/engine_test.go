@@ -220,6 +220,41 @@ func TestLongHistoryDoesNotSlowAScan(t *testing.T) {
 	})
 }
 
+func TestAScanOfThePastSkipsNewerBlocks(t *testing.T) {
+	const count = 2000
+	f := newFixture(t)
+	for at := range int64(3) {
+		f.fill("k", count, at+1, 100)
+		f.must(f.engine.Flush())
+	}
+	scan := func() (steps uint64, sieving bool) {
+		f.read(func(r *Reader) {
+			visited := 0
+			_, err := r.Each(Walk{Spans: []*pb.Span{keys.All()}, UpTo: 1, Budget: math.MaxInt}, func(c *Cursor) bool {
+				if want := fmt.Sprintf("k%06d", visited); string(c.Key()) != want || c.Newest().At != 1 {
+					t.Fatalf("found %s at %d, want %s at 1", c.Key(), c.Newest().At, want)
+				}
+				visited, steps, sieving = visited+1, c.it.Stats().InternalStats.PointCount, c.sieving
+				return true
+			})
+			if err != nil || visited != count {
+				t.Fatalf("visited %d keys: %v", visited, err)
+			}
+		})
+		return steps, sieving
+	}
+	if steps, _ := scan(); steps > count*11/10 {
+		t.Errorf("%d keys took %d steps", count, steps)
+	}
+	// No block holds these yet, so each key needs a seek.
+	for at := range int64(maxSteps + 1) {
+		f.fill("k", count, at+4, 0)
+	}
+	if _, sieving := scan(); sieving {
+		t.Error("a scan that seeks for every key went on sieving")
+	}
+}
+
 func TestPressureRisesWhenFlushesStall(t *testing.T) {
 	stalled := make(chan struct{})
 	engine, err := Open(Options{FS: stallingFS{vfs.NewMem(), stalled}, Dir: "data"})

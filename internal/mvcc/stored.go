@@ -22,7 +22,8 @@ type stored struct {
 	decodedAt int64
 	seekKey   []byte
 	// work counts moves of the iterator; a seek counts for seekWork steps.
-	work int
+	work  int
+	seeks int
 	err  error
 }
 
@@ -47,6 +48,7 @@ func (s *stored) find(ts int64) int64 {
 		}
 	}
 	s.work += seekWork
+	s.seeks++
 	s.seekKey = appendSuffix(append(s.seekKey[:0], s.prefix...), ts)
 	if s.point {
 		s.arrive(s.it.SeekPrefixGE(s.seekKey), ts)
