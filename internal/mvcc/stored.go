@@ -24,7 +24,7 @@ type stored struct {
 	// work counts moves of the iterator; a seek counts for seekWork steps.
 	work  int
 	seeks int
-	err  error
+	err   error
 }
 
 const (
