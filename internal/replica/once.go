@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/keys"
@@ -44,6 +45,14 @@ func (r *Replica) checkOrder(t *pb.Txn) error {
 		r.lead.retries[id] = retry{t.Attempt, max(t.Sent, r.lead.retries[id].sent)}
 	}
 	return nil
+}
+
+// replicating reports whether an earlier attempt is in flight, where a retry would not find it.
+// A retry waits for no other write: after a failover there are hundreds for a hot key.
+func (r *Replica) replicating(t *pb.Txn) bool {
+	return t.Attempt > 0 && slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+		return p.command.Client == t.Client && p.command.Sequence == t.Sequence
+	})
 }
 
 func (r *Replica) forgetRetries() {

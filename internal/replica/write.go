@@ -27,7 +27,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		return q.fail(err)
 	}
 	// A commit without writes in this range is reported as a read, so it must not overtake any.
-	reads := t.Attempt > 0 || !isBlind(t) || !c.PreparedSucceeded
+	reads := r.replicating(t) || !isBlind(t) || !c.PreparedSucceeded
 	if ok, answered := r.admit(q, writeAccess(t, reads, c.Id != nil)); !ok {
 		return answered
 	}

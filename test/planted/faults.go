@@ -91,7 +91,10 @@ var faults = []fault{
 		{"replica/write.go", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
-		{"replica/write.go", "reads := t.Attempt > 0 || !isBlind(t) ||", "reads := t.Attempt > 0 ||"},
+		{"replica/write.go", "reads := r.replicating(t) || !isBlind(t) ||", "reads := r.replicating(t) ||"},
+	}},
+	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
+		{"replica/write.go", "reads := r.replicating(t) || ", "reads := "},
 	}},
 	{name: "a retry does not look for its first try", edits: []edit{
 		{"replica/write.go", "if t.Attempt > 0 {", "if false {"},
