@@ -77,7 +77,6 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 	tag       string
-	contended *contended
 	close     func()
 }
 
@@ -116,7 +115,7 @@ func Open(opts Options) (*Client, error) {
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag}
-	c.contended, c.close = new(contended), func() {}
+	c.close = func() {}
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}

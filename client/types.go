@@ -132,10 +132,12 @@ type Version struct {
 	Tag string
 	// Exists is false for a deletion and for a key never written. An empty value exists.
 	Exists bool
+	// Pending is set only for Update's function. It marks a write that has not committed yet, and may not.
+	Pending bool
 }
 
 func versionOf(v *pb.Version) Version {
-	return Version{Value: v.GetValue(), At: Timestamp(v.GetAt()), Tag: v.GetTag(), Exists: v.GetExists()}
+	return Version{Value: v.GetValue(), At: Timestamp(v.GetAt()), Tag: v.GetTag(), Exists: v.GetExists(), Pending: v.GetPending()}
 }
 
 // each converts a list, and keeps an empty one nil.

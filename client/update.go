@@ -2,28 +2,27 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"sync/atomic"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/route"
 )
 
 // Update reads keys, passes their versions to f in the same order, and commits the writes that f
-// returns provided that none of the keys has changed. If one has, it runs f again. It returns the
+// returns provided that the keys hold just those versions. If not, it runs f again. It returns the
 // commit timestamp, or f's error.
 //
 // Only the last run of f counts, so f should have no other effects. An earlier run may see versions
-// that were never current together; even an error from f is returned only once they are known to be.
+// that were never current together, or a Pending one that is then lost. Even an error from f is
+// returned only once what it saw is known to be current.
 //
-// Update is optimistic until it loses a race for a key. From then on it queues for that key, oldest
+// Update is optimistic unless others want one of its keys. Then it queues for that key, oldest
 // first, so that no caller starves however hot it is.
 func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
-	u := update{c: c, keys: keys, f: f, hot: make([]bool, len(keys))}
+	u := update{c: c, keys: keys, f: f}
 	at, err := u.attempt(ctx)
 	if at != 0 || err != nil {
 		return at, err
@@ -31,28 +30,29 @@ func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Ver
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	for at == 0 && err == nil {
+		u.lost++
 		at, err = u.attempt(ctx)
 	}
 	return at, err
 }
 
-// staleAfter is the wait for a claim, beyond a few round trips, after which the other keys are read again.
-const staleAfter = 100 * time.Millisecond
+// A key counts as busy if it was last written no longer ago than this many times an update's wait.
+const recent = 4
 
 // update is one call of Update.
 //
-// It claims only the keys that others are after. A claim is short, and while it is held everyone
-// else waits, so all that can be done before it is: the other keys are read first.
+// While it has the turn at a key everyone else waits, so all that can be done before is. It reads
+// every key, queues for the busiest alone, and only then claims any others that need it.
 type update struct {
 	c    *Client
 	keys [][]byte
 	f    func([]Version) ([]Write, error)
 
-	// hot marks the keys to claim. It only grows, which bounds the races that can be lost.
-	hot     []bool
+	// seen is what the attempt has read, and busiest indexes the key that it queued for.
+	seen    []*pb.Version
 	busiest int
-	// seen is what the last attempt read.
-	seen []*pb.Version
+	// lost counts the attempts that have failed.
+	lost int
 	// claim keeps its age across attempts, and so its place in every queue.
 	claim *pb.Claim
 }
@@ -81,78 +81,52 @@ func (u *update) attempt(ctx context.Context) (Timestamp, error) {
 }
 
 func (u *update) read(ctx context.Context) error {
-	began := u.c.rt.Mono()
-	read, err := u.c.get(ctx, u.keys, Current, route.ReadOptions{Separately: true})
+	first, err := u.c.get(ctx, u.keys, Current, route.ReadOptions{Separately: true, CountClaims: true})
 	if err != nil {
 		return err
 	}
-	u.chooseClaims(read)
-	u.seen = slices.Clone(read.Versions)
-	if !slices.Contains(u.hot, true) {
+	u.seen = slices.Clone(first.Versions)
+	busiest := slices.MaxFunc(u.seen, func(a, b *pb.Version) int { return cmp.Or(cmp.Compare(a.Claims, b.Claims), cmp.Compare(a.At, b.At)) })
+	if busiest.Claims == 0 && u.lost == 0 {
 		return nil
 	}
 	if u.claim == nil {
-		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: read.At}
+		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: first.At}
 	}
-	queued := u.c.rt.Mono()
-	if err := u.reread(ctx, true, route.ReadOptions{Claim: u.claim}); err != nil {
-		return err
-	}
-	if u.c.rt.Mono()-queued < staleAfter+4*(queued-began) {
-		return nil
-	}
-	// After a long wait the other keys have probably changed, and one more read costs less than a wasted turn.
-	return u.reread(ctx, false, route.ReadOptions{Separately: true})
-}
-
-// chooseClaims marks the keys to claim. The first claim is for one key only, the busiest: a second
-// would be held, and keep others waiting, all the while that the update queues for the first.
-// An update that loses even so is by then near the front of every queue.
-func (u *update) chooseClaims(read *pb.GetResult) {
-	same := func(a, b *pb.Version) bool { return a.GetAt() == b.GetAt() }
-	// An attempt that failed with nothing changed has yielded to a claim, on a key that it cannot tell.
-	yielded := u.seen != nil && slices.EqualFunc(u.seen, read.Versions, same)
-	busiest := -1
-	for i, key := range u.keys {
-		changed := u.seen != nil && !same(u.seen[i], read.Versions[i])
-		if changed {
-			u.c.contended.add(key, read.At)
-		}
-		if !changed && !yielded && !u.c.contended.has(key, read.At) {
-			continue
-		}
-		u.hot[i] = u.hot[i] || u.claim != nil && (changed || yielded)
-		if busiest < 0 || read.Versions[i].GetAt() > read.Versions[busiest].GetAt() {
-			busiest = i
-		}
-	}
-	if u.claim == nil && busiest >= 0 {
-		u.hot[busiest], u.busiest = true, busiest
-	}
-}
-
-// reread renews what has been seen of the keys that are hot, or of those that are not.
-func (u *update) reread(ctx context.Context, hot bool, opts route.ReadOptions) error {
-	var keys [][]byte
-	for i, key := range u.keys {
-		if u.hot[i] == hot {
-			keys = append(keys, key)
-		}
-	}
-	if len(keys) == 0 {
-		return nil
-	}
-	read, err := u.c.get(ctx, keys, Current, opts)
+	u.busiest = slices.Index(u.seen, busiest)
+	now, err := u.take(ctx, u.claim, []int{u.busiest})
 	if err != nil {
 		return err
 	}
-	versions := read.Versions
-	for i := range u.keys {
-		if u.hot[i] == hot {
-			u.seen[i], versions = versions[0], versions[1:]
+	// Another claim lengthens the turn, and a key that has changed wastes it. So only those that may
+	// well have changed are claimed, and all of them once two races have been lost.
+	var others []int
+	for i, v := range u.seen {
+		if i != u.busiest && (v.Claims > 0 || first.At-v.At <= recent*(now-u.claim.Age) || u.lost > 1) {
+			others = append(others, i)
 		}
 	}
-	return nil
+	if len(others) > 0 {
+		_, err = u.take(ctx, &pb.Claim{Owner: u.claim.Owner, Age: u.claim.Age, Holding: true}, others)
+	}
+	return err
+}
+
+// take claims some of the keys, renews what has been seen of them, and returns the time.
+func (u *update) take(ctx context.Context, claim *pb.Claim, which []int) (now int64, err error) {
+	keys := each(which, func(i int) []byte { return u.keys[i] })
+	read, err := u.c.get(ctx, keys, Current, route.ReadOptions{Separately: true, Claim: claim})
+	if claim != nil && errors.Is(err, ErrDenied) {
+		// A claim takes the right to write, and f may only want to read this key.
+		return u.take(ctx, nil, which)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for n, i := range which {
+		u.seen[i] = read.Versions[n]
+	}
+	return read.At, nil
 }
 
 func (u *update) txn(writes []Write) (*pb.Txn, error) {
@@ -172,24 +146,4 @@ func (u *update) txn(writes []Write) (*pb.Txn, error) {
 		}
 	}
 	return wire, err
-}
-
-// contended remembers, for a second or two, the keys that an Update has lost a race for, so that the
-// next need not lose one too. A slot holds a key's hash plus the second in which it was added.
-// Forgetting a key, or mistaking one, costs only time.
-type contended [256]atomic.Uint64
-
-func (c *contended) slot(key []byte, now int64) (slot *atomic.Uint64, entry uint64) {
-	hash := xxhash.Sum64(key)
-	return &c[hash%uint64(len(c))], hash + uint64(now)/1e6
-}
-
-func (c *contended) add(key []byte, now int64) {
-	slot, entry := c.slot(key, now)
-	slot.Store(entry)
-}
-
-func (c *contended) has(key []byte, now int64) bool {
-	slot, entry := c.slot(key, now)
-	return entry-slot.Load() <= 1
 }

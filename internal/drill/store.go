@@ -12,7 +12,7 @@ import (
 type Store struct{ Client *client.Client }
 
 func rowOf(key []byte, v client.Version) traffic.Row {
-	return traffic.Row{Key: key, Value: v.Value, Exists: v.Exists, At: int64(v.At), Tag: v.Tag}
+	return traffic.Row{Key: key, Value: v.Value, Exists: v.Exists, At: int64(v.At), Tag: v.Tag, Pending: v.Pending}
 }
 
 // Get implements traffic.Store.

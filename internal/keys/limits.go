@@ -143,7 +143,7 @@ func CheckRead(keys [][]byte, at int64) error {
 }
 
 func checkGet(g *pb.Get) error {
-	if g.GetClaim() != nil && g.At != 0 {
+	if (g.GetClaim() != nil || g.GetCountClaims()) && g.At != 0 {
 		return invalid("only a current read can claim keys")
 	}
 	for i := 1; i < len(g.GetKeys()); i++ {

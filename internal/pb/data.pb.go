@@ -620,7 +620,12 @@ type Version struct {
 	Exists bool   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
 	Value  []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// Versions made by rewind N have the tag "rewind:N", which no client may use.
-	Tag           string `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag string `protobuf:"bytes,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Only in answer to a claim: the write is still replicating, and is lost if the leader is.
+	// No other version of the key will ever have its timestamp.
+	Pending bool `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Only with Get.count_claims: how many have or wait for a turn at the key.
+	Claims        uint32 `protobuf:"varint,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +688,20 @@ func (x *Version) GetTag() string {
 	return ""
 }
 
+func (x *Version) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *Version) GetClaims() uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
+}
+
 // Get reads keys of one range.
 type Get struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -692,6 +711,7 @@ type Get struct {
 	// Asks for the next turn to update these keys: a current read that waits, oldest first, for
 	// earlier claims to be used or to expire. Claims give fairness; conditions give safety.
 	Claim         *Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	CountClaims   bool   `protobuf:"varint,4,opt,name=count_claims,json=countClaims,proto3" json:"count_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,10 +767,20 @@ func (x *Get) GetClaim() *Claim {
 	return nil
 }
 
+func (x *Get) GetCountClaims() bool {
+	if x != nil {
+		return x.CountClaims
+	}
+	return false
+}
+
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"` // Txn.claim of the transaction that will use it
-	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"` // Txn.claim of the transaction that will use it
+	Age   int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	// The owner has a turn at another key, where others wait for it. So it goes to the front of the
+	// queue, and rather than wait long for an older claim it reads without getting a turn.
+	Holding       bool `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +827,13 @@ func (x *Claim) GetAge() int64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *Claim) GetHolding() bool {
+	if x != nil {
+		return x.Holding
+	}
+	return false
 }
 
 type GetResult struct {
@@ -2186,19 +2223,23 @@ const file_data_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bearliest\x18\x04 \x01(\x03R\bearliest\"Y\n" +
+	"\bearliest\x18\x04 \x01(\x03R\bearliest\"\x8b\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
-	"\x03tag\x18\x04 \x01(\tR\x03tag\"N\n" +
+	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x18\n" +
+	"\apending\x18\x05 \x01(\bR\apending\x12\x16\n" +
+	"\x06claims\x18\x06 \x01(\rR\x06claims\"q\n" +
 	"\x03Get\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
-	"\x05claim\x18\x03 \x01(\v2\r.ebb.v1.ClaimR\x05claim\"/\n" +
+	"\x05claim\x18\x03 \x01(\v2\r.ebb.v1.ClaimR\x05claim\x12!\n" +
+	"\fcount_claims\x18\x04 \x01(\bR\vcountClaims\"I\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x03R\x03age\"H\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
+	"\aholding\x18\x03 \x01(\bR\aholding\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\xbe\x02\n" +

@@ -28,6 +28,8 @@ type access struct {
 	owner  uint64
 	// holding says that the request's attempt may have locks in other ranges.
 	holding bool
+	// foreseen says that the request knows the effect of the lock or the writes on its key.
+	foreseen bool
 }
 
 // obstacle is what stands in a request's way.
@@ -68,8 +70,11 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 			return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, waiter: w}
 		}
 	}
-	if a.claims && r.claimedByOther(q, a.owner) {
+	if a.claims && r.rival(q, a.owner) != nil {
 		return obstacle{why: "another client's turn at the key", claim: true}
+	}
+	if a.foreseen {
+		return o
 	}
 	for _, l := range r.locks {
 		if keys.Meet(l.Spans, q.keys()) {

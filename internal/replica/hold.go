@@ -4,18 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-const (
-	// holdLife bounds how long a dead reader can keep writers waiting.
-	holdLife = 500 * time.Millisecond
-	// claimLife does the same for a client that has claimed the next turn at a key.
-	claimLife = 250 * time.Millisecond
-	// maxClaimants is the length of queue at which a range refuses claimants who would join its end.
-	maxClaimants = 256
-)
+// holdLife bounds how long a dead reader can keep writers waiting.
+const holdLife = 500 * time.Millisecond
 
 // hold keeps writers off some keys. It lives only in the leader's memory: a reader learns from
 // Release whether it lasted, and a claim is a courtesy that conditions back up.
@@ -51,36 +44,6 @@ func (r *Replica) release(q *Request, rel *pb.Release) (answered bool) {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "the read's hold on range %d was broken", r.desc.Id))
 	}
 	return q.reply(&pb.Response{})
-}
-
-func (r *Replica) claim(q *Request, c *pb.Claim) {
-	if c.Owner != 0 {
-		r.addHold(hold{owner: c.Owner, spans: q.keys(), age: c.Age, expires: r.now() + claimLife})
-	}
-}
-
-// hasTurn reports whether a request is part of a transaction that holds a claim.
-func (q *Request) hasTurn() bool {
-	return q.GetTxn().GetClaim()|q.GetCommit().GetTxn().GetClaim()|q.GetPrepare().GetLock().GetTxn().GetClaim() != 0
-}
-
-func (r *Replica) claimedByOther(q *Request, owner uint64) bool {
-	return slices.ContainsFunc(r.lead.holds, func(h hold) bool {
-		return h.owner != 0 && h.owner != owner && r.now() < h.expires && keys.Meet(h.spans, q.keys())
-	})
-}
-
-// takeTurn uses up a transaction's claims, and reports whether it may go on or must yield to another's.
-func (r *Replica) takeTurn(q *Request, t *pb.Txn) bool {
-	ok := !t.GetYields() || !r.claimedByOther(q, t.Claim)
-	r.unclaim(t.GetClaim())
-	return ok
-}
-
-func (r *Replica) unclaim(owner uint64) {
-	if owner != 0 {
-		r.dropHolds(func(h hold) bool { return h.owner == owner })
-	}
 }
 
 func (r *Replica) addHold(h hold) {

@@ -8,7 +8,9 @@ import (
 
 const (
 	// maxEntriesInFlight makes batches: while this many are replicating, commands gather for the next.
+	// An urgent command waits only for maxUrgentInFlight.
 	maxEntriesInFlight = 1
+	maxUrgentInFlight  = 3
 	// entryBytes is the size at which an entry takes no more commands, and goes without waiting its turn.
 	entryBytes = 256 << 10
 	// maxBytesInFlight is how much may be stamped and unapplied before writes are refused.
@@ -77,7 +79,7 @@ func (r *Replica) propose() (did bool) {
 		return false
 	}
 	p := &r.lead.pipeline
-	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.gathered >= entryBytes) {
+	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.urgent && len(p.entries) < maxUrgentInFlight || p.gathered >= entryBytes) {
 		if r.env.Gather && !p.urgent && p.gathered < entryBytes {
 			r.env.Host.Gathering(r)
 			break

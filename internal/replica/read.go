@@ -20,12 +20,6 @@ const (
 // readCurrent answers with what has been applied. It does not queue behind writers, and nobody has
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
-	if claim := q.GetGet().GetClaim(); claim != nil {
-		if ok, answered := r.admit(q, access{reads: true, claims: true, owner: claim.Owner}); !ok {
-			return answered
-		}
-		r.claim(q, claim)
-	}
 	if l := r.lockBelow(q, math.MaxInt64); l != nil {
 		q.queued = true
 		return q.wait(describe(l.Lock))
@@ -33,6 +27,9 @@ func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	at, ok := r.readTime(q, safe)
 	if !ok {
 		return q.wait("earlier writes to replicate")
+	}
+	if q.GetGet().GetCountClaims() {
+		r.countClaims(q)
 	}
 	return r.read(q, at, true)
 }

@@ -121,7 +121,7 @@ func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
 	q.arrived, q.age = r.now(), ageOf(q.Request, r.env.Clock.Now())
 	r.load.count(q)
-	claims := q.GetGet().GetClaim() != nil
+	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
 		// A turn given to a client that is about to give up is lost, and the oldest go first.
 		q.Deadline -= claimLife
@@ -151,8 +151,10 @@ func ageOf(req *pb.Request, now int64) int64 {
 	case *pb.Request_Hold:
 		return op.Hold.Age
 	case *pb.Request_Get:
-		if op.Get.Claim != nil {
-			return op.Get.Claim.Age
+		if c := op.Get.Claim; c.GetHolding() {
+			return c.Age - headStart
+		} else if c != nil {
+			return c.Age
 		}
 	}
 	return now
@@ -206,6 +208,9 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	}
 	switch op := q.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Page:
+		if c := q.GetGet().GetClaim(); c != nil {
+			return r.claim(q, c, safe)
+		}
 		return r.readCurrent(q, safe)
 	case *pb.Request_Probe:
 		return r.probe(q, op.Probe, safe)

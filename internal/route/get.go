@@ -33,9 +33,9 @@ type ReadOptions struct {
 	// Separately makes a current Get read each range once, at a timestamp of its own. The versions
 	// may never have coexisted, so they suit only a transaction that has conditions on them all.
 	Separately bool
-	// Claim is Separately, with the keys claimed one range after another. Every claimant goes in key
-	// order, so none can wait for another in a circle.
-	Claim *pb.Claim
+	// Claim and CountClaims are those of pb.Get, for a read that is made Separately.
+	Claim       *pb.Claim
+	CountClaims bool
 }
 
 func options(opts []ReadOptions) (o ReadOptions) {
@@ -73,7 +73,7 @@ func (r *Router) getOnce(ctx context.Context, ks [][]byte, at int64, o *ReadOpti
 		op  pb.Request_Get
 		get pb.Get
 		key [1][]byte
-	}{get: pb.Get{At: at, Claim: o.Claim}}
+	}{get: pb.Get{At: at, Claim: o.Claim, CountClaims: o.CountClaims}}
 	m.op.Get, m.get.Keys = &m.get, append(m.key[:0], ks...)
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.Pinned = &m.op, o.Pinned
@@ -112,7 +112,7 @@ func (g *getter) read(ctx context.Context, at int64) (*pb.GetResult, error) {
 	for _, key := range g.keys {
 		g.spans = append(g.spans, keys.Point(key))
 	}
-	if at == 0 && !g.opts.Separately && g.opts.Claim == nil {
+	if at == 0 && !g.opts.Separately {
 		var err error
 		if leaderPicks && !g.opts.AsOfNow && len(g.keys) <= collectKeys {
 			if result, err := g.collectTwice(ctx); result != nil || err != nil {
@@ -130,12 +130,8 @@ func (g *getter) read(ctx context.Context, at int64) (*pb.GetResult, error) {
 // collect reads each range once. The result has the highest timestamp that any of them read at.
 func (g *getter) collect(ctx context.Context, at int64) (result *pb.GetResult, lowest int64, err error) {
 	result, lowest = &pb.GetResult{Versions: make([]*pb.Version, len(g.keys))}, math.MaxInt64
-	width := getWidth
-	if g.opts.Claim != nil {
-		width = 1
-	}
 	var mu sync.Mutex
-	err = g.r.Each(ctx, g.spans, width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err = g.r.Each(ctx, g.spans, getWidth, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		i := g.index(part[0].Start)
 		got, err := g.r.getOnce(ctx, g.keys[i:i+len(part)], at, &g.opts)
 		if err != nil {

@@ -340,23 +340,6 @@ func TestTwoRoundsNeedTheSecondToCatchUp(t *testing.T) {
 	})
 }
 
-func TestClaimsGoInKeyOrder(t *testing.T) {
-	run(t, 1, 3, func(f *fake) {
-		f.succeeds(f.get(f.ctx, key(0)))
-		f.split(key(15))
-		var claimed [][]byte
-		f.lose = func(req *pb.Request, resp *pb.Response) bool {
-			if resp.Error == nil && req.GetGet().GetClaim() != nil {
-				claimed = append(claimed, req.GetGet().Keys...)
-			}
-			return false
-		}
-		_, err := f.r.Get(f.ctx, [][]byte{key(25), key(17), key(3), key(12)}, 0, ReadOptions{Claim: &pb.Claim{Owner: 1}})
-		f.succeeds(err)
-		f.require(len(claimed) == 4 && slices.IsSortedFunc(claimed, bytes.Compare), "claimed %q", claimed)
-	})
-}
-
 func TestEachTilesUnderChurn(t *testing.T) {
 	for seed := range seeds(50) {
 		run(t, seed, 10, func(f *fake) {

@@ -90,6 +90,27 @@ func TestSecureCluster(t *testing.T) {
 	if rows, err := read.Reads.Collect(); err != nil || len(rows) != 3 {
 		t.Errorf("a transaction's reads: %v, %v", rows, err)
 	}
+	t.Log("an update may lose races for a key that its user can only read")
+	tokens["clerk"] = as("root", 0, "users", "add", "clerk")
+	as("root", 0, "users", "grant", "clerk", "read", "--prefix", "a/")
+	as("root", 0, "users", "grant", "clerk", "write", "--prefix", "c/")
+	clerk, runs := open(t, client.Options{Endpoints: cluster.Endpoints(), TLS: trust, Token: tokens["clerk"]}), 0
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		runs = 0
+		_, err = clerk.Update(t.Context(), [][]byte{[]byte("a/1")}, func([]client.Version) ([]client.Write, error) {
+			if runs++; runs == 1 {
+				as("billing", 0, "put", "a/1", "changed")
+			}
+			return []client.Write{client.Put([]byte("c/1"), nil)}, nil
+		})
+		if !errors.Is(err, client.ErrDenied) { // new rights take a moment to reach every node
+			break
+		}
+	}
+	if err != nil || runs != 2 {
+		t.Errorf("after %d runs: %v", runs, err)
+	}
+
 	as("root", 0, "users", "remove", "billing")
 	for deadline := time.Now().Add(20 * time.Second); !errors.Is(err, client.ErrUnauthenticated); time.Sleep(20 * time.Millisecond) {
 		if _, err = billing.Get(t.Context(), []byte("a/1")); time.Now().After(deadline) {

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/sim/check"
 )
 
@@ -77,6 +79,9 @@ func (a *actor) update(tag string, keys ...string) {
 		}
 		t = &check.Txn{Tag: tag}
 		for i, v := range current {
+			if v.Pending {
+				a.counts["update shown a pending write"]++
+			}
 			seen := check.Condition{Test: check.WrittenAt, Span: check.Point(keys[i])}
 			if v.Exists {
 				seen.At = int64(v.At)
@@ -92,6 +97,17 @@ func (a *actor) update(tag string, keys ...string) {
 		t.Succeeded, t.At, t.ReadAt = true, int64(at), int64(at)-1
 		a.finishTxn(t, err)
 	}
+}
+
+// crowd has several clients update one key at once, each with up to two others.
+func (a *actor) crowd() {
+	hot, running := a.keys(1), sched.NewGroup(a.process)
+	for range 4 {
+		b := a.newActor()
+		b.timeout = a.timeout
+		running.Go(func() { b.update(a.tag(), slices.Compact(slices.Sorted(slices.Values(append(b.keys(a.world.Rand.IntN(3)), hot...))))...) })
+	}
+	running.Wait()
 }
 
 func writesOf(b check.Branch) []client.Write {

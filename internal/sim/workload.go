@@ -36,6 +36,7 @@ var writing = []work{
 	{3, "write", func(a *actor) { a.txn(&check.Txn{Then: a.branch(), Tag: a.tag()}) }},
 	{6, "conditional", (*actor).conditional},
 	{4, "update", func(a *actor) { a.update(a.tag(), a.keys(1+a.world.Rand.IntN(3))...) }},
+	{1, "crowd", (*actor).crowd},
 }
 
 var reading = []work{

@@ -77,12 +77,13 @@ func (c *Client) Transfer(ctx context.Context, from, to dataset.Key) error {
 	var seen [2]record.Version
 	at, err := c.Store.Transfer(ctx, [2]Put(c.puts(w)), func(rows [2]Row) {
 		for i, k := range accounts {
-			seen[i] = c.observe(k, rows[i])
-			c.Record.Read(k, 0, max(floors[i], seen[i].At), seen[i])
+			if seen[i] = c.observe(k, rows[i]); !rows[i].Pending {
+				c.Record.Read(k, 0, max(floors[i], seen[i].At), seen[i])
+			}
 		}
 	})
 	if err == nil {
-		// No lost update: what it read last was still there just before it committed.
+		// No lost update: what it read last, pending or not, was still there just before it committed.
 		for i, k := range accounts {
 			c.Record.Read(k, 0, at-1, seen[i])
 		}

@@ -21,6 +21,7 @@ type Row struct {
 	Exists     bool
 	At         int64 // when it was written
 	Tag        string
+	Pending    bool // shown to a transfer before it had committed
 }
 
 // Put is one key of a batch. A nil Value deletes it.

@@ -77,7 +77,7 @@ func (m *memory) write(tag string, puts []Put) int64 {
 		if old, ok := m.rows[string(p.Key)]; ok {
 			m.previous[string(p.Key)] = old
 		}
-		m.rows[string(p.Key)] = Row{p.Key, p.Value, p.Value != nil, m.clock, tag}
+		m.rows[string(p.Key)] = Row{Key: p.Key, Value: p.Value, Exists: p.Value != nil, At: m.clock, Tag: tag}
 	}
 	return m.clock
 }
