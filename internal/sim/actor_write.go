@@ -105,7 +105,9 @@ func (a *actor) crowd() {
 	for range 4 {
 		b := a.newActor()
 		b.timeout = a.timeout
-		running.Go(func() { b.update(a.tag(), slices.Compact(slices.Sorted(slices.Values(append(b.keys(a.world.Rand.IntN(3)), hot...))))...) })
+		keys := append(b.keys(a.world.Rand.IntN(3)), hot...)
+		slices.Sort(keys)
+		running.Go(func() { b.update(a.tag(), slices.Compact(keys)...) })
 	}
 	running.Wait()
 }
