@@ -27,28 +27,20 @@ func (t *trial) ascending(ctx context.Context) error {
 
 // stacked damages every invoice, rewinds, undoes nine times without a pause, and scans at once.
 func (t *trial) stacked(ctx context.Context) error {
-	if err := t.start(ctx, 0, 1_000_000); err != nil {
+	plan, err := t.damage(ctx)
+	if err != nil {
 		return err
 	}
-	book := t.checked.Record
-	meaning := record.Rewind{To: book.Newest()}
-	if _, err := t.checked.Deploy(ctx, traffic.Bulk{Splits: t.splits(), Width: 32, Progress: func(int) {}}); err != nil {
-		return err
-	}
-	if err := t.quiet(ctx); err != nil {
-		return err
-	}
+	meaning := record.Rewind{To: int64(plan.To)}
 	before, err := t.timeScan(ctx, meaning.To)
 	if err != nil {
 		return err
 	}
-	damage := t.data.Damage()[0]
-	plan := client.RewindPlan{Spans: []client.Span{{Start: t.data.Bytes(damage.Start), End: t.data.Bytes(damage.End)}}, To: client.Timestamp(meaning.To)}
 	var done []record.Rewind
 	var took time.Duration
 	for range 10 {
 		start := time.Now()
-		job, err := t.cluster.(*ebbCluster).client.Rewind(ctx, plan)
+		job, err := t.ebb().client.Rewind(ctx, plan)
 		if err != nil {
 			return err
 		}
@@ -58,7 +50,7 @@ func (t *trial) stacked(ctx context.Context) error {
 	}
 	after, err := t.timeScanThen(ctx, done[len(done)-1].At, func() {
 		for _, rewind := range done {
-			book.Apply(rewind)
+			t.checked.Record.Apply(rewind)
 		}
 	})
 	t.report("Ten stacked rewinds: the tenth, ms", 1000*took.Seconds())
@@ -94,7 +86,7 @@ func (t *trial) disk(ctx context.Context) error {
 	if err := t.load(ctx); err != nil {
 		return err
 	}
-	ebb := t.cluster.(*ebbCluster)
+	ebb := t.ebb()
 	ebb.Terminate(0)
 	var size int64
 	err := filepath.Walk(ebb.DataDir(0), func(path string, info fs.FileInfo, err error) error {

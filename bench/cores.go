@@ -77,17 +77,24 @@ func (o *options) pinned(node int) []string {
 }
 
 // cpuSeconds returns the CPU time of a cluster's processes, as the kernel counts it.
-func cpuSeconds(c processes) (total float64, err error) {
+func cpuSeconds(c processes) (float64, error) {
+	return sumProcesses(c, func(p procfs.Proc) (float64, error) {
+		stat, err := p.Stat()
+		return stat.CPUTime(), err
+	})
+}
+
+func sumProcesses[N uint64 | float64](c processes, read func(procfs.Proc) (N, error)) (total N, err error) {
 	for node := range nodes {
 		process, err := procfs.NewProc(c.Pid(node))
 		if err != nil {
 			return 0, err
 		}
-		stat, err := process.Stat()
+		n, err := read(process)
 		if err != nil {
 			return 0, err
 		}
-		total += stat.CPUTime()
+		total += n
 	}
 	return total, nil
 }

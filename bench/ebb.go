@@ -102,12 +102,36 @@ func (c *ebbCluster) leader(ctx context.Context) (int, error) {
 	return slices.Index(c.Endpoints(), most.Address), nil
 }
 
-func (c *ebbCluster) elections(ctx context.Context) (total uint64, err error) {
+func (c *ebbCluster) sum(ctx context.Context, of func(client.NodeStatus) int) (total int, err error) {
 	statuses, err := c.survey(ctx)
 	for _, s := range statuses {
-		total += s.Elections
+		total += of(s)
 	}
 	return total, err
+}
+
+func (c *ebbCluster) elections(ctx context.Context) (uint64, error) {
+	total, err := c.sum(ctx, func(s client.NodeStatus) int { return int(s.Elections) })
+	return uint64(total), err
+}
+
+func (c *ebbCluster) settled(ctx context.Context) error {
+	markers, err := c.sum(ctx, func(s client.NodeStatus) int { return s.Markers })
+	if err == nil && markers > 0 {
+		return fmt.Errorf("%d markers are not settled", markers)
+	}
+	return err
+}
+
+// balanced fails while some node leads less than half of its share of the ranges, as one does after a restart.
+func (c *ebbCluster) balanced(ctx context.Context) error {
+	statuses, err := c.survey(ctx)
+	for _, s := range statuses {
+		if 2*nodes*s.Leaders < s.Replicas {
+			return fmt.Errorf("node %d leads %d of %d ranges", s.ID, s.Leaders, s.Replicas)
+		}
+	}
+	return err
 }
 
 func (c *ebbCluster) scanAll(ctx context.Context, data *dataset.Set, at int64, f func(traffic.Row)) error {

@@ -46,6 +46,8 @@ var scenarios = []scenario{
 	{"spans", "a rewind of 10,000 scattered spans", (*trial).manySpans, false, true},
 	{"ascending", "only writes, on ascending keys", (*trial).ascending, false, false},
 	{"stacked", "a scan through ten unsettled rewinds", (*trial).stacked, false, true},
+	{"aftermath", "what a rewind costs traffic, readers and the disk", (*trial).aftermath, false, true},
+	{"cold", "damage that is old, and in no cache", (*trial).cold, false, true},
 	{"values", "values of 16 bytes, 16 KiB and 1 MiB", (*trial).values, false, true},
 	{"disk", "disk bytes for each retained version", (*trial).disk, false, true},
 	{"memory", "data five times a node's memory", (*trial).memory, false, true},
