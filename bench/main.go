@@ -86,12 +86,12 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	var results table
-	defer func() { fmt.Print(results.markdown(), "\n", o.conditions(), "\n") }() // what there is, even after a failure
+	var results, bySize table
+	defer func() { fmt.Print(results.markdown(), "\n", bySize.markdown(), "\n", o.conditions(), "\n") }() // what there is, even after a failure
 	for run := 1; run <= o.runs; run++ {
 		for _, s := range systems {
 			log.Printf("run %d of %d: %s", run, o.runs, s.name)
-			if err := (&trial{options: o, system: s, results: &results}).run(ctx, chosen); err != nil {
+			if err := (&trial{options: o, system: s, results: &results, bySize: &bySize}).run(ctx, chosen); err != nil {
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
 		}

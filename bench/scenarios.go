@@ -51,6 +51,7 @@ var scenarios = []scenario{
 	{"values", "values of 16 bytes, 16 KiB and 1 MiB", (*trial).values, false, true},
 	{"disk", "disk bytes for each retained version", (*trial).disk, false, true},
 	{"memory", "data five times a node's memory", (*trial).memory, false, true},
+	{"sizes", "every command and protocol, at its usual size and ten times that", (*trial).sizes, false, true},
 }
 
 func (t *trial) anyKey() dataset.Key {

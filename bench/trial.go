@@ -48,6 +48,7 @@ type trial struct {
 	*options
 	system  *system
 	results *table
+	bySize  *table // for the sizes scenario, whose columns are not systems
 	// proxied puts Ebb's nodes behind proxies, which can cut them off.
 	proxied bool
 
