@@ -28,6 +28,9 @@ type History struct {
 	memos    []memo // one for each marker
 	serial   uint64 // of the present key
 	loaded   Stored
+	// The trail is kept only for a key that has met one of several markers. This is its serial.
+	trailing uint64
+	trail    trail
 }
 
 // memo is what is known of one marker and one key.
@@ -52,7 +55,7 @@ func (h *History) Key() []byte { return nameOf(h.prefix) }
 
 // AsOf returns the newest logical version at or below ts.
 func (h *History) AsOf(ts int64) Version {
-	at := h.find(ts)
+	at, _ := h.locate(ts)
 	if at > h.oldestTo {
 		// Markers that cover one key are listed in timestamp order.
 		for i := len(h.memos) - 1; i >= 0; i-- {
@@ -62,6 +65,18 @@ func (h *History) AsOf(ts int64) Version {
 		}
 	}
 	return Version{At: at, source: at}
+}
+
+// locate returns the timestamp of the newest stored version at or below ts, or 0. If it also returns
+// no landmark, the iterator is on that version.
+func (h *History) locate(ts int64) (int64, *landmark) {
+	if h.trailing == h.serial && (ts < h.at || ts > h.clear) && h.err == nil {
+		if l := h.trail.asOf(ts); l != nil {
+			return l.at, l
+		}
+		h.trail.mark(&h.stored)
+	}
+	return h.find(ts), nil
 }
 
 // Before returns the logical version that v replaced.
@@ -81,6 +96,9 @@ func (h *History) covered(i int) bool {
 func (h *History) asOfMarker(i int) Version {
 	memo, m := &h.memos[i], h.view.Markers[i]
 	if !memo.resolved {
+		if h.trailing != h.serial && len(h.memos) > 1 {
+			h.trailing, h.trail = h.serial, h.trail[:0]
+		}
 		memo.version, memo.resolved = h.AsOf(m.At-1), true
 		if target := h.target(memo.version, m); target != memo.version {
 			memo.version = Version{At: m.At, source: target.source, marker: i + 1}
@@ -113,17 +131,32 @@ func (h *History) tag(v Version) string {
 
 // Load returns what a version holds. The result is valid until the next call on h.
 func (h *History) Load(v Version) *Stored {
-	if v.source == 0 || h.find(v.source) != v.source || !h.decode() {
+	if source := h.source(v); source == nil {
 		h.loaded = Stored{}
 	} else if v.marker == 0 {
-		return &h.decoded
+		return source
 	} else {
-		h.loaded = Stored{Exists: h.decoded.Exists, Value: h.decoded.Value}
+		h.loaded = Stored{Exists: source.Exists, Value: source.Value}
 	}
 	if v.marker != 0 {
 		h.loaded.Tag = h.tag(v)
 	}
 	return &h.loaded
+}
+
+// source returns the stored version that has v's value, or nil.
+func (h *History) source(v Version) *Stored {
+	if v.source == 0 {
+		return nil
+	}
+	switch at, landmark := h.locate(v.source); {
+	case at != v.source:
+	case landmark != nil:
+		return &landmark.Stored
+	case h.decode():
+		return &h.decoded
+	}
+	return nil
 }
 
 // Copy returns a version as users see it. A deletion at or below the threshold reads as never

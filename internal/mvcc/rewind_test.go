@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/keys"
@@ -155,5 +156,33 @@ func TestMarkerWithAHundredThousandSpans(t *testing.T) {
 	steps := f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) { return r.Settle(from, 100_000) }, func() {})
 	if stored := f.stored(); stored != 3000 || steps < 10 {
 		t.Errorf("settled in %d steps, leaving %d versions", steps, stored)
+	}
+}
+
+func TestAScanThroughStackedUndosDoesNotSeek(t *testing.T) {
+	for size, wantSeeks := range map[int]bool{100: false, maxLandmarkBytes + 1: true} {
+		f := newFixture(t)
+		f.fill("k", 50, 1, size)
+		f.fill("k", 50, 2, size+1)
+		f.rewind(10, 1, "")
+		for at := int64(20); at <= 100; at += 10 {
+			f.rewind(at, at-11, pb.RewindTag(uint64(at-10)))
+		}
+		// An odd number of undos brings back the longer value.
+		for at, want := range map[int64]int{90: size, 100: size + 1} {
+			f.read(func(r *Reader) {
+				var visited, seeks int
+				_, err := r.Each(Walk{Spans: []*pb.Span{keys.All()}, UpTo: at, Budget: math.MaxInt}, func(c *Cursor) bool {
+					if got := len(c.Load(c.Newest()).Value); got != want {
+						t.Errorf("%s as of %d has %d bytes, want %d", c.Key(), at, got, want)
+					}
+					visited, seeks = visited+1, c.seeks
+					return true
+				})
+				if err != nil || visited != 50 || seeks > 0 != wantSeeks {
+					t.Errorf("values of %d bytes as of %d: %d keys took %d seeks, %v", size, at, visited, seeks, err)
+				}
+			})
+		}
 	}
 }
