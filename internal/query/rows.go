@@ -32,19 +32,28 @@ func (p *page) rows(q *pb.RowsQuery) error {
 			value = nil
 		}
 		result.Rows = rows.Append(result.Rows, c.Key(), c.Newest().At, v.Tag, value)
-		if p.size < longScan && len(result.Rows) >= longScan {
-			result.Rows = slices.Grow(result.Rows, p.bytesToCome())
+		if size := len(result.Rows); p.size < longScan && size >= longScan && size < p.Bytes {
+			p.makeRoom()
 		}
 		p.size = len(result.Rows)
 		return true
 	})
 }
 
+// makeRoom grows the page to the size that it is likely to reach.
+func (p *page) makeRoom() {
+	if more := p.bytesToCome(); more > rows.BufferBytes/2 {
+		p.result.Rows = append(rows.Buffer(), p.result.Rows...)
+	} else {
+		p.result.Rows = slices.Grow(p.result.Rows, more)
+	}
+}
+
 // bytesToCome guesses how much more the page will take, from the rows so far.
 func (p *page) bytesToCome() int {
 	size, count := len(p.result.Rows), p.result.Count
 	rowBytes := size/int(count) + 1
-	more := uint64(max(p.Bytes-size, 0)/rowBytes + 2)
+	more := uint64((p.Bytes-size)/rowBytes + 2)
 	if p.request.Limit > 0 {
 		more = min(more, p.request.Limit-count)
 	}

@@ -20,6 +20,7 @@ const sizeHeader = "ebb-size"
 type bulkCall struct {
 	id   uint64
 	body []byte
+	rows bool // the answer is a page of them
 }
 
 // callBulk makes one Call. The link's pings watch over it.
@@ -36,7 +37,7 @@ func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulk
 	if !waiting {
 		return
 	}
-	resp := p.invoke(ctx, client, b.body)
+	resp := p.invoke(ctx, client, b)
 	p.mu.Lock()
 	_, waiting = p.take(b.id)
 	p.mu.Unlock()
@@ -46,19 +47,23 @@ func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulk
 	}
 }
 
-func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), body []byte) *pb.Response {
+func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), b bulkCall) *pb.Response {
 	var stream grpc.ClientStream
 	conn, err := client()
 	if err == nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.Itoa(len(body)))
+		ctx = metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.Itoa(len(b.body)))
 		stream, err = conn.NewStream(ctx, new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
 	}
 	if err != nil {
 		return pb.Failure(p.pool.refusal(p.address, err))
 	}
-	_ = stream.SendMsg(mem.SliceBuffer(body)) // RecvMsg says why it failed
+	_ = stream.SendMsg(mem.SliceBuffer(b.body)) // RecvMsg says why it failed
 	resp := new(pb.Response)
-	if err := stream.RecvMsg(resp); err != nil {
+	var into any = resp
+	if b.rows {
+		into = inPlace{resp}
+	}
+	if err := stream.RecvMsg(into); err != nil {
 		refusal := p.pool.refusal(p.address, err)
 		if status.Code(err) != codes.Unauthenticated {
 			refusal.Code = pb.Code_INTERRUPTED

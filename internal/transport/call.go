@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/rows"
 )
 
 // maxCallBacklog is how many bytes of Calls' responses may wait for one connection.
@@ -52,6 +53,7 @@ func (s *Service) sendHeld(stream grpc.ServerStream, resp *pb.Response) error {
 	resp, size := s.hold(resp, conn.backlog.Load() < maxCallBacklog)
 	buf := buffers.Get(resp.SizeVT())
 	encode(resp, *buf)
+	rows.Recycle(resp.GetPage().GetRows())
 	return stream.SendMsg(s.heldBuffer(conn, buf, size))
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"math/bits"
 	"sync"
 
@@ -40,10 +41,24 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	switch m := v.(type) {
 	case *incoming:
 		return decode(data, m.decode)
+	case inPlace:
+		return m.resp.UnmarshalVTUnsafe(join(data))
 	case message:
 		return decode(data, m.UnmarshalVT)
 	}
 	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
+}
+
+// inPlace receives a response whose fields point into the one copy that is made of its bytes.
+type inPlace struct{ resp *pb.Response }
+
+// join copies data to new memory. Unlike gRPC's Materialize, it does not clear that first.
+func join(data mem.BufferSlice) []byte {
+	pieces := make([][]byte, len(data))
+	for i, buf := range data {
+		pieces[i] = buf.ReadOnlyData()
+	}
+	return bytes.Join(pieces, nil)
 }
 
 // decode lends data to f in one piece.

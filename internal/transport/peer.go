@@ -85,7 +85,7 @@ func (p *peer) send(req *pb.Request, size int, bulk []byte, done func(*pb.Respon
 	p.bytes += size
 	p.soonest = min(p.soonest, c.expires)
 	if bulk != nil {
-		p.bulk = append(p.bulk, bulkCall{p.lastID, bulk})
+		p.bulk = append(p.bulk, bulkCall{p.lastID, bulk, req.GetPage().GetRows() != nil})
 	} else {
 		const framing = 16
 		batch := p.batchWithRoom(size + framing)

@@ -19,6 +19,7 @@ import (
 // Caller is the node as one authenticated stream sees it.
 type Caller struct {
 	// Handle serves a request and calls done once, with the request's id set. It never blocks.
+	// It gives up the response: the memory of a page's rows is used again once they are sent.
 	Handle func(req *pb.Request, done func(*pb.Response))
 	// Deliver takes a packet, and never blocks. It is nil unless the caller may send them.
 	Deliver func(*pb.Packet)

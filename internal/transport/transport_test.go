@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/rows"
 )
 
 const plenty = 1 << 30
@@ -239,4 +240,29 @@ func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 	answered(t, newPool(t), address, get([]byte("k")))
 	conn.Close()
 	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
+}
+
+func TestPagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
+	content := func(id int64) []byte { return bytes.Repeat([]byte{byte(id)}, 600<<10) }
+	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		page := &pb.PageResult{At: req.GetPage().At, Rows: append(rows.Buffer(), content(req.GetPage().At)...)}
+		done(&pb.Response{Result: &pb.Response_Page{Page: page}})
+	}})
+	pool := newPool(t)
+	var pages [40]*pb.PageResult
+	var callers sync.WaitGroup
+	for caller := range 4 {
+		callers.Go(func() {
+			for i := caller; i < len(pages); i += 4 {
+				page := &pb.Page{At: int64(i), Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}
+				pages[i] = answered(t, pool, address, &pb.Request{Op: &pb.Request_Page{Page: page}}).GetPage()
+			}
+		})
+	}
+	callers.Wait()
+	for i, page := range pages {
+		if !bytes.Equal(page.GetRows(), content(int64(i))) {
+			t.Errorf("page %d has changed, or did not come", i)
+		}
+	}
 }
