@@ -130,6 +130,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			}
 			return nil, c.expire(describe(route.Range))
 		}
+		if seg.failures.Load() != 0 && c.followScout(s, seg, timeout) {
+			continue
+		}
 		node := s.next(route, c.r.cfg.Self)
 		if node == 0 {
 			c.awaitLeader(s, seg)
@@ -222,7 +225,7 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 	}
 	wake := c.r.rt.NewSignal()
 	s.parked = true
-	if seg.park(wake) {
+	if seg.park(wake, c.r.rt.Mono()) {
 		s.scouting = seg
 		c.r.scouts.Add(1)
 	}
@@ -234,6 +237,24 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 	if !wake.Wait(c.ctx, pause) {
 		seg.leave(wake)
 	}
+}
+
+// followScout waits in place of a round that would only repeat one that has just failed, and reports
+// whether it did. Without it, a dead leader's traffic would fall on each survivor in turn, to be refused.
+// A call that is short of time goes on, so that it can say why it failed.
+func (c *call) followScout(s *search, seg *segment, left time.Duration) bool {
+	if len(s.tried) > 0 || s.scouting != nil || s.replica > 0 || c.readAt() != 0 || left < 2*maxPause {
+		return false
+	}
+	wake := c.r.rt.NewSignal()
+	if !seg.join(wake, c.r.rt.Mono()-2*scoutPause) {
+		return false
+	}
+	c.bound()
+	if s.parked = true; !wake.Wait(c.ctx, sched.Jitter(c.r.rt, maxPause)) {
+		seg.leave(wake)
+	}
+	return true
 }
 
 // suspect has a route that has failed for some rounds looked up again, in the background: the

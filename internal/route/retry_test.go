@@ -122,6 +122,23 @@ func TestFailoverIsPromptAndQuiet(t *testing.T) {
 	}
 }
 
+// Calls that begin during the outage have no need to find out about it for themselves.
+func TestLateCallersFollowTheScout(t *testing.T) {
+	const callers, outage = 2000, time.Second
+	run(t, 1, 1, func(f *fake) {
+		f.succeeds(f.get(f.ctx, key(0)))
+		f.down[1] = true
+		began := f.w.Now()
+		f.rt.After(outage, func() { f.elect(key(0), 3) })
+		sched.Parallel(f.rt, callers, callers, func(i int) {
+			f.rt.Sleep(outage * time.Duration(i) / callers)
+			f.succeeds(f.put(f.ctx, key(i)))
+		})
+		late, sent := f.w.Now()-began-outage, count(f, (*pb.Request).GetTxn)
+		f.require(late < 50*time.Millisecond && sent < callers+callers/4, "%d requests, done %v after the election", sent, late)
+	})
+}
+
 func TestALoneWriteResumesPromptly(t *testing.T) {
 	for seed := range seeds(50) {
 		run(t, seed, 1, func(f *fake) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
@@ -27,7 +28,9 @@ type segment struct {
 
 	mu      sync.Mutex
 	scouted bool
-	parked  []sched.Signal
+	// barren is when a round last found no leader, or 0 if there has been news since.
+	barren time.Duration
+	parked []sched.Signal
 }
 
 func newSegment(span *pb.Span, route *pb.Route) *segment {
@@ -67,13 +70,25 @@ func (s *segment) ledBy(node uint32, old *pb.Route) {
 	s.route.CompareAndSwap(old, &pb.Route{Range: old.Range, Leader: node, Term: old.Term})
 }
 
-// park adds a waiter. It reports whether the caller has become the scout, until it resigns.
-func (s *segment) park(wake sched.Signal) (scout bool) {
+// park adds a waiter whose round has just failed. It reports whether the caller has become the scout,
+// until it resigns.
+func (s *segment) park(wake sched.Signal, now time.Duration) (scout bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parked = append(s.parked, wake)
-	scout, s.scouted = !s.scouted, true
+	scout, s.scouted, s.barren = !s.scouted, true, now
 	return scout
+}
+
+// join adds a waiter that has not tried, if there is a scout and a round has failed since a moment.
+func (s *segment) join(wake sched.Signal, since time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.scouted || s.barren == 0 || s.barren < since {
+		return false
+	}
+	s.parked = append(s.parked, wake)
+	return true
 }
 
 // leave removes a waiter that was not woken.
@@ -99,7 +114,7 @@ func (s *segment) resign() {
 func (s *segment) wakeAll() {
 	s.mu.Lock()
 	parked := s.parked
-	s.parked = nil
+	s.parked, s.barren = nil, 0
 	s.mu.Unlock()
 	for _, wake := range parked {
 		wake.Notify()
