@@ -110,8 +110,9 @@ func (c *ebbCluster) sum(ctx context.Context, of func(client.NodeStatus) int) (t
 	return total, err
 }
 
+// elections leaves out the handovers with which a cluster evens out its load.
 func (c *ebbCluster) elections(ctx context.Context) (uint64, error) {
-	total, err := c.sum(ctx, func(s client.NodeStatus) int { return int(s.Elections) })
+	total, err := c.sum(ctx, func(s client.NodeStatus) int { return int(s.Elections - s.Handovers) })
 	return uint64(total), err
 }
 

@@ -61,6 +61,8 @@ type NodeStatus struct {
 	Problems []Problem
 
 	Reads, Writes, Elections, PacketsSent, LogSyncs, Refused, Snapshots, CollectedBytes uint64
+	// Handovers counts those of Elections that the previous leader asked for.
+	Handovers uint64
 }
 
 func problemOf(p *pb.Problem) Problem {
@@ -78,7 +80,7 @@ func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
 		Bytes: s.Bytes, DiskBytes: s.DiskBytes, DiskFree: s.DiskFree,
 		ClockOffset: micros(s.ClockOffset), ClosedLag: micros(s.ClosedLag), ClosedLagRange: s.ClosedLagRange, ClosedLagCause: s.ClosedLagCause,
 		Earliest: Timestamp(s.Earliest), Problems: each(s.Problems, problemOf),
-		Reads: s.Reads, Writes: s.Writes, Elections: s.Elections, PacketsSent: s.PacketsSent, LogSyncs: s.LogSyncs,
+		Reads: s.Reads, Writes: s.Writes, Elections: s.Elections, Handovers: s.Handovers, PacketsSent: s.PacketsSent, LogSyncs: s.LogSyncs,
 		Refused: s.Refused, Snapshots: s.Snapshots, CollectedBytes: s.CollectedBytes,
 	}
 }

@@ -40,6 +40,8 @@ type election struct {
 	candidacies int
 	// likely is the member last voted for, a hint for clients until it has spoken as leader.
 	likely uint64
+	// invited says that this replica last stood because its leader asked it to.
+	invited bool
 }
 
 func (g *Group) supporting() bool {
@@ -83,7 +85,20 @@ func (g *Group) Led() bool { return g.state == raft.StateLeader || g.supporting(
 // Standing reports whether this replica has only just stood, and so may be about to lead.
 func (g *Group) Standing() bool {
 	campaigning := g.state == raft.StateCandidate || g.state == raft.StatePreCandidate
-	return campaigning && g.now()-g.election.began < stagger
+	return campaigning && g.now()-g.election.began < stagger && !g.alone()
+}
+
+// alone reports whether so many voters are silent that the rest make no quorum.
+func (g *Group) alone() bool {
+	voters, heard := 1, 1
+	for _, f := range g.others {
+		if f.voter {
+			if voters++; !f.peer.Silent(g.now()) {
+				heard++
+			}
+		}
+	}
+	return heard <= voters/2
 }
 
 // scheduleElection sets the first campaign. Members stand in turn, starting after the one that led.
@@ -91,7 +106,7 @@ func (g *Group) scheduleElection(led uint64) {
 	members := g.desc.Members
 	at := func(id uint64) int { return slices.IndexFunc(members, func(m *pb.Member) bool { return ID(m) == id }) }
 	turn := (at(g.id) - at(led) - 1 + len(members)) % len(members)
-	wait := max(0, lease.Quiet-g.env.Leases.Uptime()) + time.Duration(turn)*stagger + g.jitter(stagger/5)
+	wait := max(lease.Quiet-g.env.Leases.Uptime(), g.env.Leases.Recovering()) + time.Duration(turn)*stagger + g.jitter(stagger/5)
 	if g.env.Draining {
 		wait += 2 * retryCampaign
 	}
@@ -148,7 +163,7 @@ func (g *Group) Stand() {
 		return
 	}
 	e := &g.election
-	e.began, e.next, e.likely = g.now(), g.now()+g.jitter(retryCampaign), 0
+	e.began, e.next, e.likely, e.invited = g.now(), g.now()+g.jitter(retryCampaign), 0, false
 	_ = g.raw.Campaign()
 	g.observe()
 	g.owner.Wake()

@@ -37,8 +37,8 @@ type Env struct {
 	Vacated func(node uint32) bool
 	// Draining makes this node's replicas slow to stand for election.
 	Draining bool
-	// Elections counts the elections won.
-	Elections uint64
+	// Elections counts the elections won, and Handovers those of them that a leader asked for.
+	Elections, Handovers uint64
 }
 
 // Owner is the state machine above a group.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// leaselessLimit is how long a leader goes without a lease before it stands down, which sends
-	// its clients elsewhere.
+	// leaselessLimit is how long a leader that hears its followers goes without a lease before it
+	// stands down, which sends its clients elsewhere.
 	leaselessLimit = 400 * time.Millisecond
 	// transferLimit is how long a leader that has given up its lease waits for its heir.
 	transferLimit = 400 * time.Millisecond
@@ -81,7 +81,9 @@ func (g *Group) beginTenure() {
 	for _, f := range g.others {
 		f.epoch, f.match, f.owed = 0, 0, 0
 	}
-	g.env.Elections++
+	if g.env.Elections++; g.election.invited {
+		g.env.Handovers++
+	}
 }
 
 // Leading reports whether this replica is Raft's leader, with or without a lease.
@@ -123,6 +125,10 @@ func (g *Group) tickLeader() (awake bool) {
 		t.leaseless = 0
 	case t.resigned != 0 && now-t.resigned > transferLimit:
 		g.standDown("the heir did not take over")
+		return true
+	case g.alone() && g.env.Leases.Recovering() == 0:
+		// The followers' promises run out about now, so the clients are better off with them.
+		g.standDown("no quorum is heard from")
 		return true
 	case t.leaseless == 0:
 		t.leaseless = now

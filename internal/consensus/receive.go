@@ -98,7 +98,7 @@ func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
 		if m.Term != g.term || m.From != g.lead || !g.mayStand() {
 			return
 		}
-		g.election.support, g.election.began = support{}, g.now()
+		g.election.support, g.election.began, g.election.invited = support{}, g.now(), true
 	default:
 		return
 	}

@@ -3,8 +3,8 @@
 //
 // Each pair of neighbours exchanges a heartbeat every Interval. By answering one, a node promises:
 //
-//  1. for Duration of its monotonic time, it will not vote or stand against the asker in any range
-//     where it supports the asker (package consensus records support, by the promise's epoch);
+//  1. for as much of its monotonic time as the asker named, it will not vote or stand against the asker
+//     in any range where it supports it (package consensus records support, by the promise's epoch);
 //  2. before it does, its clock will be past the bound that the asker named.
 //
 // The asker counts from when it sent the heartbeat, so it stops relying on a promise before the
@@ -15,6 +15,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,14 +26,21 @@ import (
 const (
 	// Interval is the time between heartbeats.
 	Interval = 100 * time.Millisecond
-	// Duration is how long a promise lasts, and so how long a dead leader's ranges wait.
-	Duration = 800 * time.Millisecond
+	// Duration is how long a promise this node asks for, and so how long its ranges wait if it dies.
+	Duration = 600 * time.Millisecond
+	// Longest is the longest promise that any version of Ebb gives. It must never be lowered:
+	// the earlier life of a node, and its neighbours, may be of an earlier version.
+	Longest = 800 * time.Millisecond
 	// Quiet is how long after it starts a node must assume that an earlier life's promises stand,
 	// and that physical time has not yet passed their bounds.
-	Quiet = Duration + Duration/10
+	Quiet = Longest + Longest/10
 	// trusted is how long the asker relies on a promise. The rest allows for monotonic clocks
 	// whose rates differ by up to 5%.
 	trusted = Duration - Duration/20
+	// overdue is a gap between a peer's heartbeats, or between this node's turns, that only a stall explains.
+	overdue = 2 * Interval
+	// recovery is how long a pair may need after a stall to exchange promises again.
+	recovery = 3 * Interval
 	// linger is how long a pair goes on exchanging heartbeats after neither needs the other.
 	linger = 3 * time.Second
 )
@@ -45,6 +53,8 @@ type Table struct {
 	changed func(*Peer)
 
 	started, now time.Duration
+	// stalled is when this node last woke from a stall.
+	stalled time.Duration
 	// ceiling is on disk, and no bound asked for or promised is above it.
 	ceiling int64
 	byNode  map[uint32]*Peer
@@ -85,6 +95,9 @@ func (t *Table) Peer(node uint32) *Peer {
 // Advance moves time on and ends the promises that have run out. Whatever arrived before now
 // may then be judged by what the table says.
 func (t *Table) Advance(now time.Duration) {
+	if now-t.now >= overdue {
+		t.stalled = now
+	}
 	t.now = now
 	for _, p := range t.peers {
 		lapsed := p.given.epoch != 0 && now >= p.given.until
@@ -95,6 +108,15 @@ func (t *Table) Advance(now time.Duration) {
 			t.changed(p)
 		}
 	}
+}
+
+// Recovering returns for how much longer a peer's silence may be this node's own doing. A node that
+// has been stalled has not been listening, and if the whole machine was, nobody has been speaking.
+func (t *Table) Recovering() time.Duration {
+	if t.stalled == 0 {
+		return 0
+	}
+	return max(0, t.stalled+recovery-t.now)
 }
 
 // NextLapse returns when the first of this node's promises runs out, if that is before limit.
@@ -158,7 +180,7 @@ func (t *Table) Heartbeat(p *Peer, wall int64) *pb.Heartbeat {
 	}
 	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
 	if t.ceiling > physical {
-		h.Bound = min(physical+Duration.Microseconds(), t.ceiling)
+		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
 	}
 	if p.echoBoot == p.boot {
 		h.Epoch, h.PromisedSent, h.PromisedBound = p.given.epoch, p.given.sent, p.given.bound
@@ -190,6 +212,8 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		t.changed(p)
 		answer = true
 	}
+	// A peer whose heartbeat is overdue has little of its lease left, and cannot wait for the next beat.
+	answer = answer || t.now-p.heard >= overdue
 	p.heard, p.wallAhead = t.now, h.Wall-t.now.Microseconds()
 	p.DiskFull, p.Overloaded, p.Swamped = h.DiskFull, h.Overloaded, h.Swamped
 
@@ -208,10 +232,14 @@ func (t *Table) give(p *Peer, h *pb.Heartbeat) (began bool) {
 	if h.Bound == 0 || h.Sent <= p.given.sent || t.now-time.Duration(h.Echo) >= Duration {
 		return false
 	}
+	asked := cmp.Or(time.Duration(h.Duration), Longest)
+	if asked > Longest {
+		return false // a restart would break it
+	}
 	if began = p.given.epoch == 0; began {
 		p.given.epoch = uint64(t.now)
 	}
-	p.given.sent, p.given.until = h.Sent, t.now+Duration
+	p.given.sent, p.given.until = h.Sent, max(p.given.until, t.now+asked)
 	p.given.bound = max(p.given.bound, min(h.Bound, t.ceiling))
 	return began
 }

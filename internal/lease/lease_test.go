@@ -162,3 +162,32 @@ func TestPairThatSharesNothingFallsSilent(t *testing.T) {
 		t.Fatal("the peer is kept")
 	}
 }
+
+// A node of an earlier version names no duration, and relies on every promise for nearly Longest.
+func TestPromiseLastsAsLongAsItsAskerBelieves(t *testing.T) {
+	for asked, want := range map[time.Duration]time.Duration{0: Longest, Duration: Duration, Longest + 1: 0} {
+		asker, giver := connected(t)
+		exchange(asker, giver, Longest, false, false)
+		asker.hear(giver, giver.beat())
+		h := asker.beat()
+		h.Duration = int64(asked)
+		giver.hear(asker, h)
+		var kept time.Duration
+		for ; giver.peer.Given() != 0; kept += time.Millisecond {
+			giver.pass(time.Millisecond)
+		}
+		if kept != want {
+			t.Errorf("asked for %v, it kept its promise for %v, want %v", asked, kept, want)
+		}
+	}
+}
+
+func TestOverdueHeartbeatIsAnsweredAtOnce(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{Interval: false, 3 * Interval: true} {
+		a, b := connected(t)
+		exchange(a, b, gap, false, false)
+		if got := b.table.Receive(b.peer, a.table.boot, a.beat()); got != want {
+			t.Errorf("after %v, the answer at once is %v", gap, got)
+		}
+	}
+}

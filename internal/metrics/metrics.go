@@ -109,6 +109,7 @@ func (out sink) store(s *pb.StoreState) {
 	out.add("reads_total", "Reads served.", float64(s.Reads))
 	out.add("writes_total", "Writes committed as leader.", float64(s.Writes))
 	out.add("elections_total", "Elections that this node won.", float64(s.Elections))
+	out.add("handovers_total", "Those of its elections that the previous leader asked for.", float64(s.Handovers))
 	out.add("packets_sent_total", "Replication packets sent.", float64(s.PacketsSent))
 	out.add("log_syncs_total", "Syncs of the Raft log.", float64(s.LogSyncs))
 	out.add("snapshots_total", "Snapshots installed on this node.", float64(s.Snapshots))

@@ -1491,6 +1491,7 @@ type StoreState struct {
 	Snapshots      uint64     `protobuf:"varint,24,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	CollectedBytes uint64     `protobuf:"varint,25,opt,name=collected_bytes,json=collectedBytes,proto3" json:"collected_bytes,omitempty"`
 	DiskBytes      uint64     `protobuf:"varint,26,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Handovers      uint64     `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1703,6 +1704,13 @@ func (x *StoreState) GetCollectedBytes() uint64 {
 func (x *StoreState) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *StoreState) GetHandovers() uint64 {
+	if x != nil {
+		return x.Handovers
 	}
 	return 0
 }
@@ -2138,7 +2146,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"CLOSED_LAG\x10\x05\x12\x10\n" +
 	"\fCLOCK_OFFSET\x10\x06\x12\x13\n" +
-	"\x0fCOLLECTION_HELD\x10\a\"\xb1\x06\n" +
+	"\x0fCOLLECTION_HELD\x10\a\"\xcf\x06\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2173,7 +2181,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tsnapshots\x18\x18 \x01(\x04R\tsnapshots\x12'\n" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\"\x80\x02\n" +
+	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\x12\x1c\n" +
+	"\thandovers\x18\x1e \x01(\x04R\thandovers\"\x80\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +

@@ -507,6 +507,7 @@ func (m *StoreState) CloneVT() *StoreState {
 	r.Snapshots = m.Snapshots
 	r.CollectedBytes = m.CollectedBytes
 	r.DiskBytes = m.DiskBytes
+	r.Handovers = m.Handovers
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -1821,6 +1822,13 @@ func (m *StoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Handovers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Handovers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -2798,6 +2806,9 @@ func (m *StoreState) SizeVT() (n int) {
 	}
 	if m.DiskBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
+	}
+	if m.Handovers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Handovers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6159,6 +6170,25 @@ func (m *StoreState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
+			}
+			m.Handovers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Handovers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10156,6 +10186,25 @@ func (m *StoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
+			}
+			m.Handovers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Handovers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

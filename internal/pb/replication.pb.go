@@ -212,8 +212,10 @@ type Heartbeat struct {
 	// The sender cannot take more of users' writes.
 	DiskFull bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The sender's flushes and compactions are behind; if swamped, so far that no leader may add to them.
-	Overloaded    bool `protobuf:"varint,13,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	Swamped       bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
+	Overloaded bool `protobuf:"varint,13,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	Swamped    bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
+	// How long the promise is to last, in nanoseconds. 0 is from a node that knows only 800 ms.
+	Duration      int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *Heartbeat) GetSwamped() bool {
 		return x.Swamped
 	}
 	return false
+}
+
+func (x *Heartbeat) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
 }
 
 // ClosedSet closes one timestamp for every idle range that the sender leads and the peer follows.
@@ -1116,7 +1125,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12/\n" +
 	"\theartbeat\x18\x06 \x01(\v2\x11.ebb.v1.HeartbeatR\theartbeat\x12)\n" +
 	"\x06closed\x18\a \x01(\v2\x11.ebb.v1.ClosedSetR\x06closed\x120\n" +
-	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\"\x8c\x03\n" +
+	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\"\xa8\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1134,7 +1143,8 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\r \x01(\bR\n" +
 	"overloaded\x12\x18\n" +
-	"\aswamped\x18\x0e \x01(\bR\aswamped\"z\n" +
+	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x1a\n" +
+	"\bduration\x18\x0f \x01(\x03R\bduration\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
@@ -35,4 +37,50 @@ func TestRetriesOfAHotKeyShareAnEntry(t *testing.T) {
 		defer c.pause(leader)()
 		sched.Parallel(c.driver, writers, writers, func(i int) { c.require("a write", &actors[i].put("", "a").Call, check.OK) })
 	})
+}
+
+// A cut-off leader that clients still reach is the slowest case, since it must send them away itself.
+func TestWritesResumeSoonAfterTheLease(t *testing.T) {
+	for name, harm := range map[string]func(*cluster, *machine) func(){
+		"crash": (*cluster).powerOff, "pause": (*cluster).pause, "isolation": (*cluster).isolate,
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, calm(3), func(c *cluster) {
+				c.write("a")
+				c.driver.Sleep(c.world.Between(time.Second, 2*time.Second))
+				defer harm(c, c.replicasOf("a")[0])()
+				c.admin.timeout = lease.Duration + 150*time.Millisecond
+				c.require("a write", &c.admin.put("", "a").Call, check.OK)
+			})
+		})
+	}
+}
+
+// Promises lapse in each of these pauses, but no follower has reason to think its leader dead.
+func TestStallsThatNeedNoElection(t *testing.T) {
+	for name, tc := range map[string]struct {
+		from, to int // of the range's replicas, its leader first
+		length   time.Duration
+	}{
+		"every node, as on a stalled host": {0, 3, 2 * time.Second},
+		"one follower":                     {1, 2, 2 * time.Second},
+		"the leader, for most of a lease":  {0, 1, lease.Duration - 3*lease.Interval/2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, calm(3), func(c *cluster) {
+				c.driver.Sleep(c.world.Between(time.Second, 2*time.Second))
+				called := false
+				c.onRangeMessage(c.routeOf("a").Range.Id, func(m *pb.RangeMessage) bool {
+					// A vote with a context is a handover, as when a paused node is given its share of leaders back.
+					called = called || raftpb.MessageType(m.Type) == raftpb.MsgVote && len(m.Context) == 0
+					return false
+				})
+				c.during(c.onAll(c.replicasOf("a")[tc.from:tc.to], c.pause), tc.length)
+				c.driver.Sleep(500 * time.Millisecond)
+				if c.write("a"); called {
+					c.fail("scenario", "an election was called")
+				}
+			})
+		})
+	}
 }

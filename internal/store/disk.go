@@ -104,7 +104,7 @@ func (s *Store) releaseSynced() {
 
 // raiseCeiling keeps a bound on disk that is ahead of every promise.
 func (s *Store) raiseCeiling() {
-	needed := s.cfg.Clock.Physical() + (lease.Duration + ceilingSlack).Microseconds()
+	needed := s.cfg.Clock.Physical() + (lease.Longest + ceilingSlack).Microseconds()
 	if s.disk.ceiling >= needed {
 		return
 	}

@@ -32,7 +32,8 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		}
 		state.Neighbours, state.Earliest = uint32(len(env.Leases.Peers())), env.Window.Earliest(clock.Now(), s.now())
 		state.DiskFree, state.DiskBytes = s.disk.free, state.DiskBytes+uint64(s.log.Bytes())
-		state.Reads, state.Writes, state.Elections, state.CollectedBytes = env.Reads, env.Writes, env.Elections, env.Collected
+		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
+		state.Elections, state.Handovers = env.Elections, env.Handovers
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed
 		state.Refused = env.Refused + s.inbox.refused.Load()
 	})

@@ -20,6 +20,9 @@ var faults = []fault{
 	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
 		{"consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},
 	}},
+	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
+		{"lease/lease.go", "t.stalled = now", "t.stalled = 0"},
+	}},
 	{name: "serving after the lease ends", edits: []edit{
 		{"lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
 		{"lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
