@@ -15,7 +15,8 @@ const (
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
 	markSuffix    = ".newest"
-	maxSpares     = 4
+	// maxSpares has room for all that one reclaiming frees. Deleting a file holds up every sync behind it.
+	maxSpares = 12
 )
 
 // fillBytes is how far ahead of the frames a new file is filled.
