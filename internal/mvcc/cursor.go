@@ -48,6 +48,9 @@ type Cursor struct {
 	sieving bool
 	// newer counts the keys that had such a version.
 	newer int
+
+	yield   func()
+	yieldAt int // in work
 }
 
 // The scout costs two seeks, so it is sent only when the keys sought seem sparse: when misses, less
@@ -64,6 +67,9 @@ const (
 	sieveSeeks = 32
 )
 
+// yieldWork is the work between yields: about a quarter of a millisecond.
+const yieldWork = 512
+
 // Each calls visit for every key of a pass, until it returns false or the budget is spent.
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
 // (in reverse, at or above it). A key for which visit returned false is not covered.
@@ -73,7 +79,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		return nil, err
 	}
 	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
-	c := &Cursor{walk: w}
+	c := &Cursor{walk: w, yield: r.yield, yieldAt: yieldWork}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
@@ -99,6 +105,10 @@ func (c *Cursor) Newest() Version { return c.newest }
 // spent, or after a failure.
 func (c *Cursor) next() bool {
 	for c.err == nil && c.resume == nil {
+		if c.work >= c.yieldAt {
+			c.yieldAt = c.work + yieldWork
+			c.yield()
+		}
 		spent := c.work >= c.walk.Budget
 		if !c.inSpan && (len(c.spans) == 0 || spent) {
 			c.stopBetweenSpans()

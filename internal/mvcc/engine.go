@@ -34,7 +34,8 @@ type Engine struct {
 // Open opens the engine in a folder, creating it if need be.
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
-	e := &Engine{options: o, pebble: o.pebble(), upkeep: newUpkeep(o)}
+	e := &Engine{options: o, upkeep: newUpkeep(o)}
+	e.pebble = o.pebble(e.upkeep)
 	e.pebble.EventListener = e.upkeep.listener()
 	e.pebble.EnsureDefaults()
 	var err error

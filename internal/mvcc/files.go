@@ -16,8 +16,11 @@ const writeBytes = 256 << 10
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
-// bufferedFS gathers the writes to new tables.
-type bufferedFS struct{ vfs.FS }
+// bufferedFS gathers and paces the writes to new tables.
+type bufferedFS struct {
+	vfs.FS
+	upkeep *upkeep
+}
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -28,16 +31,18 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer}, nil
+	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace()}, nil
 }
 
 // bufferedFile is written once, from start to end, and is not read until it has been closed.
 type bufferedFile struct {
 	vfs.File
 	buffer *bufio.Writer
+	pace   pace
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) {
+	f.pace.wrote(len(p))
 	n, err := f.buffer.Write(p)
 	return n, pauseOn(err)
 }

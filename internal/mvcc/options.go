@@ -22,6 +22,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ManualFlush is for the simulator: the engine flushes and compacts only inside the calls that say so.
 	ManualFlush bool
+	// Yield, if set, is called between short steps of flushes, compactions and long passes over keys.
+	Yield func()
 	// MustExist refuses to make a new engine.
 	MustExist bool
 	// Fatal, if set, is told that a file is damaged, or that what is on disk is no longer known.
@@ -46,16 +48,19 @@ func (o Options) withDefaults() Options {
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { o.Logger.Error("storage", "error", err) }
 	}
+	if o.Yield == nil {
+		o.Yield = func() {}
+	}
 	o.Memory = max(o.Memory, minMemory)
 	return o
 }
 
 // pebble returns the settings that journal/storage-tuning.md measures. The format is named rather
 // than "newest", so that upgrading the library does not change what is on disk.
-func (o Options) pebble() *pebble.Options {
+func (o Options) pebble(u *upkeep) *pebble.Options {
 	memtable := min(o.Memory/8, 64<<20)
 	p := &pebble.Options{
-		FS:                          bufferedFS{o.FS},
+		FS:                          bufferedFS{o.FS, u},
 		Logger:                      logger{o.Logger, o.Fatal},
 		ErrorIfNotExists:            o.MustExist,
 		Comparer:                    comparer,

@@ -28,6 +28,8 @@ type Reader struct {
 	key  History // for point reads, on it
 	// ration is the work left; see Ration.
 	ration int
+	// yield is called between the steps of a long pass.
+	yield func()
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.
@@ -39,7 +41,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, it: it, ration: math.MaxInt}
+	r := &Reader{view: view, it: it, ration: math.MaxInt, yield: e.options.Yield}
 	r.key.init(it, &r.view)
 	r.key.point = true
 	return r, nil
@@ -54,8 +56,8 @@ func (r *Reader) Close() error {
 }
 
 // Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
-// this many steps. It is for a caller that others are waiting for.
-func (r *Reader) Ration(steps int) { r.ration = steps }
+// this many steps. It is for a caller that others are waiting for, so the reader never yields.
+func (r *Reader) Ration(steps int) { r.ration, r.yield = steps, func() {} }
 
 func (r *Reader) checkRation() error {
 	if r.ration > 0 {

@@ -29,6 +29,9 @@ type Runtime interface {
 	Uint64() uint64
 	// Go starts a task.
 	Go(task func())
+	// Yield lets every other task, and whatever the network has brought, go first. Long work that nobody
+	// is urgently waiting for calls it a few times a millisecond, with no mutex held.
+	Yield()
 	// NewSignal returns a signal that has not been notified.
 	NewSignal() Signal
 	// WithTimeout is context.WithTimeout on this runtime's clock.

@@ -80,7 +80,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	s.log, s.engine, err = openPair(fs, s.cfg.Dir,
 		raftlog.Options{SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
-		mvcc.Options{Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Fatal: s.cfg.Fatal})
+		mvcc.Options{Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Yield: s.rt.Yield, Fatal: s.cfg.Fatal})
 	s.disk.opened.Store(true)
 	return err
 }

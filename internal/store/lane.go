@@ -7,7 +7,7 @@ import (
 )
 
 // lane runs reads on a fixed set of tasks. Gets and scans have a lane each, so that no get waits
-// behind a scan and scans can take only so much of the machine.
+// behind a scan. Scans may use every core, because they yield to all other work as they go.
 type lane struct {
 	limit int
 	// slow says that each read is worth a worker of its own.
@@ -18,15 +18,6 @@ type lane struct {
 	mu    sync.Mutex
 	queue []func()
 	idle  []sched.Signal
-	// resting is how many workers must stay idle, to leave their cores to other work.
-	resting int
-}
-
-// rest keeps some of the workers idle, each from the end of its present read.
-func (l *lane) rest(workers int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.resting = workers
 }
 
 func (s *Store) newLane(workers int, l *lane) *lane {
@@ -68,7 +59,7 @@ func (l *lane) start() {
 	if len(l.queue) > l.added || l.slow {
 		wake = len(l.queue)
 	}
-	for ; wake > 0 && len(l.idle) > l.resting && len(l.queue) > 0; wake-- {
+	for ; wake > 0 && len(l.idle) > 0 && len(l.queue) > 0; wake-- {
 		last := len(l.idle) - 1
 		l.idle[last].Notify()
 		l.idle = l.idle[:last]
@@ -80,7 +71,7 @@ func (l *lane) start() {
 func (l *lane) take(worker sched.Signal) func() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) == 0 || len(l.idle) < l.resting {
+	if len(l.queue) == 0 {
 		l.idle = append(l.idle, worker)
 		return nil
 	}
@@ -95,15 +86,4 @@ func (l *lane) drain() {
 		read()
 	}
 	l.queue = nil
-}
-
-// adjustScanners gives scans every core of a node that has next to nothing else to do, and otherwise half.
-func (s *Store) adjustScanners() {
-	const nearlyIdle = 20 // requests in a heartbeat
-	if s.foreground > nearlyIdle {
-		s.scans.rest(s.sizes.scanners / 2)
-	} else {
-		s.scans.rest(0)
-	}
-	s.foreground = 0
 }

@@ -83,9 +83,6 @@ func (s *Store) turn(m *mail) {
 	}
 	s.releaseSynced()
 	for _, q := range m.requests {
-		if q.GetPage() == nil {
-			s.foreground++
-		}
 		s.dispatch(q)
 	}
 	s.runTimers()
@@ -99,7 +96,6 @@ func (s *Store) turn(m *mail) {
 		s.checkRoom()
 		s.heartbeat()
 		s.adjustBeat()
-		s.adjustScanners()
 	}
 
 	s.seal()

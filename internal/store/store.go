@@ -78,10 +78,8 @@ type Store struct {
 	cancel context.CancelFunc
 	tasks  *sched.Group
 
-	inbox       inbox
-	gets, scans *lane
-	// foreground counts the requests other than pages since the last heartbeat.
-	foreground   int
+	inbox        inbox
+	gets, scans  *lane
 	coordinator  *txn.Coordinator
 	coordinating atomic.Int64
 	// glance is renewed with every heartbeat, for callers that cannot wait for the loop.

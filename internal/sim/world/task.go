@@ -69,6 +69,9 @@ type signal struct {
 	first    [1]*task // backs waiters in the usual case
 }
 
+// Yield does nothing, since work takes no simulated time.
+func (p *Process) Yield() {}
+
 // NewSignal implements sched.Runtime.
 func (p *Process) NewSignal() sched.Signal {
 	s := &signal{world: p.world}
