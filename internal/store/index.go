@@ -120,7 +120,14 @@ func (w *worklist) each(visit func(*replica.Replica) bool) {
 	w.spare = taken
 }
 
-func (w *worklist) dropFirst() {
-	w.replicas[0].Marks &^= w.mark
-	w.replicas[0], w.replicas = nil, w.replicas[1:]
+// first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
+func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
+	for len(w.replicas) > 0 {
+		if wanted(w.replicas[0]) {
+			return w.replicas[0]
+		}
+		w.replicas[0].Marks &^= w.mark
+		w.replicas[0], w.replicas = nil, w.replicas[1:]
+	}
+	return nil
 }

@@ -130,7 +130,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		cfg: cfg, rt: rt, sizes: sizesFor(cfg), boot: rt.Uint64() | 1, tasks: sched.NewGroup(rt),
 		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
-		tidier: tidier{untidy: worklist{mark: 8}, work: rt.NewSignal()}, beat: beat{gathering: worklist{mark: 16}},
+		tidier: tidier{untidy: worklist{mark: 8}, urgent: worklist{mark: 32}, work: rt.NewSignal()}, beat: beat{gathering: worklist{mark: 16}},
 	}
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()

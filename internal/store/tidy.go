@@ -19,6 +19,8 @@ const (
 // tidier is the queue of replicas with markers to settle or history to collect.
 type tidier struct {
 	untidy worklist
+	// urgent has those of them with a long chain, which would otherwise refuse rewinds until all ahead were done.
+	urgent worklist
 	work   sched.Signal
 }
 
@@ -58,16 +60,17 @@ func (s *Store) tidy() {
 // nextChore takes a step of the first replica in the queue. Staying with one until it is done
 // keeps its blocks in the cache and frees its reads from markers soonest.
 func (s *Store) nextChore() (chore *replica.Chore, urgent bool) {
-	queue := &s.tidier.untidy
-	for len(queue.replicas) > 0 {
-		if r := queue.replicas[0]; r.Untidy() {
-			chore, err := r.BeginChore()
-			if s.fail(err); err != nil {
-				return nil, false
-			}
-			return chore, r.Markers() >= longChain
+	r := s.tidier.urgent.first(hasLongChain)
+	if urgent = r != nil; !urgent {
+		if r = s.tidier.untidy.first((*replica.Replica).Untidy); r == nil {
+			return nil, false
 		}
-		queue.dropFirst()
 	}
-	return nil, false
+	chore, err := r.BeginChore()
+	if s.fail(err); err != nil {
+		return nil, false
+	}
+	return chore, urgent
 }
+
+func hasLongChain(r *replica.Replica) bool { return r.Untidy() && r.Markers() >= longChain }
