@@ -145,7 +145,9 @@ func (o *options) build(ctx context.Context, given, dir, pkg string) (string, er
 	}
 	log.Printf("building %s", pkg)
 	binary := filepath.Join(o.dir, filepath.Base(pkg))
-	if out, err := exec.CommandContext(ctx, "go", "build", "-C", dir, "-o", binary, pkg).CombinedOutput(); err != nil {
+	cmd := exec.CommandContext(ctx, "go", "build", "-C", dir, "-o", binary, pkg)
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // as both systems are released
+	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s (run this from the bench folder, or name a binary): %w\n%s", pkg, err, out)
 	}
 	return binary, nil
