@@ -3,7 +3,7 @@
 A transaction is one request, so read-modify-write is a read and then a conditional write. On a hot key most of those
 writes fail, and the winner is whoever is nearest, so some callers lose for seconds.
 
-A *claim* is a read that also takes the next turn at a key, oldest first, for at most 100 ms. It is only a courtesy:
+A *claim* is a read that also takes the next turn at a key, oldest first, for a short time. It is only a courtesy:
 the conditions keep the answer right. The question was how the client should use it.
 
 The table is from three whole nodes in the simulator's virtual time (0.1 to 0.4 ms a message, syncs free). 32 callers on four
@@ -15,7 +15,7 @@ clients made 2,000 updates, each of one shared key and one of its own, nearly al
 | Claims all its keys after one lost race | 400 | 81 ms | 94 ms | 3,998 |
 | Claims only the keys that changed (A), and remembers such keys for a second or two | 452 | 71 ms | 130 ms | 2,094 |
 | A, and puts the hot key's write first | 531 | 60 ms | 114 ms | 3,998 |
-| **A with both, which was kept** | **532** | **60 ms** | **114 ms** | **2,062** |
+| **A with both, which was kept at first** | **532** | **60 ms** | **114 ms** | **2,062** |
 
 In A the other keys are read before the claim. The median without claims is low because a few callers win again and again.
 
@@ -43,8 +43,53 @@ oldest claimant, served first, was the one about to give up. Now the first claim
 read again after a long wait, and a turn is not given to a request with less time left than a claim lasts.
 
 On those machines this changed little: a third of the transfers still timed out (14,466 in 20 s, against 16,946). The
-hottest accounts are offered about 120 transfers a second, and one turn is a round trip to the client and two rounds of Raft,
-so no ordering can serve them. What would: handing the turn on when the transaction reaches its anchor, with the value that it
-will write, so that a turn is one round trip. That shows uncommitted values to the next caller's function and needs
-conditions to be checked against writes in flight. It is not built. Merging a client's queued updates into one transaction
-would scale further, but the key's history would lose the values in between.
+hottest accounts are offered about 120 transfers a second, and one turn was a round trip to the client and two rounds of Raft,
+so no ordering could serve them. The turn itself had to get shorter.
+
+## End the turn when the write is stamped
+
+A transfer's turn at its hot account had four parts in series: the trip to the client and back, the trip to the other range,
+that range's round of Raft, and the anchor's round. Once the anchor has stamped its write, only the loss of the leader can stop it. So the next
+claimant is now shown that write at once, marked as pending, and the last round overlaps its turn. Its conditions are checked as before, against
+what has been applied, so the commit protocol did not change. One thing new must hold: if the write is lost, no other may take its timestamp.
+A write is therefore shown only if its stamp is within the lease's bound, and no split or change of members is in flight.
+
+The client changed with it. It used to remember lost races, and guess the busiest key from which was written last. When two accounts are both saturated
+that guess is a coin toss, and the second account was always claimed by someone else, so the first turn was always wasted. Now the first read
+reports each key's queue, and the update joins the longest. When its turn comes it claims any other key that may have changed, from the *front* of that
+key's queue, since everyone behind it is waiting too. Two updates can then wait for each other, so the younger reads without a claim after 50 ms.
+The memory of hot keys is gone, and so is claiming in key order.
+
+`BenchmarkContention` in `internal/sim` offers 9,000 transfers between Zipfian accounts to five nodes in virtual time, with a 3 s timeout. The second
+column stands for a busy disk, and the last two for distant machines. Each cell is the share that failed, then the p90 in ms, from one seed.
+
+| | 0.1 ms a hop, 0.4 ms a sync, 4,000/s | 0.2 ms, 5 ms, 500/s | Only six accounts; 0.1 ms, 0.4 ms, 600/s | 2 ms, 1 ms, 300/s | 2 ms, 1 ms, 750/s |
+|---|---|---|---|---|---|
+| Before | 0; 1,605 | 16.6%; timeout | 61%; timeout | 5.5%; 2,698 | 16.3%; timeout |
+| Pending writes shown, longest queue first; a second key claimed only if it had a queue | 0; 919 | 10.3%; timeout | 25%; timeout | 0.8%; 936 | 11.2%; timeout |
+| Also if last written no longer ago than the wait | 0; 440 | 6.5%; 2,699 | 0; 1,192 | 0; 86 | 8.3%; 2,698 |
+| The same, with eight times the wait | 0; 373 | 6.4%; 2,698 | 0; 820 | 0; 82 | 8.2%; 2,699 |
+| With four times | 0; 378 | 6.3%; 2,698 | 0; 783 | 0; 81 | 8.3%; 2,699 |
+| **Four times, and a turn's entry need not wait for the one before it (kept)** | **0; 213** | **4.7%; 2,682** | **0; 1,007** | **0; 77** | **7.9%; 2,696** |
+
+I expected a second claim to pay only when the key had probably changed, since it adds a round trip to the turn. The table says that it hardly matters how
+eagerly it is made, and matters a great deal that it is.
+
+On real processes, 32 callers on one account went from 446 transfers a second (386 to 469) to 642 (574 to 681), in four runs each, taken in turn.
+
+The cost is that `Update`'s function can be shown a write that never commits. It could already be shown versions that never coexisted, and as then, nothing
+comes of that run. The first version of this crashed on a rewind's lock, which has no writes to show. The simulator found it within 100 seeds.
+
+## What is left
+
+A turn is still two round trips and a round of Raft. With 5 ms round trips that allows some 60 transfers a second by my sum, and the billing mix offers its hottest account twice
+that. I thought three designs through and built none of them.
+
+- **Hand the turn on when the transaction reaches its anchor.** A turn would be one round trip. But the value would have no timestamp yet, so a function that
+  stores a version's `At` would store a wrong one, and only under contention. One failed condition would also fail every update chained behind it.
+- **Lock the other account before the turn comes**, and let the anchor's decision carry that account's new value. This also leaves one round trip, and
+  timestamps stay exact. It changes the commit protocol, and holds a lock while its owner queues, which is what made circles of waiting before.
+- **Arithmetic in the store**: "subtract 5 if at least 5". There would be no turn at all. It is the only one of the three that does not depend on the
+  distance to the client, and the one that I would build. It is a new kind of write, not a faster read-modify-write, so it would not move these figures.
+
+Merging one client's queued updates into a single transaction would scale too, but the key's history would lose the values in between.
