@@ -24,7 +24,7 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 			announced = n
 		}
 	}
-	cost, refusal := s.admit(caller, 1, announced)
+	cost, refusal := s.admit(caller, announced)
 	if refusal != nil {
 		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
@@ -36,7 +36,7 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 	}
 	if refusal = in.refusal; refusal == nil && in.bytes > announced {
 		s.requests.give(cost)
-		cost, refusal = s.admit(caller, 1, in.bytes)
+		cost, refusal = s.admit(caller, in.bytes)
 	}
 	if refusal != nil {
 		return stream.SendMsg(&pb.Response{Error: refusal})

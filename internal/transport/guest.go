@@ -49,7 +49,7 @@ func (s *Service) Receive(ctx context.Context, m proto.Message, loggedIn bool) (
 		return l, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
 	case loggedIn:
 		var refusal *pb.Error
-		if l.request, refusal = s.admit(Caller{}, 1, size); refusal != nil {
+		if l.request, refusal = s.admit(Caller{}, size); refusal != nil {
 			return l, refusal
 		}
 	case size > maxStrangerRequest:

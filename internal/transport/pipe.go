@@ -111,32 +111,26 @@ func (p *pipe) read() error {
 			p.update(func() { p.pinged = true })
 			continue
 		}
-		p.start(batch.Requests, in.bytes)
+		p.start(batch.Requests)
 		clear(batch.Requests)
 		batch.Requests = batch.Requests[:0]
 	}
 }
 
-// start hands a batch to the node. Its memory is given back as one, with the last answer.
-func (p *pipe) start(requests []*pb.Request, bytes int) {
+// start hands a batch to the node. Each request has memory of its own: one that waits seconds for a
+// lock must not hold that of the hundreds that came with it.
+func (p *pipe) start(requests []*pb.Request) {
 	p.serving.Add(int64(len(requests)))
-	cost, refusal := p.service.admit(p.caller, len(requests), bytes)
-	if refusal != nil {
-		for _, req := range requests {
-			p.answer(&pb.Response{Id: req.Id, Error: refusal})
-		}
-		return
-	}
-	var left atomic.Int64
-	left.Store(int64(len(requests)))
-	done := func(resp *pb.Response) {
-		if left.Add(-1) == 0 {
-			p.service.requests.give(cost)
-		}
-		p.answer(resp)
-	}
 	for _, req := range requests {
-		p.caller.Handle(req, done)
+		cost, refusal := p.service.admit(p.caller, req.SizeVT())
+		if refusal != nil {
+			p.answer(&pb.Response{Id: req.Id, Error: refusal, Busy: true})
+			continue
+		}
+		p.caller.Handle(req, func(resp *pb.Response) {
+			p.service.requests.give(cost)
+			p.answer(resp)
+		})
 	}
 }
 

@@ -108,21 +108,21 @@ func (b *budget) take(n, slack int64) bool {
 
 func (b *budget) give(n int64) { b.used.Add(-n) }
 
-// admit reserves memory for requests and returns how much, or says why not.
-func (s *Service) admit(caller Caller, count, bytes int) (int64, *pb.Error) {
+// admit reserves memory for a request and returns how much, or says why not.
+func (s *Service) admit(caller Caller, bytes int) (int64, *pb.Error) {
 	if most := max(keys.MaxTxnBytes*5/4, s.requests.limit/2); !caller.node && int64(bytes) > most {
 		return 0, pb.Errorf(pb.Code_LIMIT, "the request has %d bytes; the limit is %d MiB for a transaction and, with this node's memory, %d MiB for any request",
 			bytes, keys.MaxTxnBytes>>20, most>>20)
 	}
 	// A request is held decoded and again as a log entry, along with its bookkeeping.
-	cost := int64(2*bytes + count<<10)
+	cost := int64(2*bytes + 1<<10)
 	var slack int64
 	if caller.node {
 		// Nodes finish the work that clients have started, so clients must not crowd them out.
 		slack = s.requests.limit / 2
 	}
 	if !s.requests.take(cost, slack) {
-		s.refused.Add(uint64(count))
+		s.refused.Add(1)
 		return 0, errOverloaded
 	}
 	return cost, nil

@@ -202,6 +202,31 @@ func TestRequestsPastTheBudgetAreRefused(t *testing.T) {
 	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
 }
 
+func TestWaitingRequestsHoldOnlyTheirOwnMemory(t *testing.T) {
+	const batches, each = 20, 200
+	var waiting atomic.Int64
+	service, address := serve(t, 2<<20, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		if string(req.GetGet().Keys[0]) == "locked" {
+			waiting.Add(1)
+		} else {
+			echo(req, done)
+		}
+	}})
+	pool := newPool(t)
+	for range batches {
+		var calls sync.WaitGroup
+		pool.Send(address, get([]byte("locked")), func(*pb.Response) {})
+		for range each {
+			calls.Add(1)
+			pool.Send(address, get([]byte("k")), func(*pb.Response) { calls.Done() })
+		}
+		calls.Wait()
+	}
+	if service.Refused() > 0 {
+		t.Errorf("%d requests were refused while only %d waited", service.Refused(), waiting.Load())
+	}
+}
+
 func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 	const memory, asked = 256 << 20, 1000
 	value := make([]byte, 1<<20)
