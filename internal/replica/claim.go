@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
@@ -81,26 +83,25 @@ func (r *Replica) foresee(q *Request) (next *pb.Version) {
 
 // countClaims adds to the answer to a Get the length of the queue at each of its keys.
 func (r *Replica) countClaims(q *Request) {
-	ks := q.GetGet().Keys
 	var counts []uint32
-	count := func(spans []*pb.Span) {
-		for _, s := range spans {
-			if i, found := slices.BinarySearchFunc(ks, s.Start, bytes.Compare); found {
-				if counts == nil {
-					counts = make([]uint32, len(ks))
-				}
-				counts[i]++
+	for i, key := range q.GetGet().Keys {
+		var n uint32
+		for _, h := range r.lead.holds {
+			if h.owner != 0 && r.now() < h.expires && slices.ContainsFunc(h.spans, func(s *pb.Span) bool { return bytes.Equal(s.Start, key) }) {
+				n++
 			}
 		}
-	}
-	for _, h := range r.lead.holds {
-		if h.owner != 0 && r.now() < h.expires {
-			count(h.spans)
+		hash := xxhash.Sum64(key)
+		for _, w := range r.waiters {
+			if w.only == hash && w.claims {
+				n++
+			}
 		}
-	}
-	for _, w := range r.waiters {
-		if w.GetGet().GetClaim() != nil && w.meets(q) {
-			count(w.keys())
+		if n > 0 {
+			if counts == nil {
+				counts = make([]uint32, len(q.GetGet().Keys))
+			}
+			counts[i] = n
 		}
 	}
 	if done := q.Done; counts != nil {

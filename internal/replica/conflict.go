@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,10 +64,8 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	// Only a request that may have to give way needs to know more than the first thing in its way.
 	settled := func() bool { return o.why != "" && (o.older || !a.holding) }
 
-	for _, w := range slices.Backward(r.waiters) {
-		if w.queued && w.age <= q.age && w.meets(q) && (a.claims || !w.behindClaim && w.GetGet().GetClaim() == nil) {
-			return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, waiter: w}
-		}
+	if w := r.ahead(q, a.claims); w != nil {
+		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, waiter: w}
 	}
 	if a.claims && r.rival(q, a.owner) != nil {
 		return obstacle{why: "another client's turn at the key", claim: true}
@@ -100,6 +97,22 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	return o
 }
 
+// ahead returns the last request that is queued before q for any of its keys, or nil. Claimants, and
+// those who wait for them, count only if claims is set.
+func (r *Replica) ahead(q *Request, claims bool) *Request {
+	if len(r.waiters) == 0 {
+		return nil
+	}
+	mine := q.sketched()
+	for i := len(r.waiters) - 1; i >= 0; i-- {
+		w := &r.waiters[i]
+		if w.mayMeet(mine) && (claims || !w.claims && !w.behindClaim) && w.queued && w.age <= q.age && keys.Meet(w.keys(), q.keys()) {
+			return w.Request
+		}
+	}
+	return nil
+}
+
 // writeAccess returns what a transaction's part must wait for.
 func writeAccess(t *pb.Txn, reads, holding bool) access {
 	return access{reads: reads, holds: true, claims: !holding && !t.GetYields() && t != nil, holding: holding}
@@ -114,23 +127,39 @@ func (p proposal) changes(q *Request) bool {
 	return (len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0) && p.request.meets(q)
 }
 
-// meets reports whether two requests share a key. Most pairs are told apart by their masks alone.
+// meets reports whether two requests share a key.
 func (q *Request) meets(other *Request) bool {
-	return q.mask()&other.mask() != 0 && keys.Meet(q.keys(), other.keys())
+	return q.sketched().mayMeet(other.sketched()) && keys.Meet(q.keys(), other.keys())
 }
 
-// mask has a bit for each of the request's keys, or every bit if it has a wider span.
-func (q *Request) mask() uint64 {
-	if q.bits == 0 {
-		for _, s := range q.keys() {
-			if len(s.End) != len(s.Start)+1 || s.End[len(s.Start)] != 0 || !bytes.HasPrefix(s.End, s.Start) {
-				q.bits = math.MaxUint64
-				break
-			}
-			q.bits |= 1 << (xxhash.Sum64(s.Start) % 64)
+// sketch tells most sets of keys apart without a look at the keys.
+type sketch struct {
+	// mask has a bit for each key, or every bit if there is a wider span. only is the hash of a set's one key, or 0.
+	mask, only uint64
+}
+
+func sketchOf(spans []*pb.Span) (k sketch) {
+	for _, s := range spans {
+		if len(s.End) != len(s.Start)+1 || s.End[len(s.Start)] != 0 || !bytes.HasPrefix(s.End, s.Start) {
+			return sketch{mask: math.MaxUint64}
+		}
+		hash := xxhash.Sum64(s.Start)
+		if k.mask |= 1 << (hash % 64); len(spans) == 1 {
+			k.only = hash
 		}
 	}
-	return q.bits
+	return k
+}
+
+func (k sketch) mayMeet(other sketch) bool {
+	return k.mask&other.mask != 0 && (k.only == other.only || k.only == 0 || other.only == 0)
+}
+
+func (q *Request) sketched() sketch {
+	if q.outline.mask == 0 {
+		q.outline = sketchOf(q.keys())
+	}
+	return q.outline
 }
 
 func (q *Request) isFence() bool { return q.GetPrepare().GetLock().GetFence() != nil }

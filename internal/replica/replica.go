@@ -99,7 +99,7 @@ type Replica struct {
 
 	// lead is nil unless this replica leads and has applied an entry of its own term.
 	lead    *leadership
-	waiters []*Request // by age
+	waiters []waiter // by age
 	// stirred says that a waiter may now get through.
 	stirred bool
 

@@ -24,7 +24,7 @@ type Request struct {
 	LeftShare float32
 
 	spans   []*pb.Span
-	bits    uint64
+	outline sketch
 	age     int64
 	arrived time.Duration
 	// why says what the request is waiting for.
@@ -35,6 +35,14 @@ type Request struct {
 	awaitsLeader bool
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
+}
+
+// waiter is a request in a range's queue. Every write looks through the queue, which at a hot key is
+// long, so what tells its keys apart is here and not behind a pointer.
+type waiter struct {
+	*Request
+	sketch
+	claims bool
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -130,12 +138,14 @@ func (r *Replica) Submit(q *Request) {
 		return
 	}
 	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
-	if len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() || claims && q.behindClaim && at >= maxClaimants {
+	// Claimants keep their age when they try again, so they could fill the queue from its front.
+	crowding := claims && q.behindClaim && (at >= maxClaimants || len(r.waiters) >= maxWaiters/2)
+	if crowding || len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() {
 		r.env.Refused++
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
-	r.waiters = slices.Insert(r.waiters, at, q)
+	r.waiters = slices.Insert(r.waiters, at, waiter{q, q.sketched(), q.GetGet().GetClaim() != nil})
 	r.env.Host.Wake(r)
 }
 
@@ -165,14 +175,14 @@ func (r *Replica) retryWaiters() {
 	waiting := r.waiters
 	// As each is tried, r.waiters holds just those ahead of it.
 	r.waiters = waiting[:0]
-	for _, q := range waiting {
-		switch {
+	for _, w := range waiting {
+		switch q := w.Request; {
 		case (q.behind == nil || !q.behind.queued) && (r.now() < q.Deadline || !q.behindClaim) && r.serve(q):
 		case r.now() >= q.Deadline:
 			q.queued, q.behind = false, nil
 			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
 		default:
-			r.waiters = append(r.waiters, q)
+			r.waiters = append(r.waiters, w)
 		}
 	}
 	clear(waiting[len(r.waiters):])

@@ -51,7 +51,8 @@ func (r *Replica) overdue(l *pb.Lock) (overdue, patient bool) {
 	if l.Fence != nil {
 		return now >= l.Deadline, false
 	}
-	fenced := slices.ContainsFunc(r.waiters, func(w *Request) bool { return w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	locked := sketchOf(l.Spans)
+	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(locked) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
 	return fenced || now >= min(l.Stamp+chaseAfter, l.Deadline), !fenced
 }
 
