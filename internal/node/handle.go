@@ -35,7 +35,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	}
 	id := req.Id
 	reply := func(resp *pb.Response) {
-		resp.Id, resp.Clock = id, max(resp.Clock, n.clock.Now())
+		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), m != nil && m.store.Busy()
 		done(resp)
 	}
 	switch req.Op.(type) {

@@ -839,6 +839,8 @@ type Response struct {
 	// The answer to Instant, Now, Probe and Hold.
 	At     int64   `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The node has more work waiting than it wants, so the caller should keep fewer requests in flight.
+	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -928,6 +930,13 @@ func (x *Response) GetPermit() *Permit {
 		return x.Permit
 	}
 	return nil
+}
+
+func (x *Response) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -1290,13 +1299,14 @@ const file_service_proto_rawDesc = "" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
 	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsersB\x04\n" +
-	"\x02op\"\xd4\a\n" +
+	"\x02op\"\xe8\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
 	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12&\n" +
-	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12%\n" +
+	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12\x12\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +

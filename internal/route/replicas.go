@@ -139,7 +139,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			continue
 		}
 		s.load.add(node, 1)
-		resp := c.try(target{node: node}, timeout)
+		resp := c.tryInTurn(node, timeout)
 		if resp.Error == nil {
 			s.load.add(node, -1)
 			c.served(s, seg, route, node)

@@ -5,8 +5,8 @@
 // decides who may answer, so a wrong hint costs time and never a right answer.
 //
 // From the bottom up: directory.go and segment.go are the cache, and lookup.go fills it. call.go
-// is one request's tries, which replicas.go aims at a range and nodes.go at any node. each.go
-// divides spans among ranges, and get.go and pages.go read across them.
+// is one request's tries, which replicas.go aims at a range and nodes.go at any node. throttle.go
+// holds tries back from a busy node. each.go divides spans among ranges, and get.go and pages.go read across them.
 //
 // The package obeys the rules of package sched, so the simulator runs it unchanged.
 package route
@@ -72,6 +72,8 @@ type Router struct {
 	// scouts counts the ranges that are being polled for a leader.
 	scouts  atomic.Int64
 	replies sync.Pool
+	// throttles has one for each node that has been sent a user's request.
+	throttles sync.Map
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.

@@ -14,6 +14,8 @@ const (
 	// maxQueuedRequests also bounds a turn, so that heartbeats keep their pace under overload.
 	maxQueuedRequests = 8192
 	maxQueuedPackets  = 4096
+	// busyAt is a few milliseconds of work. Each step of a commit waits behind as much, with its locks held.
+	busyAt = 512
 )
 
 // mail is what has arrived for the loop.
@@ -33,6 +35,7 @@ func (m *mail) empty() {
 type inbox struct {
 	arrived sched.Signal
 	refused atomic.Uint64
+	busy    atomic.Bool
 
 	mu sync.Mutex
 	mail
@@ -47,6 +50,19 @@ func (in *inbox) swap(m *mail) {
 	defer in.mu.Unlock()
 	in.mail, *m = *m, in.mail
 }
+
+// noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
+// locks or for other nodes do not count: fewer requests for other keys would not help them.
+func (s *Store) noteBacklog(m *mail) {
+	limit := busyAt
+	if s.cfg.Simulated {
+		limit = 8
+	}
+	s.inbox.busy.Store(len(m.requests)+s.gets.waiting() >= limit)
+}
+
+// Busy reports whether callers should be told to keep fewer requests in flight.
+func (s *Store) Busy() bool { return s.inbox.busy.Load() }
 
 func (in *inbox) setState(open, closed bool) {
 	in.mu.Lock()

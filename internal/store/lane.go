@@ -47,6 +47,12 @@ func (l *lane) add(read func()) bool {
 	return true
 }
 
+func (l *lane) waiting() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.queue)
+}
+
 // start wakes one worker for the turn's reads. A wake-up costs about as much as a read from
 // memory, so more are woken only while reads from earlier turns still wait.
 func (l *lane) start() {

@@ -28,6 +28,7 @@ func (s *Store) run() {
 	s.inbox.setState(true, false)
 	for s.ctx.Err() == nil {
 		s.inbox.swap(&m)
+		s.noteBacklog(&m)
 		s.turn(&m)
 		if len(s.ready.replicas) == 0 {
 			s.inbox.arrived.Wait(s.ctx, s.untilDue())
