@@ -88,9 +88,6 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	r.env.Clock.Forward(res.Outcome.GetAt())
-	if l := r.lock(res.Id); l != nil && l.Fence != nil && res.Outcome.GetAt() > l.Stamp {
-		return r.commitFence(q, res)
-	}
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})
 	return true
 }

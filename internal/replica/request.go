@@ -199,9 +199,6 @@ func (r *Replica) serve(q *Request) (answered bool) {
 		err.Routes = []*pb.Route{r.Route()}
 		return q.fail(err)
 	}
-	if r.fencedForCopy(q) {
-		return r.awaitCopy(q)
-	}
 	if at := max(q.GetGet().GetAt(), q.GetPage().GetAt()); at != 0 {
 		return r.readAsOf(q, at)
 	}

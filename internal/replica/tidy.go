@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"github.com/ebbkv/ebb/internal/mvcc"
 	"github.com/ebbkv/ebb/internal/pb"
 )
@@ -58,9 +56,6 @@ func (r *Replica) BeginChore() (*Chore, error) {
 		t.marker, t.settleFrom = oldest, nil
 	}
 	reader, err := r.Reader()
-	if err == nil && r.Blocking() {
-		reader.Ration(math.MaxInt) // traffic waits for the copy, so it does not yield
-	}
 	return &Chore{r: r, at: *t, since: r.applied.Collected, reader: reader}, err
 }
 
@@ -89,8 +84,6 @@ func (c *Chore) End() {
 	if c.at.marker != nil {
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)
-			r.stirred = true
-			r.env.Host.Wake(r)
 		}
 	} else if t.collectFrom = c.resume; c.resume == nil {
 		r.applied.Collected = c.at.upTo

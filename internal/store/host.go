@@ -55,7 +55,7 @@ func (h host) SendSnapshot(r *replica.Replica, to uint64) { h.offerSnapshot(r, t
 
 func (h host) Tidy(r *replica.Replica) {
 	h.tidier.untidy.add(r)
-	if r.Blocking() {
+	if hasLongChain(r) {
 		h.tidier.urgent.add(r)
 	}
 	h.tidier.work.Notify()

@@ -10,6 +10,8 @@ import (
 const (
 	// restPerWork keeps settling and collection to about a fifth of one core.
 	restPerWork = 4
+	// longChain is the number of markers at which reads slow enough to settle without resting.
+	longChain = 4
 	// longBacklog is how long the queue may go without emptying before resting stops too.
 	longBacklog = time.Minute
 )
@@ -17,7 +19,7 @@ const (
 // tidier is the queue of replicas with markers to settle or history to collect.
 type tidier struct {
 	untidy worklist
-	// urgent has those of them whose copy holds up traffic.
+	// urgent has those of them with a long chain, which would otherwise refuse rewinds until all ahead were done.
 	urgent worklist
 	work   sched.Signal
 }
@@ -58,8 +60,8 @@ func (s *Store) tidy() {
 // nextChore takes a step of the first replica in the queue. Staying with one until it is done
 // keeps its blocks in the cache and frees its reads from markers soonest.
 func (s *Store) nextChore() (chore *replica.Chore, urgent bool) {
-	r := s.tidier.urgent.first((*replica.Replica).Blocking)
-	if r == nil {
+	r := s.tidier.urgent.first(hasLongChain)
+	if urgent = r != nil; !urgent {
 		if r = s.tidier.untidy.first((*replica.Replica).Untidy); r == nil {
 			return nil, false
 		}
@@ -68,5 +70,7 @@ func (s *Store) nextChore() (chore *replica.Chore, urgent bool) {
 	if s.fail(err); err != nil {
 		return nil, false
 	}
-	return chore, r.Markers() > 0
+	return chore, urgent
 }
+
+func hasLongChain(r *replica.Replica) bool { return r.Untidy() && r.Markers() >= longChain }
