@@ -27,6 +27,7 @@ func main() {
 	flag.IntVar(&o.rate, "rate", o.rate, "operations a second to offer")
 	flag.DurationVar(&o.retention, "retention", 0, "the retention to set (default 6s, or with --endpoints what the cluster has)")
 	flag.BoolVar(&o.etcd, "etcd", false, "read and write through the etcd protocol")
+	flag.BoolVar(&o.secure, "secure", false, "give the local cluster TLS and logins, and check rights")
 	flag.StringVar(&o.binary, "ebb", "", "the ebb program to test (default: built from the current module)")
 	flag.StringVar(&o.dir, "dir", "", "a new `folder` for the nodes, and for the record of a failure (default: a temporary one)")
 	endpoints := flag.String("endpoints", "", "use the cluster at these `addresses`, with commas, and make no faults")
@@ -49,14 +50,21 @@ func main() {
 	fmt.Println("PASS")
 }
 
-func (o *options) connectTo(endpoints, ca, tokenFile string) (err error) {
+func (o *options) connectTo(endpoints, ca, tokenFile string) error {
 	if endpoints == "" {
 		if ca != "" || tokenFile != "" {
 			return errors.New("--ca and --token-file need --endpoints")
 		}
 		return nil
 	}
+	if o.secure {
+		return errors.New("--secure is for a local cluster; with --endpoints, give --ca and --token-file")
+	}
 	o.client.Endpoints = strings.Split(endpoints, ",")
+	return o.logIn(ca, tokenFile)
+}
+
+func (o *options) logIn(ca, tokenFile string) (err error) {
 	if ca != "" {
 		if o.client.TLS, err = transport.ClientTLS(ca); err != nil {
 			return err

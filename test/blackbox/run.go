@@ -27,7 +27,7 @@ type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
 	nodes, ranges, rate                  int
-	etcd                                 bool
+	etcd, secure                         bool
 	binary, dir                          string
 	// client has endpoints if the cluster is someone else's.
 	client client.Options
@@ -121,7 +121,19 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 			return fmt.Errorf("building ebb (or name one with --ebb): %w\n%s", err, text)
 		}
 	}
-	if r.cluster, err = faults.Start(ctx, devcluster.Options{Binary: r.binary, Dir: r.dir, Nodes: r.nodes, SplitKeys: splits}); err != nil {
+	cluster := devcluster.Options{Binary: r.binary, Dir: r.dir, Nodes: r.nodes, SplitKeys: splits}
+	if r.secure {
+		certs := filepath.Join(r.dir, "certs")
+		if text, err := exec.CommandContext(ctx, r.binary, "certs", "--dir", certs).CombinedOutput(); err != nil {
+			return fmt.Errorf("making certificates: %w\n%s", err, text)
+		}
+		if err := r.logIn(filepath.Join(certs, "ca.crt"), filepath.Join(certs, "root.token")); err != nil {
+			return err
+		}
+		cluster.NodeArgs = func(int) []string { return []string{"--certs", filepath.Join(certs, "node")} }
+		cluster.Admin.TLS, cluster.Admin.Token = r.client.TLS, r.client.Token
+	}
+	if r.cluster, err = faults.Start(ctx, cluster); err != nil {
 		return err
 	}
 	r.client.Endpoints, r.nemesis = r.cluster.Endpoints(), faults.NewNemesis(r.cluster, r.seed, r.clock)

@@ -41,6 +41,11 @@ func TestUnderFaults(t *testing.T) {
 		t.Skip("each node needs a loopback address of its own")
 	}
 	t.Run("native", func(t *testing.T) { pass(t, quick(t), "faults") })
+	t.Run("secure", func(t *testing.T) {
+		o := quick(t)
+		o.secure, o.ranges, o.round = true, 30, 5*time.Second
+		pass(t, o, "faults", "rights: allowed calls served", "rights: forbidden calls denied")
+	})
 	t.Run("etcd", func(t *testing.T) {
 		o := quick(t)
 		o.etcd, o.ranges, o.round = true, 30, 5*time.Second
@@ -52,7 +57,7 @@ func TestAgainstAGivenCluster(t *testing.T) {
 	o := quick(t)
 	o.client.Endpoints = devtest.Start(t, devcluster.Options{}).Endpoints()
 	o.ranges, o.duration, o.round = 10, 2*time.Second, time.Second
-	pass(t, o, "rewinds committed")
+	pass(t, o, "rewinds committed", "updates that ran again")
 }
 
 // The window's edge is worked out from the cluster's own answers. If those stopped being noted, no

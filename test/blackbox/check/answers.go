@@ -15,6 +15,12 @@ func (t *trial) checkAnswer(op *record.Op) {
 		return
 	}
 	t.Tally["operations checked"]++
+	if op.Runs > 1 {
+		t.Tally["updates that ran again"]++
+	}
+	if op.Pending {
+		t.Tally["updates that rested on a write in flight"]++
+	}
 	if op.AsOf > 0 && op.At != op.AsOf {
 		t.violate(WrongRead, op, firstKey(op), "it asked for %d, and was answered as of %d", op.AsOf, op.At)
 	}

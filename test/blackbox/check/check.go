@@ -3,7 +3,7 @@
 //
 // A round is checked in four steps. The evidence settles which writes and rewinds took effect, and
 // when (outcomes.go). Those are replayed in timestamp order into a ledger (ledger.go). Each answer
-// is compared with the ledger at its timestamp (answers.go, time.go). Last, Porcupine looks for a
+// is compared with the ledger at its timestamp (answers.go, time.go, rights.go). Last, Porcupine looks for a
 // serial order of the current reads and the commits that respects real time (serial.go).
 package check
 
@@ -32,6 +32,8 @@ const (
 	OutOfOrder      Rule = "timestamps out of order"
 	WrongRefusal    Rule = "readable time refused"
 	NotRefused      Rule = "expired time served"
+	Trespass        Rule = "forbidden call served"
+	WrongDenial     Rule = "allowed call denied"
 	UnexpectedError Rule = "unexpected error"
 )
 
@@ -94,6 +96,7 @@ func (c *Checker) Check(round *record.Round) *Verdict {
 		t.checkAnswer(op)
 		t.checkWindow(op)
 	}
+	t.checkRights()
 	t.checkOrder()
 	t.checkSerial()
 	c.floor = round.Start

@@ -98,6 +98,8 @@ func newStory() *story {
 		Rows: []record.Row{{Key: b, Version: paid}, {Key: b, Version: bad}, {Key: b, Version: good}}})
 	s.add("now", record.Op{Kind: record.Now, At: 60})
 	s.add("expired", record.Op{Kind: record.Expired, AsOf: 10, At: 10, Born: s.named["good"].Interval, Outcome: record.TooOld, Earliest: 10e6})
+	s.put("forbidden", record.Denied, 0, "good", a)
+	s.named["forbidden"].Forbidden = true
 	for when := time.Duration(0); when < s.named["expired"].Call; when += 100 * time.Millisecond {
 		s.Pulses = append(s.Pulses, record.Pulse{When: when, Now: record.Timestamp(when.Microseconds())})
 	}
@@ -172,12 +174,19 @@ func TestEachWrongRecordFails(t *testing.T) {
 			s.leaveReceipt(s.put("x", record.OK, 15, "", 3*c))
 			op["x"].Worker = op["bad"].Worker
 		}},
-		"a write lands in a checked round": {OutOfOrder, func(s *story, _ ops) { s.Start = 10 }},
-		"an expired time is served":        {NotRefused, func(_ *story, op ops) { op["expired"].Outcome = record.OK }},
-		"a pinned time is refused":         {WrongRefusal, func(_ *story, op ops) { op["history"].Outcome = record.TooOld }},
-		"a recent time is refused":         {WrongRefusal, func(_ *story, op ops) { op["expired"].Born = op["now"].Interval }},
-		"a refusal names no later time":    {WrongRefusal, func(_ *story, op ops) { op["expired"].Earliest = 0 }},
-		"an error has no excuse":           {UnexpectedError, func(_ *story, op ops) { op["count"].Outcome = record.Unexpected }},
+		"a write lands in a checked round":    {OutOfOrder, func(s *story, _ ops) { s.Start = 10 }},
+		"an expired time is served":           {NotRefused, func(_ *story, op ops) { op["expired"].Outcome = record.OK }},
+		"a pinned time is refused":            {WrongRefusal, func(_ *story, op ops) { op["history"].Outcome = record.TooOld }},
+		"a recent time is refused":            {WrongRefusal, func(_ *story, op ops) { op["expired"].Born = op["now"].Interval }},
+		"a refusal names no later time":       {WrongRefusal, func(_ *story, op ops) { op["expired"].Earliest = 0 }},
+		"an allowed call is denied":           {WrongDenial, func(_ *story, op ops) { op["count"].Outcome = record.Denied }},
+		"a forbidden read is served":          {Trespass, func(_ *story, op ops) { op["count"].Forbidden = true }},
+		"a forbidden read gets past the door": {Trespass, func(_ *story, op ops) { op["expired"].Forbidden = true }},
+		"a forbidden write lands unanswered":  {Trespass, func(_ *story, op ops) { op["unknown, applied"].Forbidden = true }},
+		"a denied write is applied": {FailureApplied, func(s *story, op ops) {
+			s.leaveReceipt(record.Version{Value: op["forbidden"].Then[0].Value, At: 900})
+		}},
+		"an error has no excuse": {UnexpectedError, func(_ *story, op ops) { op["count"].Outcome = record.Unexpected }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()

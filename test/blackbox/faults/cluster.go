@@ -49,19 +49,23 @@ func startAt(ctx context.Context, options devcluster.Options, port int) (*Cluste
 	if options.Wrap == nil {
 		options.Wrap = OnTwoCores
 	}
-	options.NodeArgs = func(i int) []string {
+	given := options.NodeArgs
+	options.NodeArgs = func(i int) (args []string) {
+		if given != nil {
+			args = given(i)
+		}
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free
 			proxyErr = errors.Join(proxyErr, c.network.serve(i, front, back, hosts))
 		}
-		return []string{"--listen", back, "--advertise", front}
+		return append(args, "--listen", back, "--advertise", front)
 	}
 	var err error
 	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
 		c.network.close()
 		return nil, errors.Join(err, proxyErr)
 	}
-	if c.Admin, err = client.Open(client.Options{Endpoints: c.Endpoints(), Timeout: 2 * time.Second}); err != nil {
+	if c.Admin, err = client.Open(client.Options{Endpoints: c.Endpoints(), TLS: options.Admin.TLS, Token: options.Admin.Token, Timeout: 2 * time.Second}); err != nil {
 		c.Stop()
 		return nil, err
 	}

@@ -127,9 +127,10 @@ type Outcome string
 // The outcomes. A transaction whose conditions failed is OK, with Succeeded unset.
 const (
 	OK Outcome = "ok"
-	// Failed and TooOld promise that nothing was written.
+	// Failed, TooOld and Denied promise that nothing was written.
 	Failed  Outcome = "failed"
 	TooOld  Outcome = "too-old"
+	Denied  Outcome = "denied"
 	Unknown Outcome = "unknown"
 	// Unexpected is an error that no fault excuses.
 	Unexpected Outcome = "unexpected"
@@ -142,6 +143,9 @@ type Op struct {
 	Kind   Kind
 	// Etcd is set if it went through the etcd protocol, which reports no tags.
 	Etcd bool `json:",omitzero"`
+	// User is empty for the administrator. Forbidden is set if the user has no right to the call.
+	User      string `json:",omitzero"`
+	Forbidden bool   `json:",omitzero"`
 	Interval
 
 	// Spans are what it reads or rewinds.
@@ -179,6 +183,9 @@ type Op struct {
 	Count     int       `json:",omitzero"`
 	Changes   []Change  `json:",omitzero"`
 	Job       uint64    `json:",omitzero"`
+	// Runs counts the runs of an update's function. Pending is set if the last saw a write in flight.
+	Runs    int  `json:",omitzero"`
+	Pending bool `json:",omitzero"`
 }
 
 // Branch returns the writes that a transaction makes if its conditions hold, or if they do not.

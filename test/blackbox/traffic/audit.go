@@ -26,7 +26,7 @@ func insist(ctx context.Context, what string, f func(context.Context) error) err
 		if err == nil {
 			return nil
 		}
-		if o := outcome(err); ctx.Err() != nil || o == record.Unexpected || o == record.TooOld {
+		if o := outcome(err); ctx.Err() != nil || o != record.Failed && o != record.Unknown {
 			return fmt.Errorf("%s: %w", what, err)
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -50,7 +50,7 @@ func (t *Traffic) Divide(ctx context.Context, keys [][]byte) error {
 	ctx, cancel := context.WithTimeout(ctx, t.Patience)
 	defer cancel()
 	for _, key := range keys {
-		if err := insist(ctx, "splitting", func(ctx context.Context) error { return t.clients[0].Split(ctx, key) }); err != nil {
+		if err := insist(ctx, "splitting", func(ctx context.Context) error { return t.admin().Split(ctx, key) }); err != nil {
 			return err
 		}
 	}
@@ -62,8 +62,11 @@ func (t *Traffic) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, t.Patience)
 	defer cancel()
 	t.round = &record.Round{}
+	if err := t.hireUsers(ctx); err != nil {
+		return err
+	}
 	if err := insist(ctx, "reading the retention", func(ctx context.Context) error {
-		policy, err := t.clients[0].Policy(ctx)
+		policy, err := t.admin().Policy(ctx)
 		t.round.Retention = policy.Retention
 		return err
 	}); err != nil {
@@ -75,7 +78,7 @@ func (t *Traffic) prepare(ctx context.Context) error {
 	t.round.Start = t.round.End
 	t.moments, t.seen = []moment{{at: t.round.End}}, t.round.End
 	if err := insist(ctx, "checking that the keys are new", func(ctx context.Context) error {
-		n, _, err := t.clients[0].Count(ctx, t.accounted(), timestamp(t.round.End))
+		n, _, err := t.admin().Count(ctx, t.accounted(), timestamp(t.round.End))
 		if n > 0 {
 			return fmt.Errorf("there are already %d keys under %q", n, t.Space.Prefix)
 		}
@@ -112,12 +115,12 @@ func (t *Traffic) Finish(ctx context.Context) (*record.Round, error) {
 	return round, t.nextRound(ctx)
 }
 
-// share has the workers do so many tasks between them.
+// share has the staff do so many tasks between them.
 func (t *Traffic) share(tasks int, do func(w *worker, task int) error) error {
 	var all errgroup.Group
-	for i, w := range t.workers {
+	for i, w := range t.workers[:t.staff] {
 		all.Go(func() (err error) {
-			for task := i; task < tasks && err == nil; task += len(t.workers) {
+			for task := i; task < tasks && err == nil; task += t.staff {
 				err = do(w, task)
 			}
 			return err
@@ -147,7 +150,7 @@ func (t *Traffic) useEveryGroup(ctx context.Context) error {
 func (t *Traffic) awaitRewinds(ctx context.Context) error {
 	return insist(ctx, "waiting for rewinds to end", func(ctx context.Context) error {
 		t.round.Jobs = nil
-		for job, err := range t.clients[0].Rewinds(ctx) {
+		for job, err := range t.admin().Rewinds(ctx) {
 			switch {
 			case err != nil:
 				return err
@@ -196,12 +199,12 @@ func (t *Traffic) pinEnd(ctx context.Context) error {
 		}
 	}
 	return insist(ctx, "pinning the end of the round", func(ctx context.Context) error {
-		now, err := t.clients[0].Now(ctx)
+		now, err := t.admin().Now(ctx)
 		if err != nil {
 			return err
 		}
 		t.round.End = max(t.round.End, record.Timestamp(now))
-		_, err = t.clients[0].Pin(ctx, fmt.Sprint(t.Space.Prefix, "audit-", t.round.Number), t.accounted(), timestamp(t.round.End), 0)
+		_, err = t.admin().Pin(ctx, fmt.Sprint(t.Space.Prefix, "audit-", t.round.Number), t.accounted(), timestamp(t.round.End), 0)
 		if errors.Is(err, client.ErrTooOld) {
 			return client.ErrUnavailable // a fault held the pin up for longer than the retention
 		}
@@ -242,7 +245,7 @@ func (t *Traffic) readHistories(ctx context.Context) error {
 }
 
 func (t *Traffic) readReceipts(ctx context.Context) error {
-	c, end := t.clients[0], timestamp(t.round.End)
+	c, end := t.admin(), timestamp(t.round.End)
 	return insist(ctx, "reading the receipts", func(ctx context.Context) error {
 		rows, err := c.Scan(ctx, t.Space.receipts(t.firstIDs[0]), client.ScanOptions{At: end}).Collect()
 		if err != nil {
@@ -263,20 +266,24 @@ func (t *Traffic) nextRound(ctx context.Context) error {
 	t.moments = slices.DeleteFunc(t.moments, func(m moment) bool { return m.at < t.floor })
 	t.rewinds = slices.DeleteFunc(t.rewinds, func(op *record.Op) bool { return op.At <= t.floor })
 	name := fmt.Sprint(t.Space.Prefix, "round-", t.round.Number)
-	return insist(ctx, "moving the pin", func(ctx context.Context) error {
-		if _, err := t.clients[0].Pin(ctx, name, t.Space.spans(t.Space.pinned()), timestamp(last.End), 0); err != nil {
+	err := insist(ctx, "moving the pin", func(ctx context.Context) error {
+		if _, err := t.admin().Pin(ctx, name, t.Space.spans(t.Space.pinned()), timestamp(last.End), 0); err != nil {
 			return err
 		}
 		return t.releasePins(ctx, name)
 	})
+	if err != nil {
+		return err
+	}
+	return t.revoke(ctx)
 }
 
 // releasePins releases the test's pins, but for one.
 func (t *Traffic) releasePins(ctx context.Context, keep string) error {
-	policy, err := t.clients[0].Policy(ctx)
+	policy, err := t.admin().Policy(ctx)
 	for _, pin := range policy.Pins {
 		if strings.HasPrefix(pin.Name, t.Space.Prefix) && pin.Name != keep {
-			if err := t.clients[0].Unpin(ctx, pin.Name); err != nil && !errors.Is(err, client.ErrNotFound) {
+			if err := t.admin().Unpin(ctx, pin.Name); err != nil && !errors.Is(err, client.ErrNotFound) {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -77,6 +78,22 @@ func (w *worker) work() {
 	default:
 		w.lookAround(group)
 	}
+}
+
+// jostle updates the key that all of the crowd want, with up to two others of its group.
+func (w *worker) jostle() {
+	group := w.groupOf(w.team)
+	hot := record.One(group.From + record.Key(w.Clock()/stay%record.GroupSize))
+	keys := slices.DeleteFunc(w.someKeys(group, 3)[1:], func(k record.Span) bool { return k == hot })
+	keys = append(keys, hot)
+	slices.SortFunc(keys, func(a, b record.Span) int { return cmp.Compare(a.From, b.From) })
+	if w.oneIn(8) {
+		w.call(w.newOp(record.Get, keys...), w.native.update)
+		return
+	}
+	op := w.newTxn(group)
+	op.Then = w.puts(op, true, keys)
+	w.call(op, w.native.update)
 }
 
 // watch reads one key, and gives up soon.

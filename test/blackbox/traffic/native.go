@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -128,17 +129,35 @@ func (n native) txn(ctx context.Context, op *record.Op) error {
 	return nil
 }
 
-// update makes op's writes through the read-modify-write helper. What the last run of the
-// function was shown is recorded as the transaction's conditions.
+// errDeclined is what an update's function returns when it will not write.
+var errDeclined = errors.New("declined")
+
+// update makes a Txn's writes through the read-modify-write helper, and records what the last run of
+// the function was shown as its conditions. For a Get the function declines, and that is the answer.
 func (n native) update(ctx context.Context, op *record.Op) error {
-	spans := convert(op.Then, func(w record.Write) record.Span { return w.Span })
+	spans := slices.Concat(op.Spans, convert(op.Then, func(w record.Write) record.Span { return w.Span }))
+	var seen []record.Row
 	at, err := n.WithTag(op.Tag).Update(ctx, n.keys(spans), func(current []client.Version) ([]client.Write, error) {
-		op.If = nil
+		op.Runs, op.Pending, seen = op.Runs+1, false, nil
 		for i, v := range current {
-			op.If = append(op.If, stillIs(spans[i].From, version(v), record.WrittenAt), stillIs(spans[i].From, version(v), record.ValueIs))
+			row := record.Row{Key: spans[i].From}
+			if v.Exists { // of a key that is absent, only that is promised
+				row.Version = version(v)
+			}
+			op.Pending, seen = op.Pending || v.Pending, append(seen, row)
+		}
+		if op.Kind == record.Get {
+			return nil, errDeclined
 		}
 		return n.branch(op, true), nil
 	})
+	if errors.Is(err, errDeclined) {
+		op.Rows = seen
+		return nil
+	}
+	for _, row := range seen {
+		op.If = append(op.If, stillIs(row.Key, row.Version, record.WrittenAt), stillIs(row.Key, row.Version, record.ValueIs))
+	}
 	op.Succeeded, op.At, op.ReadAt = err == nil, record.Timestamp(at), record.Timestamp(at-1)
 	return err
 }
@@ -227,6 +246,8 @@ func outcome(err error) record.Outcome {
 		return record.Unknown
 	case errors.Is(err, client.ErrTooOld):
 		return record.TooOld
+	case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrUnauthenticated):
+		return record.Denied
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrRewindCancelled), errors.Is(err, client.ErrRewindFailed):
 		return record.Failed
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ const (
 	// Watchers only read, each through a client of its own, and so seldom that the client's idea of
 	// the time is out of date. A busy client tells a deposed leader that time has moved on.
 	watchers = 60
+	// The crowd follows the first team, and does nothing but update one of its keys.
+	crowd = 8
 )
 
 // Config describes the traffic.
@@ -47,9 +50,13 @@ type Config struct {
 // Traffic runs rounds: call Start, and then Finish, for each.
 type Traffic struct {
 	Config
-	clients []native
-	doors   []door
+	// admins are the administrator's connections, and users are the others'.
+	admins, users []*connection
+	// revoked was let in until the round began.
+	revoked *connection
+	// The first staff workers are the administrator's.
 	workers []*worker
+	staff   int
 	lastID  atomic.Int64
 	// Splits counts the ranges that it has split.
 	Splits atomic.Int64
@@ -77,25 +84,49 @@ type moment struct {
 	born record.Interval
 }
 
-// Open connects. Each client has its own connections and its own idea of the time.
+// connection is one user's two ways in. Each has its own sockets and its own idea of the time.
+type connection struct {
+	user   string
+	native native
+	door   door
+}
+
+func (t *Traffic) connect(user, token string) (*connection, error) {
+	options := t.Client
+	options.Token = token
+	opened, err := client.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	n := native{opened, t.Space}
+	if !t.Etcd {
+		return &connection{user, n, n}, nil
+	}
+	e, err := openEtcd(options, t.Space)
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return &connection{user, n, e}, nil
+}
+
+func (c *connection) close() error {
+	if e, ok := c.door.(*etcd); ok {
+		return errors.Join(c.native.Close(), e.Close())
+	}
+	return c.native.Close()
+}
+
+// Open connects.
 func Open(ctx context.Context, config Config) (*Traffic, error) {
 	t := &Traffic{Config: config}
 	for range teamSize + watchers {
-		c, err := client.Open(config.Client)
+		c, err := t.connect("", config.Client.Token)
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
-		n := native{c, config.Space}
-		t.clients = append(t.clients, n)
-		var d door = n
-		if config.Etcd {
-			if d, err = openEtcd(config.Client, config.Space); err != nil {
-				return nil, errors.Join(err, t.Close())
-			}
-		}
-		t.doors = append(t.doors, d)
+		t.admins = append(t.admins, c)
 	}
-	t.hire()
+	t.hireStaff()
 	if err := t.prepare(ctx); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
@@ -104,35 +135,43 @@ func Open(ctx context.Context, config Config) (*Traffic, error) {
 	return t, nil
 }
 
-// hire makes the workers.
-func (t *Traffic) hire() {
-	add := func(client, team int, act func(*worker), gap time.Duration) {
-		number := len(t.workers)
-		t.workers = append(t.workers, &worker{Traffic: t, number: number, team: team, act: act, gap: gap,
-			rand: rand.New(rand.NewPCG(t.Seed, uint64(number)+1)), native: t.clients[client], door: t.doors[client]})
-	}
-	gap := time.Second * teams * teamSize / time.Duration(t.Rate)
+func (t *Traffic) admin() native { return t.admins[0].native }
+
+func (t *Traffic) hire(c *connection, team int, act func(*worker), gap time.Duration) {
+	number := len(t.workers)
+	t.workers = append(t.workers, &worker{Traffic: t, connection: c, number: number, team: team, act: act, gap: gap,
+		rand: rand.New(rand.NewPCG(t.Seed, uint64(number)+1))})
+}
+
+// pace is the gap at which the teams together offer the rate.
+func (t *Traffic) pace() time.Duration { return time.Second * teams * teamSize / time.Duration(t.Rate) }
+
+func (t *Traffic) hireStaff() {
 	for team := range teams {
-		for client := range teamSize {
-			add(client, team, (*worker).work, gap)
+		for _, c := range t.admins[:teamSize] {
+			t.hire(c, team, (*worker).work, t.pace())
 		}
 	}
-	for i := range watchers {
-		add(teamSize+i, i%teams, (*worker).watch, time.Second)
+	for i, c := range t.admins[teamSize:] {
+		t.hire(c, i%teams, (*worker).watch, time.Second)
 	}
-	for client := range rewinders {
-		add(client, 0, (*worker).rewindSome, time.Second)
+	for _, c := range t.admins[:rewinders] {
+		t.hire(c, 0, (*worker).rewindSome, time.Second)
 	}
-	add(0, 0, (*worker).split, 3*time.Second)
+	t.hire(t.admins[0], 0, (*worker).split, 3*time.Second)
+	for i := range crowd {
+		t.hire(t.admins[i%teamSize], 0, (*worker).jostle, t.pace())
+	}
+	t.staff = len(t.workers)
 }
 
 // takePulse notes when the meta range answers, between rounds too: only then can the window's edge move.
 func (t *Traffic) takePulse(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		now, err := t.clients[0].Clock(attempt)
+		now, err := t.admin().Clock(attempt)
 		if err == nil {
-			_, err = t.clients[0].GetRewind(attempt, math.MaxUint32)
+			_, err = t.admin().GetRewind(attempt, math.MaxUint32)
 		}
 		if cancel(); errors.Is(err, client.ErrNotFound) {
 			t.mu.Lock()
@@ -142,7 +181,7 @@ func (t *Traffic) takePulse(ctx context.Context) {
 	}
 }
 
-// Close releases the test's pins, if it can, and disconnects.
+// Close removes the test's pins and users, if it can, and disconnects.
 func (t *Traffic) Close() (err error) {
 	if t.stopPulse != nil {
 		t.stopPulse()
@@ -151,14 +190,13 @@ func (t *Traffic) Close() (err error) {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
 		_ = t.releasePins(ctx, "") // `ebb pin` lists any that are left
+		t.dropUsers(ctx)
 	}
-	for _, n := range t.clients {
-		err = errors.Join(err, n.Close())
+	for _, c := range slices.Concat(t.admins, t.users) {
+		err = errors.Join(err, c.close())
 	}
-	for _, d := range t.doors {
-		if e, ok := d.(*etcd); ok {
-			err = errors.Join(err, e.Close())
-		}
+	if t.revoked != nil {
+		err = errors.Join(err, t.revoked.close())
 	}
 	return err
 }
@@ -210,18 +248,17 @@ func (t *Traffic) latest() record.Timestamp {
 // worker is one caller, with one call in flight.
 type worker struct {
 	*Traffic
+	*connection
 	number, team int
 	// act is what it does, about once in each gap.
-	act    func(*worker)
-	gap    time.Duration
-	rand   *rand.Rand
-	native native
-	door   door
-	ops    []*record.Op
+	act  func(*worker)
+	gap  time.Duration
+	rand *rand.Rand
+	ops  []*record.Op
 }
 
 func (w *worker) newOp(kind record.Kind, spans ...record.Span) *record.Op {
-	return &record.Op{ID: w.lastID.Add(1), Worker: w.number, Kind: kind, Spans: spans}
+	return &record.Op{ID: w.lastID.Add(1), Worker: w.number, User: w.user, Kind: kind, Spans: spans}
 }
 
 type sender func(context.Context, *record.Op) error
