@@ -99,6 +99,9 @@ var faults = []fault{
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
 		{"replica/write.go", "reads := r.replicating(t) || ", "reads := "},
 	}},
+	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
+		{"replica/claim.go", "case c.Stamp > bound:", "case c.Stamp > bound && false:"},
+	}},
 	{name: "a retry does not look for its first try", edits: []edit{
 		{"replica/write.go", "if t.Attempt > 0 {", "if false {"},
 	}},
