@@ -1,7 +1,39 @@
 # Markers, or copying old values forward
 
 A rewind must give millions of keys a new version at one timestamp. It can write those versions while the spans are locked, or
-store one marker and let readers work the versions out. Settling is the first method run later, so one benchmark measures both
+store one marker and let readers work the versions out. We built both, and kept markers.
+
+## On a running cluster
+
+Commit `e4c9b24` is the copying rival, and the next commit removes it. We made it as strong as we could. No value passes through Raft: each replica copies from its own history.
+A node copies the ranges that it leads first, without resting or yielding, and each range reopens as soon as its leader has finished. The simulator's tests passed with it.
+
+The `aftermath` scenario damages a million invoices in 30 ranges, and rewinds them under the billing mix at 20,000 operations a second, on three nodes of two cores.
+Three runs of each, in turn, with every answer checked. The host was taking processor time away during the third run of markers and the last two of copying.
+
+| | Markers | Copying |
+|---|---|---|
+| The rewind, until every range serves again, ms | 18, 24, 53 | 513, 595, 1,291 |
+| Longest stall inside the spans, ms | 12, 15, 33 | 487, 569, 1,303 |
+| p99 outside them meanwhile, ms | 10, 11, 77 | 221, 219, 889 |
+| Read p50 before, ms | 0.37, 0.38, 1.3 | 0.40, 0.38, 0.87 |
+| Read p50 in the second second after, ms | 0.66, 0.56, 3.3 | 1.3, 8.3, 4.0 |
+| Read p99 then, ms | 7.3, 5.5, 22 | 12, 42, 23 |
+| Scan before, million rows/s | 2.6, 1.9, 1.5 | 2.2, 2.6, 1.5 |
+| Scan 2 s after, million rows/s | 1.1, 1.9, 0.9 | 1.7, 0.7, 0.7 |
+| Until every replica has the versions, s | 13, 13, 22 | 2.9, 4.8, 5.2 |
+| Disk added by the end of the rewind, MiB a node | 0, 0, 1 | 75, 64, 117 |
+| Disk added once every replica has the versions | 283, 279, 190 | 271, 272, 211 |
+
+Copying stalls the spans about forty times as long. That grows with the keys that a node leads, so three million invoices would miss the targets of 250 ms and 100 ms several times over.
+Requests outside the spans suffer too, since they share the node with the copy; we did not look for other causes.
+
+We expected copying to win on reads afterwards, and it did not. Its followers are still copying at full speed, and the engine is compacting, when the spans reopen. What it does win is
+being finished: in 3 to 5 s, against 13 or more for settling at its gentle pace. The disk ends the same.
+
+## In the engine alone
+
+Settling is the first method run later, so one benchmark measures both
 (`BenchmarkRewind` in `internal/query`; one engine, no Raft; three runs on a busy machine; processor time unless it says seconds).
 
 | | One rewind of 1,000,000 keys | Ten stacked rewinds of the same 100,000 keys |
@@ -15,6 +47,12 @@ store one marker and let readers work the versions out. Settling is the first me
 Copying would hold the lock for over a second for each million keys on a node, before any replication. One marker costs a reader nothing that we could
 measure: the old version is the iterator's next step. Reads were slower after copying in the first column, probably because the copies push the data past
 the 600 MiB cache. Ten markers make a scan four times as slow, which is why markers are settled at all. They defer the disk cost; they do not avoid it.
+
+## Long chains go first
+
+A range refuses a rewind while it has 16 unsettled markers. Timing every command at two sizes showed that 200 rewinds of one key took 25 times as long as 20 did, and no other step grew much faster than its input.
+The jobs' setbacks named the range. Settling served ranges in the order of their first marker, so after a wide rewind the range with the long chain waited for all those ahead of it, at the resting pace.
+That is just when support rewinds conflicts one by one. A range with four markers now goes first: twenty such rewinds after one of a million keys went from 2.4-2.6 s to 0.9-1.4 s (three runs each, in turn, on a busy machine).
 
 ## What is memoised
 
