@@ -99,6 +99,23 @@ func sumProcesses[N uint64 | float64](c processes, read func(procfs.Proc) (N, er
 	return total, nil
 }
 
+// machineTime returns how the machine's processors have spent their time, or zeros if the kernel does not say.
+func machineTime() (total procfs.CPUStat) {
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := fs.Stat()
+		total = stat.CPUTotal
+	}
+	return total
+}
+
+// reportSteal says how long a virtual machine's host kept it waiting, which can double every latency.
+func (t *trial) reportSteal(before procfs.CPUStat) {
+	used := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+	if after := machineTime(); slices.Contains(t.results.systems, t.system.name) {
+		t.report("Waiting for the host, % of CPU time used", 100*(after.Steal-before.Steal)/(used(after)-used(before)))
+	}
+}
+
 // conditions says what the table's figures were measured on.
 func (o *options) conditions() string {
 	model := runtime.GOARCH

@@ -88,15 +88,15 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	}
 	var results, bySize table
 	defer func() { fmt.Print(results.markdown(), "\n", bySize.markdown(), "\n", o.conditions(), "\n") }() // what there is, even after a failure
-	for run := 1; run <= o.runs; run++ {
+	for run := 1; run <= o.runs && ctx.Err() == nil; run++ {
 		for _, s := range systems {
 			log.Printf("run %d of %d: %s", run, o.runs, s.name)
-			if err := (&trial{options: o, system: s, results: &results, bySize: &bySize}).run(ctx, chosen); err != nil {
-				return fmt.Errorf("%s: %w", s.name, err)
+			if failed := (&trial{options: o, system: s, results: &results, bySize: &bySize}).run(ctx, chosen); failed != nil {
+				err = errors.Join(err, fmt.Errorf("%s, run %d: %w", s.name, run, failed))
 			}
 		}
 	}
-	return nil
+	return errors.Join(err, ctx.Err())
 }
 
 // system is one column of the table.

@@ -58,9 +58,11 @@ type trial struct {
 	peak    traffic.Step // of the plain mix; zero until a scenario needs it
 }
 
-func (t *trial) run(ctx context.Context, chosen []scenario) error {
+// run goes on after a scenario fails, on a fresh cluster, and returns every failure.
+func (t *trial) run(ctx context.Context, chosen []scenario) (failures error) {
+	defer t.reportSteal(machineTime())
 	for _, s := range chosen {
-		if s.ebbOnly && !t.system.isEbb || t.system.scanOnly && s.name != "scan" {
+		if ctx.Err() != nil || s.ebbOnly && !t.system.isEbb || t.system.scanOnly && s.name != "scan" {
 			continue
 		}
 		var err error
@@ -74,10 +76,11 @@ func (t *trial) run(ctx context.Context, chosen []scenario) error {
 			err = s.run(t, ctx)
 		}
 		if err != nil {
-			return errors.Join(fmt.Errorf("%s: %w", s.name, err), t.stop())
+			log.Printf("  %s failed: %v", s.name, err)
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", s.name, err), t.stop())
 		}
 	}
-	return t.stop()
+	return errors.Join(failures, t.stop())
 }
 
 func (t *trial) report(measure string, figure float64) {
