@@ -69,5 +69,5 @@ from the network. Every replica checks the order of stamps as it applies.
 and a learner being promoted, that other voter can be the restarted one. A write of 300 KiB, large enough to be sent right behind the
 promotion, committed on the leader and the learner; the leader came back with an old disk and elected the third. 100,000 seeds and an hour
 of the black-box test had passed on that commit. A reviewer asked to break the argument did so in six minutes, with a scripted run that
-failed on six seeds of six. The rule now needs three voters. In that script the range then has no leader, as before the first fix: the
-only copy of the write is on a replica that does not know that it may stand. Telling it so would end the wait, and is not built.
+failed on six seeds of six. The rule was first narrowed to three voters, which left that script without a leader, and then removed:
+see [changing members](changing-members.md).

@@ -13,9 +13,10 @@ found each bug. A seed replays only on the commit where it failed, since any cha
 | **A range waited for the vote of a removed member.** | 1 of 5,000 | Of four voters one was removed and one wiped. The other two restarted with the removal in their logs but not its commit, which is not synced by itself. They needed three votes of four. | A descriptor names the term of the entry that made it. The removed member answers with it, which proves the commit. |
 | **Followers supported a removed leader for ever.** | 1 of 4,000 | It answered their question with "resigned", and they dropped that as a message from a non-member. | They hear it. |
 | **A follower slept through its leader's removal.** | 1 of the same 4,000 | It was still in the closed set of the leader before, whose disk was then wiped. A covered follower asks nothing. | Only the set of the current term's leader lets a follower sleep. |
-| **A restarted voter waited for a log that only a learner had.** | 1 of 100,000 (54681 at `6bc36de`); none in the 100,200 before it | The leader's disk was wiped while its last entries had reached only the learner. The voter took the learner's log as the least that a candidate must have, and a learner cannot stand. | A learner's log is left out once all of three or more voters have answered and no more than one change of members is pending. Otherwise the range can still wait. The first form of this fix lost a write: see `bugs-found-by-review.md`. |
+| **A restarted voter waited for a log that only a learner had.** | 1 of 100,000 (54681 at `6bc36de`); none in the 100,200 before it | The leader's disk was wiped while its last entries had reached only the learner. The voter took the learner's log as the least that a candidate must have, and a learner cannot stand. | Replicas without a leader [copy the best log](changing-members.md). The first fix, which left a learner's log out, lost a write. |
+| **A write was lost with four voters.** | 1 of the first 1,000 seeds that lose a disk in a change of members; none in over 300,000 before them | It committed behind a promotion, on two of the old three. One of those came back with an old disk, and asked two of the new four. | [A majority besides itself](changing-members.md). |
 
-Seven of the nine involve a replica that is joining, leaving or missing. Six are failures to make progress, which
+Eight of the ten involve a replica that is joining, leaving or missing. Six are failures to make progress, which
 no check of answers would have found: they show only because each run ends by healing everything and demanding rest.
 
 For the removed member's vote, two other fixes were considered. Syncing the commit index at each change of members leaves

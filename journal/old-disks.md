@@ -11,7 +11,8 @@ series on every write.
 
 **What is built.** The Raft logs already hold that evidence, durably. A restarted replica asks the other voters for their
 terms and last entries, and from then on votes as if its log were as long as the longest and as if it had voted in their
-terms. It needs one witness from every quorum that it could have been in. Nothing is added to a write, and a node with an
+terms. It needs one witness from every quorum that it could have been in, which takes a majority besides itself
+([why not fewer](changing-members.md)). Nothing is added to a write, and a node with an
 old disk catches up in place instead of being rebuilt. The cost is a few messages for each range at a restart.
 
 **What else had to be true.** Each of these came from trying to break the rule on paper.

@@ -75,5 +75,5 @@ three replicas a restarted one must hear from the leader anyway, which ends the 
 ## What it cannot see
 
 Tasks switch only where they wait, so data races are left to the race detector. Computing takes no time. There are 16
-keys, values under 1 KiB and at most seven nodes, so no limit on size or load is reached, and ranges never split by load.
+keys, values under 1 KiB (but for one of 300 KiB behind a change of members) and at most seven nodes, so no limit on size or load is reached, and ranges never split by load.
 The transport, TLS and the etcd protocol are outside it.

@@ -170,7 +170,7 @@ func (g *Group) Stand() {
 }
 
 func (g *Group) mayStand() bool {
-	return !g.desc.Member(g.env.Node).Learner && g.mayElect(lastOf(g.log))
+	return !g.desc.Member(g.env.Node).Learner && g.mayElect(lastOf(g.log)) && !g.leaving()
 }
 
 // mayElect reports whether a restart leaves this replica free to choose a candidate whose log ends at last.

@@ -21,6 +21,9 @@ import (
 	"github.com/ebbkv/ebb/internal/raftlog"
 )
 
+// messageBytes is the size at which a message takes no more entries.
+const messageBytes = 1 << 20
+
 // Env is what a node's groups share.
 type Env struct {
 	Node   uint32
@@ -89,6 +92,7 @@ type Group struct {
 
 	others   []*follower
 	recall   recall
+	relay    relay
 	election election
 	tenure   tenure
 }
@@ -123,7 +127,7 @@ func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied, appliedTerm u
 		// A forwarded proposal would enter the log out of timestamp order.
 		DisableProposalForwarding: true,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             messageBytes,
 		MaxCommittedSizePerReady:  4 << 20,
 		MaxInflightMsgs:           64,
 		MaxInflightBytes:          8 << 20,
@@ -169,6 +173,7 @@ func (g *Group) Tick(covered bool) (awake bool) {
 		return false
 	}
 	awake = g.tickRecall()
+	g.tickRelay()
 	switch {
 	case !g.recall.done:
 		return true

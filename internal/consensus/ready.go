@@ -15,7 +15,7 @@ import (
 // ownHeartbeat marks a heartbeat that the follower made up to move its commit index.
 var ownHeartbeat = []byte("commit")
 
-// nobody is the sender of such a heartbeat when there is no leader. No member is on node 0.
+// nobody is the sender of such a heartbeat when there is no leader, and of relayed entries. No member is on node 0.
 const nobody = 1 << 32
 
 // Advance does one round of Raft's work: it appends to the log, sends, and applies. It reports
@@ -25,7 +25,7 @@ func (g *Group) Advance() (more bool) {
 	if raw == nil {
 		return false
 	}
-	if !raw.HasReady() && !g.catchUp() {
+	if !raw.HasReady() && !g.catchUp() && !g.adopt() {
 		return false
 	}
 	var commit *raftpb.Message
@@ -43,7 +43,7 @@ func (g *Group) Advance() (more bool) {
 	if commit != nil {
 		g.apply(commit)
 	}
-	return g.raw == raw && (raw.HasReady() || g.committed.index > g.applied && g.catchUp())
+	return g.raw == raw && (raw.HasReady() || g.relay.received != nil || g.committed.index > g.applied && g.catchUp())
 }
 
 func (g *Group) persist(m *raftpb.Message) {
@@ -132,10 +132,10 @@ func (g *Group) catchUp() bool {
 }
 
 // has reports whether the log holds an entry that is known to be committed.
-func (g *Group) has(p position) bool {
-	if p.index <= g.applied {
-		return true
-	}
+func (g *Group) has(p position) bool { return p.index <= g.applied || g.holds(p) }
+
+// holds reports whether an entry is in the log, or is the last that the log has dropped.
+func (g *Group) holds(p position) bool {
 	term, err := g.log.Term(p.index)
 	return err == nil && term == p.term
 }
@@ -151,7 +151,7 @@ func (g *Group) send(m *raftpb.Message) {
 		// It only announces a commit, and would double the messages for each entry.
 		// The next append or the closed set brings the same news.
 		return
-	case kind == raftpb.MsgHeartbeatResp && bytes.Equal(m.Context, ownHeartbeat):
+	case kind == raftpb.MsgHeartbeatResp && bytes.Equal(m.Context, ownHeartbeat), m.GetTo() == nobody:
 		return
 	}
 	out := &pb.RangeMessage{
@@ -160,12 +160,7 @@ func (g *Group) send(m *raftpb.Message) {
 	}
 	switch kind {
 	case raftpb.MsgApp:
-		entries := make([]pb.LogEntry, len(m.Entries))
-		out.Entries = make([]*pb.LogEntry, len(m.Entries))
-		for i, e := range m.Entries {
-			entries[i] = pb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Type: uint32(e.GetType()), Data: e.Data}
-			out.Entries[i] = &entries[i]
-		}
+		out.Entries = fromRaft(m.Entries)
 	case raftpb.MsgHeartbeat:
 		// The follower checks that it has the entry, since its disk may be older than Raft believes.
 		var err error
@@ -184,6 +179,16 @@ func (g *Group) send(m *raftpb.Message) {
 func (g *Group) post(m *pb.RangeMessage) {
 	m.Range, m.From = g.desc.Id, g.id
 	g.env.Send(m)
+}
+
+// fromRaft converts entries for the network. The result points into them.
+func fromRaft(entries []*raftpb.Entry) []*pb.LogEntry {
+	converted, out := make([]pb.LogEntry, len(entries)), make([]*pb.LogEntry, len(entries))
+	for i, e := range entries {
+		converted[i] = pb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Type: uint32(e.GetType()), Data: e.Data}
+		out[i] = &converted[i]
+	}
+	return out
 }
 
 // toRaft converts a message from the network. The result points into m.

@@ -14,16 +14,16 @@ import (
 
 // A node cannot tell whether its disk is the one it stopped with or an older copy. So a replica
 // that was not born in this life of the node takes no part in Raft until enough voters, its
-// witnesses, have told it their terms and the ends of their logs. Enough is one from every quorum
-// that the replica could have been in: whatever it once acknowledged or voted for, a witness
-// knows. From then on it behaves as if its own log were as long as the longest of theirs, and as
-// if it had already voted in their terms.
+// witnesses, have told it their terms and the ends of their logs. Enough is a majority without the
+// replica itself, which has someone from every quorum that it could have been in: whatever it once
+// acknowledged or voted for, a witness knows. From then on it behaves as if its own log were as long
+// as the longest of theirs, and as if it had already voted in their terms.
 //
 // This holds as long as no witness has lost data at the same time. A voter that is gone for good is
 // excused, but only from a membership that may still be in force: see outdated.
 
 // lateAsk is the bit of a nonce that marks a question asked after twice lease.Quiet. With more than
-// three voters the leader or candidate that counted on the forgotten word need not be a witness.
+// four voters the leader or candidate that counted on the forgotten word need not be a witness.
 // By then it has stopped counting on it (see PeerChanged), so only late answers are safe.
 const lateAsk = 1
 
@@ -157,9 +157,12 @@ func (g *Group) memberships() []*pb.Range {
 }
 
 // unheard returns a descriptor's voters that have not answered, or nil if enough have.
+//
+// Half of an even number would meet every quorum of this membership, but not of the one before. That one
+// still decides, even about later entries, for any leader or candidate that has not applied the change.
 func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {
 	voters, heard := countVoters(desc), 0
-	everyone := voters <= 3 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
+	everyone := voters <= 4 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
 	for _, m := range desc.Members {
 		if m.Learner || m.Node == g.env.Node || g.env.Lost(m.Node) {
 			continue
@@ -170,7 +173,7 @@ func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {
 			nodes = append(nodes, m.Node)
 		}
 	}
-	if quorum := voters/2 + 1; heard > voters-quorum && (!everyone || len(nodes) == 0) {
+	if heard > voters/2 {
 		return nil
 	}
 	return nodes
@@ -185,37 +188,21 @@ func (g *Group) witness(node uint32) *witness {
 	return nil
 }
 
-// floor returns the position that a candidate's log must have reached.
+// floor returns the position that a candidate's log must have reached. A learner's log counts too,
+// since it may have been promoted. It cannot stand, so the others fetch its entries: see relay.go.
 func (g *Group) floor() (floor position) {
 	for _, w := range g.recall.witnesses {
-		if floor.before(w.last) && !g.env.Lost(w.node) && !g.onlyLearned(w) {
+		if floor.before(w.last) && !g.env.Lost(w.node) {
 			floor = w.last
 		}
 	}
 	return floor
 }
 
-// onlyLearned reports whether a witness is a learner whose log can be left out of the floor. A learner
-// cannot stand, so waiting for a candidate with entries that it alone has would be waiting for ever.
-// Even if it has since been promoted, every quorum had a third member in it, and all those have answered.
-// That takes three voters: with two, this replica and the learner may have been a quorum by themselves.
-func (g *Group) onlyLearned(w witness) bool {
-	if !w.descriptors[0].Member(w.node).GetLearner() {
-		return false
-	}
-	memberships := g.memberships()
-	newest := memberships[len(memberships)-1]
-	for _, desc := range memberships {
-		if desc.Generation > newest.Generation+1 {
-			return false
-		}
-	}
-	for _, m := range newest.Members {
-		if !m.Learner && m.Node != g.env.Node && !g.env.Lost(m.Node) && g.witness(m.Node) == nil {
-			return false
-		}
-	}
-	return countVoters(newest) >= 3 && newest.Member(w.node).GetLearner()
+// leaving reports whether the log has this replica's own removal. It must not stand then: where the removal
+// has been applied it is nobody's witness, and might count a vote that has since been forgotten.
+func (g *Group) leaving() bool {
+	return slices.ContainsFunc(unapplied(g.log, g.applied), func(desc *pb.Range) bool { return Excludes(desc, g.id) })
 }
 
 func countVoters(desc *pb.Range) (voters int) {

@@ -34,6 +34,8 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 	case Excludes(g.desc, m.From):
 		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: m.From, Descriptors: []*pb.Range{g.desc}})
+	case m.Kind == pb.RangeMessage_FETCH: // addressed, like a RECALL, to whichever replica the node has
+		g.hearFetch(m)
 	case m.To != g.id:
 		if reply := Missing(m); reply != nil && m.To > g.id {
 			g.env.Send(reply) // the snapshot that this draws replaces this outdated member
@@ -45,6 +47,8 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 	case m.Kind == pb.RangeMessage_POKE:
 		g.hearPoke(m)
+	case m.Kind == pb.RangeMessage_RELAY:
+		g.relay.received = m
 	case g.recall.done:
 		g.receiveRaft(peer, m)
 	}

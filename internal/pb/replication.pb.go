@@ -37,6 +37,10 @@ const (
 	// A follower asks whether the leader that it supports still leads, and may be told that it does not.
 	RangeMessage_POKE     RangeMessage_Kind = 5
 	RangeMessage_RESIGNED RangeMessage_Kind = 6
+	// A replica without a leader asks for the entries after (log_term, index), and another without one sends
+	// them. The answer is laid out like an append, and its term is that of the sender's last entry.
+	RangeMessage_FETCH RangeMessage_Kind = 7
+	RangeMessage_RELAY RangeMessage_Kind = 8
 )
 
 // Enum value maps for RangeMessage_Kind.
@@ -49,6 +53,8 @@ var (
 		4: "REMOVED",
 		5: "POKE",
 		6: "RESIGNED",
+		7: "FETCH",
+		8: "RELAY",
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":     0,
@@ -58,6 +64,8 @@ var (
 		"REMOVED":  4,
 		"POKE":     5,
 		"RESIGNED": 6,
+		"FETCH":    7,
+		"RELAY":    8,
 	}
 )
 
@@ -1155,7 +1163,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xa5\x04\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xbb\x04\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1174,7 +1182,7 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x18\n" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
-	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\"[\n" +
+	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\"q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +
@@ -1183,7 +1191,9 @@ const file_replication_proto_rawDesc = "" +
 	"\aMISSING\x10\x03\x12\v\n" +
 	"\aREMOVED\x10\x04\x12\b\n" +
 	"\x04POKE\x10\x05\x12\f\n" +
-	"\bRESIGNED\x10\x06\"\\\n" +
+	"\bRESIGNED\x10\x06\x12\t\n" +
+	"\x05FETCH\x10\a\x12\t\n" +
+	"\x05RELAY\x10\b\"\\\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

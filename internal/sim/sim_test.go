@@ -19,14 +19,6 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// A seed keeps its meaning only while the schedule stays the same. This one once left a range waiting
-// for a candidate with entries that only a learner had.
-func TestSeedWithALearnerAhead(t *testing.T) {
-	if err := Run(Options{Seed: 54681}).Err; err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestASeedReplaysAndLeavesNothingRunning(t *testing.T) {
 	before, traces := runtime.NumGoroutine(), map[uint64]bool{}
 	for seed := range share(3) {
