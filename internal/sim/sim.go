@@ -56,6 +56,7 @@ type shape struct {
 var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "\xff"}
 
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
+// One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -63,7 +64,12 @@ func Run(opts Options) Result {
 		rounds, length, gap = 3, 12*time.Second, 400*time.Millisecond
 	}
 	w.HiccupOdds = pick(w, 0, 0, 5000, 500)
-	return run(w, opts, randomShape(w), func(c *cluster) {
+	s := randomShape(w)
+	if opts.Seed%8 == 4 {
+		s.nodes = pick(w, 2, 2, 3, 3, 4, 5)
+		return run(w, opts, s, func(c *cluster) { c.reshuffle(length, pick(w, gap, length)) })
+	}
+	return run(w, opts, s, func(c *cluster) {
 		for round := range rounds {
 			if round > 0 {
 				c.settle()

@@ -35,6 +35,9 @@ type sentEntry struct {
 func (c *cluster) watch(from, to string, message any) {
 	switch m := message.(type) {
 	case *pb.Packet:
+		if slices.ContainsFunc(m.Messages, func(m *pb.RangeMessage) bool { return m.Kind == pb.RangeMessage_RELAY }) {
+			c.counts["entries relayed without a leader"]++
+		}
 		c.at(from).id = m.From
 		c.witness.hear(m)
 	case *pb.Response:

@@ -16,6 +16,20 @@ var faults = []fault{
 		{"consensus/receive.go", "\tg.hearApplied(desc)", ""},
 	}},
 
+	// Changes of members.
+	{name: "leaving the best log with a member that cannot stand", edits: []edit{
+		{"consensus/group.go", "\tg.tickRelay()", ""},
+	}},
+	{name: "an old disk leaves a learner's log out", edits: []edit{
+		{"consensus/recall.go", "floor.before(w.last) &&", "$0 !w.descriptors[0].Member(w.node).GetLearner() &&"},
+	}},
+	{name: "an old disk asks half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
+		{"consensus/recall.go", "if heard > voters/2 {", "if heard > (voters-1)/2 {"},
+	}},
+	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
+		{"consensus/election.go", " && !g.leaving()", ""},
+	}},
+
 	// Leases.
 	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
 		{"consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},

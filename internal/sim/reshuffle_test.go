@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/consensus"
+	"github.com/ebbkv/ebb/internal/lease"
+	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/sim/check"
+)
+
+func isPromotion(ch *change) bool {
+	return ch.kind == raftpb.ConfChangeAddNode && ch.desc.Id != pb.MetaRange
+}
+
+// promote has a new machine join, and catches its promotion in a user's range. The newcomer gets
+// every entry but no word of the commit. The other followers get as far as their reach.
+func promote(c *cluster, others reach) (ch *change, key string) {
+	c.start(c.addMachine())
+	ch = c.interrupt(time.Minute, 100*time.Millisecond, isPromotion, func(ch *change, m *machine) reach {
+		if m.id == consensus.NodeOf(ch.member) {
+			return missesCommit
+		}
+		return others
+	})
+	if ch == nil {
+		c.fail("scenario", "no promotion")
+	}
+	return ch, ch.firstKey()
+}
+
+// The write is on the leader and the newcomer alone, which still takes itself for a learner. Then the leader forgets it.
+func TestOldDiskAfterAPromotionToThreeVoters(t *testing.T) {
+	play(t, calm(2), func(c *cluster) {
+		copies := c.copyDisks()
+		ch, key := promote(c, missesRestAndCommit)
+		c.require("the write behind the promotion", &c.admin.putAtOnce(key).Call, check.OK)
+		c.replaceDisk(ch.leader, copies[ch.leader])()
+		c.network.Divert = nil
+		c.succeed(5*time.Second, "a read", func() *check.Call { return &c.admin.get(0, key).Call })
+	})
+}
+
+// The other two know of the promotion, so they need the newcomer's vote, and its log is longer than theirs.
+// Nobody restarts, and the leader is only down.
+func TestLeaderStopsBeforeTheNewVoterKnowsOfItsPromotion(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		ch, key := promote(c, missesRest)
+		c.admin.timeout = 300 * time.Millisecond
+		c.admin.putAtOnce(key)
+		c.crash(ch.leader)
+		c.network.Divert = nil
+		c.write(key)
+	})
+}
+
+// The voters restart with the promotion in their logs, so they count the learner's log, and it is the longest.
+func TestEmptyDiskWhileALearnerIsAhead(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		ch, key := promote(c, missesRestAndCommit)
+		c.admin.timeout = 50 * time.Millisecond
+		c.admin.putAtOnce(key)
+		c.wipe(ch.leader)()
+		c.network.Divert = nil
+		c.onAll(c.machines[:3], c.powerOff)()
+	})
+}
+
+// The leader and one follower commit a write behind a promotion, as two of three voters. That follower forgets it,
+// and reaches only the other two. They are half of the four voters that there are now, and neither has the write.
+func TestOldDiskAfterAWriteThatTheOldMembersCommitted(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		var forgetful *machine
+		copies := c.copyDisks()
+		c.start(c.addMachine())
+		ch := c.interrupt(time.Minute, 20*time.Millisecond, isPromotion, func(ch *change, m *machine) reach {
+			if forgetful == nil && m != ch.leader {
+				forgetful = m
+				return acksTogether
+			}
+			if m.id == consensus.NodeOf(ch.member) {
+				return missesRest
+			}
+			return missesChange
+		})
+		if ch == nil {
+			c.fail("scenario", "no promotion")
+		}
+		c.require("the write behind the promotion", &c.admin.putAtOnce(ch.firstKey()).Call, check.OK)
+		c.driver.Sleep(2 * lease.Interval)
+		c.crash(ch.leader)
+		c.network.Divert = nil
+		c.replaceDisk(forgetful, copies[forgetful])()
+		c.driver.Sleep(4 * time.Second)
+		c.admin.get(0, ch.firstKey())
+	})
+}
+
+// The member that is being removed has the longest log, and the other two need its vote.
+func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
+	play(t, calm(4), func(c *cluster) {
+		leaver := c.replicasOf("a")[1]
+		c.driver.Go(func() { c.decommission(leaver) })
+		isRemoval := func(ch *change) bool { return ch.kind == raftpb.ConfChangeRemoveNode && ch.desc.Id != pb.MetaRange }
+		ch := c.interrupt(time.Minute, 0, isRemoval, func(ch *change, m *machine) reach {
+			if m.id == consensus.NodeOf(ch.member) {
+				return missesNothing
+			}
+			return missesChange
+		})
+		if ch == nil {
+			c.fail("scenario", "no removal")
+		}
+		c.crash(ch.leader)
+		stood := false
+		c.onRangeMessage(ch.desc.Id, func(m *pb.RangeMessage) bool {
+			stood = stood || m.From == ch.member && raftpb.MessageType(m.Type) == raftpb.MsgPreVote
+			return false
+		})
+		if c.write(ch.firstKey()); stood {
+			c.fail("scenario", "it stood")
+		}
+	})
+}
