@@ -59,3 +59,11 @@ That would have been a new stall, had the others not been able to copy its log.
 Random faults rarely fall in the few milliseconds of a change, values were too small to be sent behind one, and no cluster began with two nodes.
 One seed in eight now waits for a change of members (`sim/reshuffle.go`). It lets each member hear a different part of it, writes 300 KiB behind it,
 wipes or rolls back one member's disk, and restarts or silences others.
+
+| Rules, on 2,000 such seeds | Wrong answers | Stalls |
+|---|---|---|
+| As in `8902ca4` | 10 | 16 |
+| With the learner's rule narrowed to three voters | 0 | 28 |
+| With copying, and half of four as witnesses | 1 | 0 |
+
+The loss with four voters is still rare in them, so it has a script (`TestOldDiskAfterAWriteThatTheOldMembersCommitted`). Both losses are planted faults.
