@@ -28,6 +28,8 @@ The same exchange carries `ebb nodes lost` while the meta range is down.
 **What the tests found.** Growing from 3 nodes to 12 and decommissioning the first 7 stranded an idle client: every node that
 it knew answered "removed, serves nothing". A node that is removed while it runs now still names the nodes that remain. The first
 fix answered only clients that knew the cluster's id, and the same test later stranded one that had only ever asked for status.
+An empty node whose `--join` names only removed nodes was stranded in the same way, and logged advice that was meant for them. After 10 s it now asks
+them for members too. If they have stopped or restarted, it tells its log and any client which addresses have left and which are silent.
 
 Another test restarted a node, saw a clean status, killed a second node, and stalled every range. The status had come from the
 first node's previous life, whose last report was under 3 s old, and its replicas had not yet heard from their witnesses. That is

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/pb"
@@ -39,9 +40,61 @@ func (n *Node) keepJoining() {
 		}
 		if rt.Mono()-complained > complainEvery {
 			complained = rt.Mono()
+			if n.passLeavers(addresses) {
+				return
+			}
+			if stranded := n.stranded.Load(); stranded != nil {
+				err = stranded
+			}
 			log.Warn("cannot join yet", "through", address, "error", err)
 		}
 	}
+}
+
+// passLeavers deals with a --join that has outlived its nodes. If one that has left the cluster can still name
+// a member, it joins through that, and reports so. If they are all dead ends, it leaves that for anyone who asks.
+func (n *Node) passLeavers(addresses []string) (joined bool) {
+	addresses = sample(n.cfg.Runtime, addresses)
+	var deadEnds []string
+	for i, h := range n.greetAll(n.ctx, addresses, greetingWidth) {
+		switch {
+		case h == nil:
+			deadEnds = append(deadEnds, addresses[i]+" does not answer")
+		case h.Cluster != 0 && h.Node.Gone():
+			if n.joinAfter(addresses[i]) {
+				return true
+			}
+			deadEnds = append(deadEnds, addresses[i]+" has left its cluster")
+		}
+	}
+	var stranded *pb.Error
+	if len(deadEnds) == len(addresses) {
+		stranded = pb.Errorf(pb.Code_WRONG_NODE, "the node has not joined a cluster: %s; --join must name a running member, or the running founders of a new cluster",
+			strings.Join(deadEnds, ", "))
+	}
+	n.stranded.Store(stranded)
+	return false
+}
+
+// joinAfter joins through a member that a removed node names (see wayOn), and reports whether it has.
+func (n *Node) joinAfter(removed string) bool {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(n.ctx, callTimeout)
+	defer cancel()
+	resp, _ := n.strangers.Address(ctx, removed, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}}) // if not, it names none
+	var members []string
+	for _, node := range resp.GetLookup().GetNodes() {
+		if !node.Gone() {
+			members = append(members, node.Address)
+		}
+	}
+	members = sample(n.cfg.Runtime, members)
+	for i, h := range n.greetAll(n.ctx, members, greetingWidth) {
+		// The list may be old, and an address may have passed to another cluster.
+		if h.GetCluster() == resp.GetLookup().Cluster && n.join(members[i]) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) join(address string) error {

@@ -99,6 +99,33 @@ func TestIdleClientOutlivesEveryNodeThatItKnew(t *testing.T) {
 	})
 }
 
+// Its --join is the list of founders, and all of those have left.
+func TestEmptyNodeThatKnowsOnlyRemovedNodes(t *testing.T) {
+	inLab(t, func(l *lab) {
+		old, _ := l.cluster(3, client.Settings{}, "k")
+		c := l.client(l.add(3, old[0].address)...)
+		l.healthy(c, active(6)...)
+		for id := range uint32(3) {
+			l.must(c.SetNodeState(ctx, id+1, client.Decommissioning))
+		}
+		removed := slices.Repeat([]client.NodeState{client.Removed}, 3)
+		l.healthy(c, append(removed, active(3)...)...)
+		l.driver.Sleep(2 * time.Second)
+		l.add(1, addresses(old)...)
+		l.healthy(c, append(removed, active(4)...)...)
+
+		// Once they have stopped, there is nobody to ask, and it must say so.
+		l.stop(old...)
+		l.start(old[0])
+		stranded := l.add(1, addresses(old)...)[0]
+		l.driver.Sleep(30 * time.Second)
+		_, err := l.client(stranded).Status(ctx)
+		for _, want := range append(addresses(old), "has left its cluster", "--join must name a running member") {
+			l.check(strings.Contains(fmt.Sprint(err), want), "it does not say %q: %v", want, err)
+		}
+	})
+}
+
 // The only other holder of the newest write is away when a node returns without it.
 func TestForgetfulNodeServesNothingStale(t *testing.T) {
 	for _, wiped := range []bool{true, false} {

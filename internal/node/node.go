@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -64,6 +65,8 @@ type Node struct {
 	// entering is taken to become a member.
 	entering turn.Turn
 	member   atomic.Pointer[member]
+	// stranded is set while nothing in --join leads anywhere.
+	stranded atomic.Pointer[pb.Error]
 }
 
 // Start opens a node's folder and returns at once. An empty node waits for Init, or joins through cfg.Join.
@@ -173,7 +176,7 @@ var errNotJoined = pb.Errorf(pb.Code_WRONG_NODE, "the node has not joined a clus
 func (n *Node) active() (*member, error) {
 	m := n.member.Load()
 	if m == nil {
-		return nil, errNotJoined
+		return nil, cmp.Or(n.stranded.Load(), errNotJoined)
 	}
 	if refusal := m.refusal.Load(); refusal != nil {
 		return nil, refusal
