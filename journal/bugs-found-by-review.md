@@ -13,6 +13,7 @@ and its runs last seconds.
 | **Every leader frozen in turn.** Each span condition had a budget, but a transaction may have 10,000. Over 5,000 keys, the range was still unavailable after 60 s. | Reading takes no simulated time. | One budget for the request, which counts deleted keys and large values too. | `TestConditionsThatReadTheSameKeysOverAndOver` |
 | **A node frozen.** Finding what pins cover was cubic: 28 s on the loop for 1,000 pins in a range, to word one refusal. | The same. | Bisection: 1.7 ms. | `BenchmarkThousandPinsInOneRange` |
 | **A member never catches up** if the log turns over while its snapshot is on the way. | Writes stop before progress is demanded. | The log may grow eight times as long around snapshots. | `TestSnapshotSlowerThanTheLog` |
+| **A node never catches up** if it is owed many large snapshots. Sixteen of 512 MiB shared 64 MiB/s, so 8 MiB/s of writes would outrun them all, each time. Reproduced only at the simulator's scale. | Snapshots were few and tiny. | Those under way total no more than the log that is kept, and the rest wait. A longer log was the alternative, at up to 16 GiB of disk. | `TestManySnapshotsSlowerThanTheLog` |
 | **A transaction never commits** while one of its ranges is 500 ms slower than another, which aborts every attempt. | Faults end before progress is demanded. | After a slow attempt, the coordinator asks for more time. | `TestTransactionWithOneSlowRange` |
 | **Status said "Healthy"** just after two of three nodes were killed, and later called the meta range only under-replicated. | Its test had been given a 2 s pause. | Status asks the nodes, and counts the meta range's voters. | `TestStatusWithoutTheMetaRange` |
 | **Status said "Healthy"** while a repair had added a voter but not yet removed the lost one. Stopping a node then leaves two of four. | The simulator stops no node on the strength of a status. | A range with any voter down is under-replicated. | `TestRangeThatStillCountsALostVoterIsNotHealthy`, `TestCleanStatusMeansThatARepairIsOver` |
@@ -31,7 +32,7 @@ None of these has been reproduced.
 
 - A neighbour is also excused while another disk answers at its address. That needs no meta range, on purpose, so it
   cannot know whether the membership is out of date. [The promises](../docs/promises.md) list this as an assumption.
-- The longer log is 1 to 2 GiB. Sixteen snapshots of 512 MiB, sharing 64 MiB/s, would outlast it above about 8 MiB/s of writes.
+- The longer log is 1 to 2 GiB. Writes to one node faster than its snapshots travel, which is at most 64 MiB/s, can still outrun the largest ones.
 - Status asks the nodes only in clusters of up to 32. A larger one can look healthy for up to 3 s.
 
 ## Rules that look optional

@@ -23,7 +23,11 @@ For that reason too, a stopping node gives up on a flush that has no room. Free 
 With one disk or all three held at zero bytes for over 10 s, and a node restarted meanwhile, no node died. The slowest of about
 19,000 refused writes and reads took 35 ms, and writes resumed 100 ms after there was room.
 
-**Left open.** A snapshot whose last table finds no room stops the node. On macOS, Pebble's `Preallocate` is what
+A snapshot's last table, which has its records, is written after the old replica has been stopped, and finding no room there used to stop the
+node. Writing it earlier would have left the same failure in the ingestion. Nothing has changed until that succeeds, so the old replica now
+resumes, and the snapshot is refused and offered again (`TestSnapshotWhoseLastTableFindsNoRoom`).
+
+**Left open.** On macOS, Pebble's `Preallocate` is what
 the ballast relies on, and it has not been tried there.
 
 ## Damage

@@ -25,6 +25,9 @@ const (
 
 var errSnapshotEnded = errors.New("the snapshot has already ended")
 
+// ErrNoRoomForSnapshot says that Commit found no room on the disk, and changed nothing.
+var ErrNoRoomForSnapshot = errors.New("the disk has no room for the snapshot")
+
 // Incoming is a replica arriving from another node. It is for one goroutine at a time, and must
 // end in Commit or Abort.
 type Incoming struct {
@@ -164,11 +167,14 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	if !keys.Encloses(clear, in.span) {
 		return nil, fmt.Errorf("snapshot of %s cannot replace only %s", keys.Format(in.span), keys.Format(clear))
 	}
-	commit := in.commitBatch
-	if len(in.paths) > 0 {
-		commit = in.commitTables
+	var err error
+	if len(in.paths) == 0 {
+		err = in.commitBatch(in.space.bounds(clear))
+	} else if err = in.commitTables(in.space.bounds(clear)); vfs.IsNoSpaceError(err) {
+		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
+		err = ErrNoRoomForSnapshot
 	}
-	if err := commit(in.space.bounds(clear)); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("apply snapshot of range %d: %w", in.rangeID, err)
 	}
 	return in.records, nil

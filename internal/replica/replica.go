@@ -139,17 +139,18 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 func start(env *Env, s state, fresh bool) (*Replica, error) {
 	r := &Replica{env: env, state: s}
 	r.group = consensus.New(&env.Env, owner{r}, consensus.ID(s.desc.Member(env.Node)), fresh)
-	return r, r.resume()
+	return r, r.Resume()
 }
 
-func (r *Replica) resume() error {
+// Resume runs a stopped replica from the state that it has.
+func (r *Replica) Resume() error {
 	r.stopped = false
 	r.checkTidy()
 	log := r.env.Log.Group(r.desc.Id, r.group.ID(), r.applied.Index, r.applied.Term)
 	return r.group.Start(log, r.desc, r.applied.Index, r.applied.Term)
 }
 
-// Stop ends the replica's work, for good or until Restore.
+// Stop ends the replica's work, for good or until Restore or Resume.
 func (r *Replica) Stop() {
 	r.stopped = true
 	r.group.Stop()
@@ -163,7 +164,7 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	if r.state, err = decodeState(records); err != nil {
 		return err
 	}
-	return r.resume()
+	return r.Resume()
 }
 
 // Range returns the applied descriptor.

@@ -30,6 +30,11 @@ func (a *actor) put(tag string, keys ...string) *check.Txn {
 	return a.txn(t)
 }
 
+// putBytes writes a new value that is longer by some padding.
+func (a *actor) putBytes(key string, padding int) *check.Txn {
+	return a.txn(&check.Txn{Then: check.Branch{Writes: []check.Write{{Key: key, Value: a.value() + strings.Repeat("~", padding)}}}})
+}
+
 // writeEverywhere writes every key, and so in every range that can hold one.
 func (a *actor) writeEverywhere() error { return a.put("", keySpace...).Err }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -114,9 +113,7 @@ func (ch *change) beyond(r reach, p *pb.Packet) bool {
 }
 
 // putAtOnce writes a value so large that its entry does not wait for the one before it to commit.
-func (a *actor) putAtOnce(key string) *check.Txn {
-	return a.txn(&check.Txn{Then: check.Branch{Writes: []check.Write{{Key: key, Value: a.value() + strings.Repeat("~", 300<<10)}}}})
-}
+func (a *actor) putAtOnce(key string) *check.Txn { return a.putBytes(key, 300<<10) }
 
 // reshuffle is a storm in which a node joins or leaves, a change of members reaches each member
 // to a different degree, and a disk is then lost or rolled back.

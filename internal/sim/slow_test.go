@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +13,7 @@ import (
 )
 
 // putLarge writes a value of about a simulated snapshot's piece.
-func (a *actor) putLarge(key string) *check.Txn {
-	return a.txn(&check.Txn{Then: check.Branch{Writes: []check.Write{{Key: key, Value: a.value() + strings.Repeat("~", 1<<10)}}}})
-}
+func (a *actor) putLarge(key string) *check.Txn { return a.putBytes(key, 1<<10) }
 
 // ledElsewhere returns one of keys whose range has another leader than the anchor's, so that its prepares cross the network.
 func (c *cluster) ledElsewhere(anchor string, keys ...string) string {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -72,13 +73,17 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 		return nil, err
 	}
 	if s.env.DiskFull && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
-		return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d has no room for a snapshot", s.cfg.Node)
+		return nil, s.noRoom()
 	}
 	data, err := s.engine.NewIncoming(desc.Id, replica.Space(desc.Id), desc.Span)
 	if err == nil {
 		n.incoming = append(n.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.now()})
 	}
 	return nil, err
+}
+
+func (s *Store) noRoom() error {
+	return pb.Errorf(pb.Code_OVERLOADED, "node %d has no room for a snapshot", s.cfg.Node)
 }
 
 // checkOffer refuses a snapshot that would set a replica back, or overwrite another's keys.
@@ -130,11 +135,16 @@ func (s *Store) install(in *incoming) (err error) {
 	if s.cfg.Simulated {
 		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))
 	}
-	if err == nil {
+	var refusal error
+	if errors.Is(err, mvcc.ErrNoRoomForSnapshot) {
+		if refusal, err = s.noRoom(), nil; old != nil {
+			stopped = s.onLoop(func() { err = old.Resume() })
+		}
+	} else if err == nil {
 		stopped = s.onLoop(func() { err = s.restore(old, records) })
 	}
 	s.fail(err)
-	return cmp.Or(stopped, err)
+	return cmp.Or(stopped, err, refusal)
 }
 
 func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {

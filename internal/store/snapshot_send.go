@@ -24,9 +24,9 @@ const (
 )
 
 type snapshots struct {
-	// wanted lists the snapshots to send. The first sending of them are under way.
-	wanted  []transfer
-	sending int
+	waiting []transfer
+	// sending has the size of each snapshot that is under way.
+	sending map[transfer]int64
 	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
 	paidUntil time.Duration
 	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
@@ -42,31 +42,49 @@ type transfer struct {
 }
 
 func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
-	if t := (transfer{r, to}); !slices.Contains(s.snapshots.wanted, t) {
-		s.snapshots.wanted = append(s.snapshots.wanted, t)
+	n, t := &s.snapshots, transfer{r, to}
+	if _, sending := n.sending[t]; !sending && !slices.Contains(n.waiting, t) {
+		n.waiting = append(n.waiting, t)
 		s.soon(s.startSnapshots)
 	}
 }
 
+// startSnapshots starts, in order, the snapshots that fit beside those under way. A receiver needs the log from
+// the moment that its snapshot starts, and they share one rate. So together they may be no larger than the
+// log that is kept for them, or writes at a fraction of that rate would outrun them all, again and again.
+//
+// Small ones may overtake. They can take only a quarter of the room, and none counts for more than half, so each gets its turn.
 func (s *Store) startSnapshots() {
-	for n := &s.snapshots; n.sending < min(maxSending, len(n.wanted)) && s.ctx.Err() == nil; n.sending++ {
-		t := n.wanted[n.sending]
-		s.tasks.Go(func() {
-			err := s.sendSnapshot(t)
-			if pb.Is(err, pb.Code_STALE) {
-				err = nil // the member has all that the snapshot would bring
-			} else if err != nil {
-				s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
-				sched.Sleep(s.ctx, s.rt, snapshotRetry)
-			}
-			s.soon(func() {
-				n.wanted = slices.DeleteFunc(n.wanted, func(other transfer) bool { return other == t })
-				n.sending--
-				t.replica.Group().SnapshotSent(t.to, err == nil)
-				s.startSnapshots()
-			})
-		})
+	n, budget := &s.snapshots, snapshotLogFactor*s.sizes.logKeep
+	room, queued := budget, false
+	for _, bytes := range n.sending {
+		room -= bytes
 	}
+	n.waiting = slices.DeleteFunc(n.waiting, func(t transfer) bool {
+		bytes := min(int64(t.replica.Bytes()), budget/2)
+		queued = queued || bytes > room
+		if small := bytes <= budget/(4*maxSending); queued && !small || len(n.sending) >= maxSending || s.ctx.Err() != nil {
+			return false
+		}
+		n.sending[t], room = bytes, room-bytes
+		s.tasks.Go(func() { s.runTransfer(t) })
+		return true
+	})
+}
+
+func (s *Store) runTransfer(t transfer) {
+	err := s.sendSnapshot(t)
+	if pb.Is(err, pb.Code_STALE) {
+		err = nil // the member has all that the snapshot would bring
+	} else if err != nil {
+		s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
+		sched.Sleep(s.ctx, s.rt, snapshotRetry)
+	}
+	s.soon(func() {
+		delete(s.snapshots.sending, t)
+		t.replica.Group().SnapshotSent(t.to, err == nil)
+		s.startSnapshots()
+	})
 }
 
 func (s *Store) sendSnapshot(t transfer) error {

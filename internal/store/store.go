@@ -135,6 +135,7 @@ func Open(cfg Config) (*Store, error) {
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
 	s.glance.Store(&glance{})
+	s.snapshots.sending = map[transfer]int64{}
 	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
 
 	if err := s.openFiles(); err != nil {

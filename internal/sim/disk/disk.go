@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,7 +22,9 @@ type Disk struct {
 	// BeforeSync, if set, is called by the task that syncs a file of the log, and may block it.
 	BeforeSync func()
 	// Full makes the disk say that it has no space. Writes still succeed, as they do in the reserve that a node keeps.
-	Full   atomic.Bool
+	Full atomic.Bool
+	// NoRoom, if set, is asked before each file is made, from any goroutine, and makes that fail as on a full disk.
+	NoRoom func(name string) bool
 	logDir string
 }
 
@@ -30,6 +33,9 @@ func New(logDir string) *Disk { return &Disk{MemFS: vfs.NewCrashableMem(), logDi
 
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.NoRoom != nil && d.NoRoom(name) {
+		return nil, syscall.ENOSPC
+	}
 	f, err := d.MemFS.Create(name, category)
 	return d.wrap(name, f), err
 }
