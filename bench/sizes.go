@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/text"
 )
 
 // sized is a cluster on which everything is some times its usual size: keys, ranges, and what each command is given.
@@ -156,12 +155,10 @@ func (s *sized) command(name, line string, want any) {
 	})
 }
 
+var thousands = regexp.MustCompile(`\b,(\d{3})\b`)
+
 func says(out string, want any) error {
-	pattern := regexp.QuoteMeta(fmt.Sprint(want))
-	if n, ok := want.(int); ok {
-		pattern += "|" + text.Number(n)
-	}
-	if !regexp.MustCompile(`\b(` + pattern + `)\b`).MatchString(out) {
+	if !regexp.MustCompile(`\b` + regexp.QuoteMeta(fmt.Sprint(want)) + `\b`).MatchString(thousands.ReplaceAllString(out, "$1")) {
 		return fmt.Errorf("the answer lacks %v: %.500s", want, out)
 	}
 	return nil
