@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -241,4 +242,38 @@ func TestScans(t *testing.T) {
 
 	empty := s.Scan(ctx, []client.Span{client.Key(s.key(5))}, client.ScanOptions{})
 	s.same([]any{s.show(empty), empty.At() > at}, "[[] true]")
+}
+
+func TestBorrowingSparesTheRowsOfOtherScans(t *testing.T) {
+	const count = 600
+	s := newSpace(t, c, count/2)
+	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%05d", i), 2000) }
+	for from := 0; from < count; from += 100 {
+		values := map[int]string{}
+		for i := from; i < from+100; i++ {
+			values[i] = value(i)
+		}
+		s.set("", values)
+	}
+	check := func(i int, row client.Row) {
+		if s.number(row.Key) != i || string(row.Value) != value(i) {
+			t.Fatalf("row %d is %s=%.20s...", i, row.Key, row.Value)
+		}
+	}
+	scan := s.Scan(ctx, s.all(), client.ScanOptions{})
+	kept, err := scan.Collect()
+	s.ok(err)
+	for range 3 {
+		n := 0
+		for row, err := range scan.Borrow() {
+			s.ok(err)
+			check(n, row)
+			n++
+		}
+		s.same(n, count)
+	}
+	s.same(len(kept), count)
+	for i, row := range kept {
+		check(i, row)
+	}
 }

@@ -24,7 +24,14 @@ type Listing[T any] struct {
 
 // All yields the items. A failure is yielded last, so a loop that ends without one has seen them all.
 // Ranging over it again repeats the read.
-func (l *Listing[T]) All() iter.Seq2[T, error] {
+func (l *Listing[T]) All() iter.Seq2[T, error] { return l.items(func([]byte) {}) }
+
+// Borrow is All for a loop that keeps nothing: the bytes of an item are valid only until the next is
+// asked for. A long scan then makes next to no garbage.
+func (l *Listing[T]) Borrow() iter.Seq2[T, error] { return l.items(rows.Recycle) }
+
+// items yields the items, and passes each page's packed rows to done after the last of them.
+func (l *Listing[T]) items(done func([]byte)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for page, err := range l.pages {
 			if err != nil {
@@ -36,6 +43,7 @@ func (l *Listing[T]) All() iter.Seq2[T, error] {
 			if !l.unpack(page, yield) {
 				return
 			}
+			done(page.Rows)
 		}
 	}
 }
@@ -116,8 +124,8 @@ func total(pages iter.Seq2[*pb.PageResult, error], add func(*pb.PageResult)) (at
 	return at, nil
 }
 
-// Row is a key and its value. Both point into the page that brought them, which is never reused:
-// they are safe to keep, but keep that page in memory.
+// Row is a key and its value. Both point into the page that brought them. Unless they come from
+// Listing.Borrow they are safe to keep, but keep that page in memory.
 type Row struct {
 	Key, Value []byte
 	// At and Tag say when and by whom the value was written.

@@ -31,7 +31,7 @@ func (s Store) Scan(ctx context.Context, start, end []byte, at int64, f func(tra
 
 func (s Store) scan(ctx context.Context, spans []client.Span, options client.ScanOptions, f func(traffic.Row)) (int64, error) {
 	rows := s.Client.Scan(ctx, spans, options)
-	for row, err := range rows.All() {
+	for row, err := range rows.Borrow() {
 		if err != nil {
 			return 0, err
 		}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/rows"
 )
 
 // codec is protobuf without reflection for Ebb's own messages. Other services on the same
@@ -42,23 +43,29 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	case *incoming:
 		return decode(data, m.decode)
 	case inPlace:
-		return m.resp.UnmarshalVTUnsafe(join(data))
+		return m.decode(data)
 	case message:
 		return decode(data, m.UnmarshalVT)
 	}
 	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
 }
 
-// inPlace receives a response whose fields point into the one copy that is made of its bytes.
+// inPlace receives a page of rows, which point into the one copy that is made of the response.
 type inPlace struct{ resp *pb.Response }
 
-// join copies data to new memory. Unlike gRPC's Materialize, it does not clear that first.
-func join(data mem.BufferSlice) []byte {
-	pieces := make([][]byte, len(data))
-	for i, buf := range data {
-		pieces[i] = buf.ReadOnlyData()
+func (in inPlace) decode(data mem.BufferSlice) error {
+	var buf []byte
+	if size := data.Len(); size > rows.BufferBytes/2 && size <= rows.BufferBytes {
+		buf = rows.Buffer()[:size]
+		data.CopyTo(buf)
+	} else {
+		buf = data.Materialize()
 	}
-	return bytes.Join(pieces, nil)
+	err := in.resp.UnmarshalVTUnsafe(buf)
+	if page := in.resp.GetPage(); page != nil {
+		page.Resume = bytes.Clone(page.Resume) // it outlives the rows, which may be recycled
+	}
+	return err
 }
 
 // decode lends data to f in one piece.

@@ -98,7 +98,7 @@ func (t *Team) sweep(ctx context.Context) error {
 	var old []traffic.Put
 	err := t.scan(ctx, t.prefix+"run/", func(row traffic.Row) {
 		if !strings.HasPrefix(string(row.Key), t.run) {
-			old = append(old, traffic.Put{Key: row.Key})
+			old = append(old, traffic.Put{Key: slices.Clone(row.Key)})
 		}
 	})
 	for batch := range slices.Chunk(old, 100) {

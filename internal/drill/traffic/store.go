@@ -32,6 +32,7 @@ type Store interface {
 	// Get is a linearizable read. It returns the timestamp that it read at.
 	Get(ctx context.Context, key []byte) (row Row, readAt int64, err error)
 	// Scan calls f for each key from start up to end, in order, as of at (0: linearizable).
+	// A row's bytes are valid only during the call.
 	Scan(ctx context.Context, start, end []byte, at int64, f func(Row)) (readAt int64, err error)
 	// Write commits the puts at one timestamp.
 	Write(ctx context.Context, tag string, puts ...Put) (at int64, err error)
