@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
 )
@@ -27,9 +28,13 @@ const (
 	prefetchBytes = 128 << 20
 	// headPages is how far the range being consumed is read ahead, whatever the others have taken.
 	headPages = 2
+	// spareLanes lets an ordered scan without a limit go on past lanes that only wait for the consumer.
+	spareLanes = 32
+	// firstFan is how many pieces are first cut from a long lane.
+	firstFan = 4
 )
 
-// lane is one range's share of a scan. Its pages are read one after another.
+// lane is a run of keys within one range. Its pages are read one after another.
 type lane struct {
 	// rest is the keys not yet answered.
 	rest  []*pb.Span
@@ -37,6 +42,8 @@ type lane struct {
 	pages []fetched
 	// err is why rest could not be read. It waits its turn, since the limit may be reached before it.
 	err error
+	// guessed is set until the first page of a piece that should have two.
+	guessed bool
 }
 
 type fetched struct {
@@ -64,6 +71,8 @@ type stream struct {
 	// width grows to maxWidth. A scan with a limit starts narrow, so as not to read far past it.
 	width, maxWidth int
 	busy, bytes     int
+	// fan is how many pieces to cut from a long lane. It follows how well such guesses have turned out.
+	fan int
 	// pageBytes is a running estimate of a page's size, quick to rise and slow to fall.
 	pageBytes int
 	// wanted is the scan's left, less the items in the page that is being delivered.
@@ -72,7 +81,7 @@ type stream struct {
 
 func (s *scan) stream(ctx context.Context, spans []*pb.Span) error {
 	ctx, cancel := s.r.rt.WithCancel(ctx)
-	st := &stream{scan: s, ctx: ctx, arrived: s.r.rt.NewSignal(), fetches: sched.NewGroup(s.r.rt), cutter: cutter{r: s.r}, wanted: s.left}
+	st := &stream{scan: s, ctx: ctx, arrived: s.r.rt.NewSignal(), fetches: sched.NewGroup(s.r.rt), cutter: cutter{r: s.r}, wanted: s.left, fan: firstFan}
 	defer st.fetches.Wait()
 	defer cancel()
 	st.size()
@@ -123,7 +132,7 @@ func (st *stream) size() {
 
 // resize fits the width of an ordered scan without a limit to the size of its pages.
 func (st *stream) resize(pageBytes int) {
-	if !st.ordered || st.query.Limit > 0 || st.opts.Narrow {
+	if !st.ordered || !st.eager() {
 		return
 	}
 	st.pageBytes = max(pageBytes, st.pageBytes*7/8)
@@ -131,12 +140,23 @@ func (st *stream) resize(pageBytes int) {
 	st.width = min(st.width, st.maxWidth)
 }
 
+// eager reports whether every key is wanted, and as soon as possible.
+func (st *stream) eager() bool { return st.query.Limit == 0 && !st.opts.Narrow }
+
+// reach is how many lanes, from the front, may be read. At most width of them are at any moment.
+func (st *stream) reach() int {
+	if st.ordered && st.eager() {
+		return st.width + spareLanes
+	}
+	return st.width
+}
+
 func (st *stream) unopened() bool { return len(st.queued) > 0 || !st.cutter.done() }
 
-// open adds lanes until there are as many as the stream is wide.
+// open adds lanes until there are as many as the stream reaches.
 func (st *stream) open() {
 	st.mu.Lock()
-	room := st.width - len(st.lanes)
+	room := st.reach() - len(st.lanes)
 	st.mu.Unlock()
 	for ; room > 0 && st.unopened(); room-- {
 		l := new(lane)
@@ -187,7 +207,7 @@ func (st *stream) take() (page *pb.PageResult, idle bool, err error) {
 func (st *stream) schedule() {
 	limited, wanted := st.query.Limit > 0 && !st.totals(), st.wanted
 	nearer := 0 // bytes that the consumer will take before this lane's next page
-	for i, l := range st.lanes[:min(len(st.lanes), st.width)] {
+	for i, l := range st.lanes[:min(len(st.lanes), st.reach())] {
 		for _, f := range l.pages {
 			if nearer += f.bytes; limited {
 				wanted -= min(wanted, f.page.Count)
@@ -209,7 +229,7 @@ func (st *stream) schedule() {
 	}
 }
 
-// advance reads a lane's next page, or divides the lane if its range has split.
+// advance reads a lane's next page, and divides the lane if its range has split or much of it is left.
 func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
 	page, rest, err := st.fetch(st.ctx, spans, limit)
 	var parts []part
@@ -235,6 +255,7 @@ func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
 		l.pages = append(l.pages, fetched{page, size})
 		st.bytes += size
 		st.resize(size)
+		heirs = st.fork(l, spans[0].Start, page)
 	}
 	if len(heirs) > 0 {
 		st.lanes = slices.Insert(st.lanes, slices.Index(st.lanes, l)+1, heirs...)
@@ -242,4 +263,33 @@ func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
 	if st.ctx.Err() == nil {
 		st.schedule()
 	}
+}
+
+// fork cuts pieces of about two pages from a lane whose latest page began at from, and returns all but
+// the first, which the lane keeps. A page must end before the next can be asked for, so without this a
+// large range would be read by one core of one replica. The caller holds the mutex.
+func (st *stream) fork(l *lane, from []byte, page *pb.PageResult) (heirs []*lane) {
+	if l.guessed && page.More {
+		st.fan = min(st.fan+1, orderedWidth)
+	} else if l.guessed {
+		st.fan = max(st.fan-1, 1)
+	}
+	l.guessed = false
+	// Without an order to keep, other ranges are as good to read as more of this one.
+	if len(l.rest) == 0 || !st.eager() || st.reverse() || !st.ordered && len(st.lanes) >= st.width {
+		return nil
+	}
+	last := l
+	for cut := range guessCuts(from, page.Resume) {
+		below, above := keys.Clip(last.rest, &pb.Span{End: cut}), keys.Clip(last.rest, &pb.Span{Start: cut})
+		if len(below) == 0 || len(above) == 0 {
+			break
+		}
+		last.rest, last.guessed = below, true
+		last = &lane{rest: above}
+		if heirs = append(heirs, last); len(heirs) == st.fan {
+			break
+		}
+	}
+	return heirs
 }
