@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/drill/dataset"
@@ -19,8 +20,10 @@ const (
 	probeInterval = 20 * time.Millisecond
 )
 
+// kill does not wait for the process to be gone. The kernel can take longer to free its memory than
+// the others take to replace it.
 func (t *trial) kill(ctx context.Context) error {
-	return t.failover(ctx, "killed", t.cluster.Kill, t.cluster.Restart)
+	return t.failover(ctx, "killed", func(node int) { _ = syscall.Kill(t.cluster.Pid(node), syscall.SIGKILL) }, t.cluster.Restart)
 }
 
 func (t *trial) pause(ctx context.Context) error {
