@@ -14,6 +14,7 @@ import (
 
 // climb finds the peak rate, and sets the rate for the rest of the drill from it.
 func (d *drill) climb(ctx context.Context) error {
+	d.awaitQuiet(ctx)
 	d.tell("Looking for the highest rate with p99 <= %v.", d.LadderLimit)
 	steps, peak, err := traffic.ClimbWithin(d.LadderLimit, d.Rate, func(rate float64) (traffic.Step, error) { return d.step(ctx, rate) })
 	if err != nil {
@@ -25,6 +26,21 @@ func (d *drill) climb(ctx context.Context) error {
 	d.report.Ladder, d.report.Peak, d.report.PeakLimit = steps, peak.Served, 1000*d.LadderLimit.Seconds()
 	d.Rate = math.Ceil(peak.Offered * d.OfPeak)
 	return nil
+}
+
+// awaitQuiet lets the nodes finish compacting the load, for a while at most. Steps tried meanwhile fail
+// at any rate, and a peak that is too low would make the incident easier.
+func (d *drill) awaitQuiet(ctx context.Context) {
+	const window, limit, coresPerNode = 500 * time.Millisecond, 20 * time.Second, 0.2
+	for start := time.Now(); time.Since(start) < limit; {
+		before := d.usage.sample(ctx)
+		if traffic.Sleep(ctx, window) != nil {
+			return
+		}
+		if used := d.usage.sample(ctx).CPUSeconds - before.CPUSeconds; used <= coresPerNode*float64(len(d.usage.nodes()))*window.Seconds() {
+			return
+		}
+	}
 }
 
 func (d *drill) step(ctx context.Context, rate float64) (traffic.Step, error) {
