@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -272,6 +275,35 @@ func TestPressureRisesWhenFlushesStall(t *testing.T) {
 		t.Errorf("after a flush, pressure is %f with %d bytes on disk", engine.Pressure(), engine.DiskBytes())
 	}
 	f.must(engine.Close())
+}
+
+func TestFlushesWaitWhileLevelZeroIsCrowded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, err := Open(Options{FS: uncompactedFS{vfs.NewMem()}, Dir: "data"})
+		f := &fixture{t: t, engine: engine}
+		f.must(err)
+		for at := int64(1); at <= crowdedSublevels+1; at++ {
+			f.fill("k", 10, at, 10)
+			began := time.Now()
+			f.must(engine.Flush())
+			if waited := time.Since(began); waited >= flushPatience != (at > crowdedSublevels) {
+				t.Errorf("flush %d took %v", at, waited)
+			}
+		}
+		engine.StopWaiting()
+		f.must(engine.Close())
+	})
+}
+
+// uncompactedFS lets no compaction succeed.
+type uncompactedFS struct{ vfs.FS }
+
+func (fs uncompactedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		time.Sleep(flushGap)
+		return nil, errors.New("no compactions today")
+	}
+	return fs.FS.Create(name, category)
 }
 
 // stallingFS creates no table until its channel is closed.

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -17,6 +18,10 @@ const (
 	// flushGap is the least time between the flushes that callers ask for, so that snapshots
 	// arriving together share one table.
 	flushGap = 25 * time.Millisecond
+	// Each such flush adds a sublevel, however little it holds, and a stream of small snapshots would soon
+	// have writes refused. So from crowdedSublevels up it waits for compaction, for at most flushPatience.
+	crowdedSublevels = 8
+	flushPatience    = 4 * time.Second
 )
 
 // upkeep watches Pebble from the side. It has goroutines and a clock, as Pebble does, and so is
@@ -64,6 +69,9 @@ func (u *upkeep) listener() *pebble.EventListener {
 
 // logError logs at most once a second, because Pebble retries failed work at once.
 func (u *upkeep) logError(err error) {
+	if errors.Is(err, pebble.ErrCancelledCompaction) { // a snapshot replaced its tables
+		return
+	}
 	if u.impatient.Load() && vfs.IsNoSpaceError(err) {
 		u.giveUp.Do(func() { close(u.stuck) })
 	}
@@ -125,10 +133,18 @@ func (u *upkeep) flush() error {
 }
 
 func (u *upkeep) paceFlush() {
-	if !u.options.ManualFlush {
-		time.Sleep(flushGap - time.Since(u.lastFlush))
-		u.lastFlush = time.Now()
+	if u.options.ManualFlush {
+		return
 	}
+	time.Sleep(flushGap - time.Since(u.lastFlush))
+	for began := time.Now(); u.crowded() && !u.impatient.Load() && time.Since(began) < flushPatience; {
+		time.Sleep(flushGap)
+	}
+	u.lastFlush = time.Now()
+}
+
+func (u *upkeep) crowded() bool {
+	return u.db.Metrics().Levels[0].Sublevels >= crowdedSublevels
 }
 
 func (u *upkeep) pressure() float64 { return math.Float64frombits(u.pressureBits.Load()) }
