@@ -34,7 +34,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 	b.Log("writing took", l.eventually(5*time.Minute, func() error { return atLeast(int(written.Load()), versions, "versions") }))
 	stop()
 	l.must(l.write(size, hot))
-	l.compareReads(b, "")
+	l.compareReads(b, "", 500)
 
 	// The key now outgrows its range, which cannot be split any further.
 	_, err := l.Configure(b.Context(), client.Settings{RangeBytes: 64 * mib})
@@ -61,11 +61,11 @@ func BenchmarkMillionVersions(b *testing.B) {
 	l.audit()
 	l.must(l.Split(b.Context(), []byte(numbered("cold")(50)))) // as the hot side has been
 	l.must(l.Split(b.Context(), []byte(numbered("cold")(51))))
-	l.compareReads(b, "collected-")
+	l.compareReads(b, "collected-", 500)
 }
 
 // compareReads reports the ratios. The reads of the two sides take turns, so that noise falls on both.
-func (l *ledger) compareReads(b *testing.B, label string) {
+func (l *ledger) compareReads(b *testing.B, label string, rounds int) {
 	ctx := context.Background()
 	var now client.Timestamp
 	var err error
@@ -89,14 +89,14 @@ func (l *ledger) compareReads(b *testing.B, label string) {
 		took := map[string][]time.Duration{}
 		now, err = l.Now(ctx)
 		l.must(err)
-		for range 500 {
+		for range rounds {
 			for _, prefix := range []string{"cold", "hot"} {
 				began := time.Now()
 				l.must(read(prefix))
 				took[prefix] = append(took[prefix], time.Since(began))
 			}
 		}
-		median := func(prefix string) float64 { return slices.Sorted(slices.Values(took[prefix]))[250].Seconds() }
+		median := func(prefix string) float64 { return slices.Sorted(slices.Values(took[prefix]))[rounds/2].Seconds() }
 		b.ReportMetric(median("hot")/median("cold"), label+name+"-ratio")
 	}
 }
