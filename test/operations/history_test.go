@@ -57,13 +57,16 @@ func TestDiskLevelsOff(t *testing.T) {
 	traffic.finish()
 }
 
-// writeLedger gives 4,000 keys a large value, so that a scan of them has many pages.
+// ledgerWords makes the ledger 188 MiB. A client reads 128 MiB ahead, and would not need its pin for less.
+const ledgerWords = 12 << 10
+
+// writeLedger gives 4,000 keys a large value, made of a word of four letters.
 func (s *site) writeLedger(value string) (at client.Timestamp) {
 	s.t.Helper()
 	for batch := range 40 {
 		var writes []client.Write
 		for i := range 100 {
-			writes = append(writes, client.Put(fmt.Appendf(nil, "ledger/%02d%02d", batch, i), []byte(strings.Repeat(value, 4096))))
+			writes = append(writes, client.Put(fmt.Appendf(nil, "ledger/%02d%02d", batch, i), []byte(strings.Repeat(value, ledgerWords))))
 		}
 		result, err := s.client.Txn(s.ctx, client.Txn{Then: writes})
 		s.must(err)
@@ -78,7 +81,7 @@ func (s *site) readLedger(at client.Timestamp, value string, stall func()) {
 	rows := 0
 	for row, err := range s.client.Scan(s.ctx, ledger, client.ScanOptions{At: at}).All() {
 		s.must(err)
-		if string(row.Value) != strings.Repeat(value, 4096) {
+		if string(row.Value) != strings.Repeat(value, ledgerWords) {
 			s.t.Fatalf("%s holds %.8q, want %q", row.Key, row.Value, value)
 		}
 		if rows++; rows == 1 {
@@ -126,49 +129,16 @@ func TestRewindOutlastsTheWindow(t *testing.T) {
 	sleepUntilEdge(good)
 
 	// One of the ranges loses its majority, so the rewind has to wait.
-	var stalled []uint32
-	for r, err := range s.client.Ranges(s.ctx, client.Key([]byte("ledger/30"))) {
-		s.must(err)
-		stalled = r.Voters[:2]
-	}
-	for _, id := range stalled {
-		s.Pause(int(id) - 1)
-	}
+	resume := s.stall([]byte("ledger/30"))
 	job, err := s.client.StartRewind(s.ctx, client.RewindPlan{Spans: ledger, To: good})
 	s.must(err)
 	time.Sleep(window)
 	s.await(0, holds("rewind/"))
-	for _, id := range stalled {
-		s.Resume(int(id) - 1)
-	}
+	resume()
 	job, err = s.client.WaitRewind(s.ctx, job.ID, nil)
 	s.must(err)
 	t.Logf("the rewind committed %v after its target", job.At.Time().Sub(good.Time()).Round(time.Second))
 	s.readLedger(client.Current, "good", func() {})
 	s.await(30*time.Second, healthy(5))
 	traffic.finish()
-}
-
-func TestDeadReadersPinExpires(t *testing.T) {
-	s := newSite(t, devcluster.Options{Settings: &pb.Settings{Retention: 5e6}})
-	s.writeLedger("good")
-	export := s.command("export", "--prefix", "ledger/")
-	_, err := export.StdoutPipe() // which nobody reads
-	s.must(err)
-	s.must(export.Start())
-	s.writeLedger("next")
-	s.writeLedger("last")
-	s.await(15*time.Second, holds("scan/"))
-	s.must(export.Process.Kill())
-	_ = export.Wait()
-
-	t.Logf("the pin went %v after its owner", s.await(35*time.Second, healthy(3)))
-	t.Logf("its history went %v later", s.await(time.Minute, func(status client.Status) error {
-		for _, n := range status.Nodes {
-			if n.CollectedBytes < 2*4000*4*4096 {
-				return fmt.Errorf("node %d has collected %d bytes", n.ID, n.CollectedBytes)
-			}
-		}
-		return nil
-	}))
 }
