@@ -23,7 +23,7 @@ old disk catches up in place instead of being rebuilt. The cost is a few message
 - *A replayed split makes a child* in which the earlier life may have voted. A child skips recall only if its split is
   beyond every witness's log.
 - *With five voters the leader need not be a witness*, and could still count a forgotten acknowledgement. So a leader or
-  candidate drops what a peer has said once the peer's promise ends, and answers count only if asked for after that.
+  candidate drops what a peer has said once it has been silent for 1.3 s, and answers count only if asked for after that.
 - *Raft never lowers what it believes a follower has*, and a heartbeat's commit index would make an old disk apply the
   wrong entries. Heartbeats carry the entry's term; a follower that lacks it says so, and the leader starts a new term.
 - *An answer can outlive what it reports*: a witness may crash and lose an unsynced entry. Answers are renewed until the

@@ -22,7 +22,7 @@ import (
 // This holds as long as no witness has lost data at the same time. A voter that is gone for good is
 // excused, but only from a membership that may still be in force: see outdated.
 
-// lateAsk is the bit of a nonce that marks a question asked after twice lease.Quiet. With more than
+// lateAsk is the bit of a nonce that marks a question asked after lease.Amnesia. With more than
 // four voters the leader or candidate that counted on the forgotten word need not be a witness.
 // By then it has stopped counting on it (see PeerChanged), so only late answers are safe.
 const lateAsk = 1
@@ -236,7 +236,7 @@ func (g *Group) tickRecall() (awake bool) {
 		}
 	}
 	nonce := r.nonce
-	if g.env.Leases.Uptime() >= 2*lease.Quiet {
+	if g.env.Leases.Uptime() >= lease.Amnesia {
 		nonce |= lateAsk
 	}
 	for _, node := range ask {

@@ -158,11 +158,12 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 	g.step(toRaft(m))
 }
 
-// PeerChanged must be called when a promise to or from a peer starts or ends.
+// PeerChanged must be called when a promise to or from a peer starts or ends, or its Recent changes.
 //
-// A peer whose promise has ended may be restarting from an old disk, and the witnesses that it
-// asks need not include this node. So nothing that it said may count any longer towards a
-// decision still to be made: a candidate gives up its votes, and a leader its uncommitted acks.
+// A peer that is not Recent may have restarted from an old disk, and the witnesses that it asks
+// need not include this node. So nothing that it said may count any longer towards a decision
+// still to be made: a candidate gives up its votes, and a leader its uncommitted acks. A promise
+// that has merely lapsed, as in any stall, costs the leader a pause and not its term.
 func (g *Group) PeerChanged(peer *lease.Peer) {
 	f := g.otherOn(peer.Node)
 	if g.raw == nil || f == nil && g.election.support.peer != peer {
@@ -175,11 +176,11 @@ func (g *Group) PeerChanged(peer *lease.Peer) {
 		g.owner.Republish()
 		if f != nil && !peer.Holds() {
 			f.epoch = 0
-			if f.match > g.raw.BasicStatus().GetCommit() {
+			if !peer.Recent() && f.match > g.raw.BasicStatus().GetCommit() {
 				g.standDown("a follower fell silent with acknowledgements outstanding")
 			}
 		}
-	case g.state == raft.StateCandidate && !peer.Holds():
+	case g.state == raft.StateCandidate && !peer.Recent():
 		g.raiseTerm(g.term + 1)
 		g.scheduleElection(0)
 	case g.election.support.peer == peer && !g.supporting():

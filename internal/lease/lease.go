@@ -37,6 +37,10 @@ const (
 	// trusted is how long the asker relies on a promise. The rest allows for monotonic clocks
 	// whose rates differ by up to 5%.
 	trusted = Duration - Duration/20
+	// Amnesia is how long after it starts a node may assume that nobody still counts what an earlier
+	// life acknowledged or voted for. They stop after recent, which leaves room for clock rates.
+	Amnesia = 2 * Quiet
+	recent  = Amnesia - Amnesia/4
 	// overdue is a gap between a peer's heartbeats, or between this node's turns, that only a stall explains.
 	overdue = 2 * Interval
 	// recovery is how long a pair may need after a stall to exchange promises again.
@@ -49,7 +53,7 @@ const (
 type Table struct {
 	clock *hlc.Clock
 	boot  uint64
-	// changed is called when a promise to or from a peer starts or ends.
+	// changed is called when a promise to or from a peer starts or ends, and when Recent changes.
 	changed func(*Peer)
 
 	started, now time.Duration
@@ -134,12 +138,13 @@ func (t *Table) lapse(p *Peer) {
 	p.given = promise{sent: p.given.sent}
 }
 
-// review brings p.holds up to date and reports whether it changed. A promise whose bound has
-// been overtaken is of no use, which is how a peer with a stalled disk drops out.
+// review brings p.holds and p.recent up to date and reports whether either changed. A promise whose
+// bound has been overtaken is of no use, which is how a peer with a stalled disk drops out.
 func (t *Table) review(p *Peer) bool {
-	held := p.holds
+	held, wasRecent := p.holds, p.recent
+	p.recent = p.held.epoch != 0 && t.now < time.Duration(p.held.sent)+recent
 	p.holds = t.now < p.held.until && p.held.bound > t.clock.Physical()
-	return held != p.holds
+	return held != p.holds || wasRecent != p.recent
 }
 
 // Bound returns a timestamp at or below the bound of every lease that this node holds.
@@ -208,7 +213,8 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 			return answer
 		}
 		t.lapse(p)
-		p.boot, p.adopted, p.given, p.held, p.holds = boot, t.now, promise{}, promise{}, false
+		p.boot, p.adopted, p.given, p.held = boot, t.now, promise{}, promise{}
+		t.review(p)
 		t.changed(p)
 		answer = true
 	}

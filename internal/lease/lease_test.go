@@ -97,6 +97,9 @@ func TestPromiseIsKeptWhileItIsReliedOn(t *testing.T) {
 				if giver.peer.Given() != held.epoch {
 					t.Fatalf("the asker relies on epoch %d, and the giver keeps %d", held.epoch, giver.peer.Given())
 				}
+				if !asker.peer.Recent() {
+					t.Fatal("the asker holds a promise from a peer that is not recent")
+				}
 				relied[held.epoch] = held.bound
 			}
 			for epoch, bound := range relied {
@@ -143,6 +146,16 @@ func TestLateHeartbeatOfAnEarlierLifeIsIgnored(t *testing.T) {
 	a.hear(old, late)
 	if !a.peer.Is(3) || !a.peer.Holds() {
 		t.Fatal("a dead life displaced the live one")
+	}
+}
+
+func TestARestartEndsRecencyAtOnce(t *testing.T) {
+	a, _ := connected(t)
+	ended := false
+	a.table.changed = func(p *Peer) { ended = ended || !p.Recent() }
+	exchange(a, newSide(3), 4*Interval, true, true)
+	if !ended || !a.peer.Recent() {
+		t.Fatalf("told of the old life's end: %v; the new life is recent: %v", ended, a.peer.Recent())
 	}
 }
 

@@ -12,7 +12,8 @@ const (
 	// packetBytes is the size past which a neighbour's messages go in a further packet.
 	packetBytes = 1 << 20
 	// swampedAt is the engine's pressure at which a node holds up even the leaders that have a quorum without it.
-	swampedAt = 2
+	// It leaves two memtables before Pebble would block the loop.
+	swampedAt = 1.5
 )
 
 type neighbours struct {

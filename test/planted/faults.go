@@ -37,6 +37,9 @@ var faults = []fault{
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
 		{"lease/lease.go", "t.stalled = now", "t.stalled = 0"},
 	}},
+	{name: "counting a silent follower's acknowledgement for ever", scenario: "TestLeaderWithAnAcknowledgementOutstanding", edits: []edit{
+		{"consensus/receive.go", "if !peer.Recent() && f.match >", "if false && f.match >"},
+	}},
 	{name: "serving after the lease ends", edits: []edit{
 		{"lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
 		{"lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
