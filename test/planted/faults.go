@@ -20,6 +20,9 @@ var faults = []fault{
 	{name: "leaving the best log with a member that cannot stand", edits: []edit{
 		{"consensus/group.go", "\tg.tickRelay()", ""},
 	}},
+	{name: "taking relayed entries from an older log", scenario: "TestRelayArrivesAfterANewerEntryCommitted", edits: []edit{
+		{"consensus/relay.go", " || m.Term < lastOf(g.log).term", ""},
+	}},
 	{name: "an old disk leaves a learner's log out", edits: []edit{
 		{"consensus/recall.go", "floor.before(w.last) &&", "$0 !w.descriptors[0].Member(w.node).GetLearner() &&"},
 	}},
