@@ -184,7 +184,7 @@ func (s *state) remember(d *pb.Decision) {
 }
 
 func (s *state) addDecision(b *mvcc.Batch, d *pb.Decision) {
-	s.remember(d)
+	s.remember(d.CloneVT()) // d points into its entry, and would keep all of that in memory
 	b.SetRecord(s.desc.Id, keyOfDecision(d), encode(d))
 }
 
