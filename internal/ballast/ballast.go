@@ -21,7 +21,7 @@ const (
 )
 
 // FS is a file system whose writes draw on the ballast, and then wait, rather than fail for lack of room.
-// Tables are left to fail: they are large, and whoever writes one deletes it and tries again.
+// Tables and blob files are left to fail: they are large, and whoever writes one deletes it and tries again.
 type FS struct {
 	vfs.FS
 	dir  string
@@ -81,7 +81,7 @@ func (fs *FS) retry(err error) bool { return vfs.IsNoSpaceError(err) && (fs.rele
 
 func (fs *FS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	f, err := open()
-	if strings.HasSuffix(name, ".sst") {
+	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
 		return f, err
 	}
 	for fs.retry(err) {

@@ -27,6 +27,18 @@ func (b *Batch) check(err error) {
 	}
 }
 
+// Grow makes room for so many more bytes, if they are many. Pebble would get there by doubling,
+// and keep the whole buffer until its next flush.
+func (b *Batch) Grow(bytes int) {
+	const many = 1 << 20
+	if bytes < many {
+		return
+	}
+	if data := b.batch.Repr(); cap(data)-len(data) < bytes {
+		b.check(b.batch.SetRepr(append(make([]byte, 0, len(data)+bytes+many/4), data...)))
+	}
+}
+
 // Write adds a version. It copies its arguments.
 func (b *Batch) Write(s Space, key []byte, at int64, v Stored) {
 	b.check(putVersion(b.batch, s, key, at, &v))
@@ -44,6 +56,7 @@ func putVersion(batch *pebble.Batch, s Space, key []byte, at int64, v *Stored) e
 
 // SetRecord adds or replaces one of a range's records.
 func (b *Batch) SetRecord(rangeID uint64, key string, value []byte) {
+	b.Grow(len(value))
 	b.scratch = appendRecordKey(b.scratch[:0], rangeID, key)
 	b.check(b.batch.Set(b.scratch, value, nil))
 }

@@ -42,7 +42,7 @@ func Open(o Options) (*Engine, error) {
 	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, err)
 	}
-	if err := errors.Join(e.checkFormat(), o.FS.RemoveAll(e.incomingDir())); err != nil {
+	if err := errors.Join(e.checkFormat(), e.checkBlobs(), o.FS.RemoveAll(e.incomingDir())); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close()))
 	}
 	e.upkeep.start(e.db, e.pebble.MemTableSize)

@@ -26,7 +26,7 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, blobSuffix) {
 		return file, pauseOn(err)
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)

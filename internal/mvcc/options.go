@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -32,10 +33,14 @@ type Options struct {
 
 const (
 	minMemory = 16 << 20
+	// largeValue is the size from which a value goes in a blob file.
+	largeValue = 512 << 10
 	// Writers are held back at the soft limits. Pebble itself, which would block the caller of
 	// Batch.Commit, stops only at twice the memtables and never for level 0.
 	softMemtables = 3
 	softSublevels = 20
+	// minBacklog keeps a few of the largest transactions from stopping an engine whose memtables are small.
+	minBacklog = 80 << 20
 )
 
 func (o Options) withDefaults() Options {
@@ -69,7 +74,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newTimeCollector},
 		CacheSize:                   o.Memory * usableMemory / 100,
 		MemTableSize:                uint64(memtable),
-		MemTableStopWritesThreshold: 2 * softMemtables,
+		MemTableStopWritesThreshold: int(max(2*softMemtables, minBacklog/memtable)),
 		L0CompactionThreshold:       8, // Pebble counts each sublevel as two
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               8 * memtable,
@@ -85,6 +90,13 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 	}
 	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// In a table a large value is a block of its own, and every iterator and compaction holds a block of each
+	// table that it passes. Apart, it is read only by whoever wants it.
+	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+		}
+	}
 	p.Experimental.SpanPolicyFunc = keepUsersApart
 	if o.ManualFlush {
 		p.FS = o.FS

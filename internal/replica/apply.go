@@ -65,7 +65,11 @@ func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) 
 	if len(writes) == 0 {
 		return
 	}
-	space := Space(r.desc.Id)
+	space, bytes := Space(r.desc.Id), 0
+	for _, w := range writes {
+		bytes += len(w.Key) + len(w.Value)
+	}
+	r.env.Batch.Grow(bytes)
 	for _, w := range writes {
 		exists := w.Kind == pb.Write_PUT
 		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share}
