@@ -21,6 +21,9 @@ const (
 	// lastTry is the most time that a write gives up unused; see reserve.
 	lastTry = 150 * time.Millisecond
 
+	// perMiB is added to both for a large write, which queues for a node's memory and is slow to carry.
+	perMiB = 2 * time.Second
+
 	firstPause = 2 * time.Millisecond
 	maxPause   = 500 * time.Millisecond
 	// maxCauses bounds the nodes named in one error.
@@ -53,6 +56,8 @@ type call struct {
 	cancel context.CancelFunc
 	// budget is the time that the call had at its start.
 	budget time.Duration
+	// extra is the time that a try needs for its size.
+	extra time.Duration
 
 	// sequence and start identify a transaction across its tries.
 	sequence uint64
@@ -80,6 +85,7 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 }
 
 func (c *call) begin() {
+	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
 	if c.txn != nil {
 		c.sequence = c.r.sequence.Add(1)
 	}
@@ -125,7 +131,7 @@ func (c *call) reserve() time.Duration {
 	if c.doubts > 0 || c.timeouts+c.backoffs == 0 || !c.hasEffect() {
 		return 0
 	}
-	return min(c.budget/8, lastTry)
+	return min(c.budget/8, lastTry+c.extra)
 }
 
 func (c *call) tryLimit() time.Duration {
@@ -135,7 +141,7 @@ func (c *call) tryLimit() time.Duration {
 	case c.req.GetInit() != nil, c.req.GetBootstrap() != nil, c.req.GetSnapshotChunk() != nil, c.req.GetGetRewind().GetWait():
 		return longTry
 	}
-	return tryTimeout << min(c.timeouts, maxDoublings)
+	return tryTimeout<<min(c.timeouts, maxDoublings) + c.extra
 }
 
 // message returns the request for one try. A node may still hold the previous one, so it is never reused.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,8 +14,13 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
-// sizeHeader announces a Call's size, so that the node can refuse it without reading it.
-const sizeHeader = "ebb-size"
+const (
+	// sizeHeader announces a Call's size, so that the node can refuse it without reading it.
+	sizeHeader = "ebb-size"
+	// waitHeader says that the caller sends nothing until the node has room, and for how many
+	// milliseconds it will wait for that. The node then sends roomHeader.
+	waitHeader, roomHeader = "ebb-wait", "ebb-room"
+)
 
 // bulkCall is an encoded request that will go by Call.
 type bulkCall struct {
@@ -37,7 +43,7 @@ func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulk
 	if !waiting {
 		return
 	}
-	resp := p.invoke(ctx, client, b)
+	resp := p.invoke(ctx, client, b, c.expires-now())
 	p.mu.Lock()
 	_, waiting = p.take(b.id)
 	p.mu.Unlock()
@@ -47,8 +53,14 @@ func (p *peer) callBulk(l *link, client func() (*grpc.ClientConn, error), b bulk
 	}
 }
 
-func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), b bulkCall) *pb.Response {
+func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, error), b bulkCall, timeout time.Duration) *pb.Response {
 	var stream grpc.ClientStream
+	waits := len(b.body) > largeRequest
+	if waits {
+		// A request that is let in too late to finish leaves its caller in doubt.
+		work := time.Second + time.Duration(len(b.body)>>20)*time.Second/4
+		ctx = metadata.AppendToOutgoingContext(ctx, waitHeader, strconv.FormatInt(min(max(timeout-work, 0), maxGateWait).Milliseconds(), 10))
+	}
 	conn, err := client()
 	if err == nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.Itoa(len(b.body)))
@@ -57,7 +69,9 @@ func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, erro
 	if err != nil {
 		return pb.Failure(p.pool.refusal(p.address, err))
 	}
-	_ = stream.SendMsg(mem.SliceBuffer(b.body)) // RecvMsg says why it failed
+	if !waits || hasRoom(stream) {
+		_ = stream.SendMsg(mem.SliceBuffer(b.body)) // RecvMsg says why it failed
+	}
 	resp := new(pb.Response)
 	var into any = resp
 	if b.rows {
@@ -71,4 +85,10 @@ func (p *peer) invoke(ctx context.Context, client func() (*grpc.ClientConn, erro
 		return pb.Failure(refusal)
 	}
 	return resp
+}
+
+// hasRoom waits for the node to ask for a request or to refuse it.
+func hasRoom(stream grpc.ClientStream) bool {
+	header, _ := stream.Header() // RecvMsg says why it failed
+	return len(header[roomHeader]) > 0
 }

@@ -18,32 +18,50 @@ const maxCallBacklog = 64 << 20
 
 // call is the node's end of one Call.
 func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
-	announced := 1 << 20
-	if header := metadata.ValueFromIncomingContext(stream.Context(), sizeHeader); len(header) == 1 {
-		if n, err := strconv.Atoi(header[0]); err == nil && n >= 0 && n <= MaxRequest {
-			announced = n
-		}
+	announced, ok := numberIn(stream.Context(), sizeHeader)
+	if !ok || announced > MaxRequest {
+		announced = 1 << 20
 	}
-	cost, refusal := s.admit(caller, announced)
+	arrived := now()
+	memory, refusal := s.admit(stream.Context(), caller, announced)
 	if refusal != nil {
 		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
-	defer func() { s.requests.give(cost) }()
+	defer func() { s.release(memory) }()
+	if announced > largeRequest {
+		if err := stream.SendHeader(metadata.Pairs(roomHeader, "yes")); err != nil {
+			return err
+		}
+	}
 	req := new(pb.Request)
 	in := incoming{message: req}
 	if err := stream.RecvMsg(&in); err != nil {
 		return err
 	}
 	if refusal = in.refusal; refusal == nil && in.bytes > announced {
-		s.requests.give(cost)
-		cost, refusal = s.admit(caller, in.bytes)
+		s.release(memory)
+		memory, refusal = s.admit(stream.Context(), caller, in.bytes)
 	}
 	if refusal != nil {
 		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
+	if spent := uint32((now() - arrived).Milliseconds()); req.TimeoutMs > 0 {
+		// The caller's time ran while the request waited and was read.
+		req.TimeoutMs -= min(spent, req.TimeoutMs-1)
+	}
 	answer := make(chan *pb.Response, 1)
 	caller.Handle(req, func(resp *pb.Response) { answer <- resp })
 	return s.sendHeld(stream, <-answer)
+}
+
+// numberIn returns the value of a caller's header, if that is a count.
+func numberIn(ctx context.Context, name string) (int, bool) {
+	header := metadata.ValueFromIncomingContext(ctx, name)
+	if len(header) != 1 {
+		return 0, false
+	}
+	n, err := strconv.Atoi(header[0])
+	return n, err == nil && n >= 0
 }
 
 // sendHeld sends a Call's response. gRPC takes it at once, however slow the caller is, so it

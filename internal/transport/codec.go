@@ -22,6 +22,7 @@ type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
 
 func (codec) Name() string { return proto.Name }
@@ -31,7 +32,11 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	case mem.Buffer: // already encoded
 		return mem.BufferSlice{m}, nil
 	case message:
-		buf := buffers.Get(m.SizeVT())
+		size := m.SizeVT()
+		if packet, ok := m.(*pb.Packet); ok && size > largeMessage {
+			return pieces(packet.ProtoReflect()), nil
+		}
+		buf := buffers.Get(size)
 		encode(m, *buf)
 		return mem.BufferSlice{mem.NewBuffer(buf, buffers)}, nil
 	}
@@ -42,6 +47,8 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	switch m := v.(type) {
 	case *incoming:
 		return decode(data, m.decode)
+	case *pb.Packet:
+		return decode(data, func(data []byte) error { return unmarshal(m, data) })
 	case inPlace:
 		return m.decode(data)
 	case message:
@@ -68,8 +75,19 @@ func (in inPlace) decode(data mem.BufferSlice) error {
 	return err
 }
 
-// decode lends data to f in one piece.
+// unmarshal reads what decode has passed on. A large message points into those bytes.
+func unmarshal(m message, data []byte) error {
+	if len(data) > largeMessage {
+		return m.UnmarshalVTUnsafe(data)
+	}
+	return m.UnmarshalVT(data)
+}
+
+// decode passes data to f in one piece, which is only lent unless it is over largeMessage.
 func decode(data mem.BufferSlice, f func([]byte) error) error {
+	if data.Len() > largeMessage {
+		return f(data.Materialize())
+	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free()
 	return f(buf.ReadOnlyData())

@@ -26,9 +26,10 @@ type rawStream interface {
 
 // Loan is the memory that a guest holds. It is for one goroutine.
 type Loan struct {
-	s               *Service
-	conn            *acceptedConn
-	request, answer int64
+	s       *Service
+	conn    *acceptedConn
+	request grant
+	answer  int64
 }
 
 // Receive reads a guest's request into m, in place of the decoder that gRPC gives a handler, unless
@@ -49,7 +50,7 @@ func (s *Service) Receive(ctx context.Context, m proto.Message, loggedIn bool) (
 		return l, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
 	case loggedIn:
 		var refusal *pb.Error
-		if l.request, refusal = s.admit(Caller{}, size); refusal != nil {
+		if l.request, refusal = s.admit(ctx, Caller{}, size); refusal != nil {
 			return l, refusal
 		}
 	case size > maxStrangerRequest:
@@ -107,6 +108,6 @@ func (l *Loan) Answer(m proto.Message) (any, error) {
 
 // Repay gives the memory back.
 func (l *Loan) Repay() {
-	l.s.requests.give(l.request)
+	l.s.release(l.request)
 	l.s.responses.give(l.answer)
 }

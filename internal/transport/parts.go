@@ -32,7 +32,7 @@ func (in *incoming) decode(data []byte) error {
 		in.refusal = errTooManyParts
 		return nil
 	}
-	return in.message.UnmarshalVT(data)
+	return unmarshal(in.message, data)
 }
 
 func hasTooManyParts(data []byte, m protoreflect.ProtoMessage) bool {

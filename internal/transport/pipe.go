@@ -121,14 +121,15 @@ func (p *pipe) read() error {
 // lock must not hold that of the hundreds that came with it.
 func (p *pipe) start(requests []*pb.Request) {
 	p.serving.Add(int64(len(requests)))
+	ctx := p.stream.Context()
 	for _, req := range requests {
-		cost, refusal := p.service.admit(p.caller, req.SizeVT())
+		memory, refusal := p.service.admit(ctx, p.caller, req.SizeVT())
 		if refusal != nil {
 			p.answer(&pb.Response{Id: req.Id, Error: refusal, Busy: true})
 			continue
 		}
 		p.caller.Handle(req, func(resp *pb.Response) {
-			p.service.requests.give(cost)
+			p.service.release(memory)
 			p.answer(resp)
 		})
 	}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
 )
 
@@ -33,19 +32,24 @@ type Service struct {
 	// The memory held by requests being served, and by responses that callers have yet to take.
 	// They are apart so that callers who do not read cannot stop the others from writing.
 	requests, responses budget
-	refused             atomic.Uint64
+	// Large requests have memory of their own, so that none shuts out the small ones.
+	clientGate, nodeGate *gate
+	refused              atomic.Uint64
 }
 
-// NewService returns a service that holds at most about memory bytes for its callers. It calls
+// NewService returns a service that holds at most about memory bytes for small requests and for
+// responses, and three quarters as much again for large requests. It calls
 // accept for each stream before reading from it; an error, which should be a gRPC status, ends the stream.
 func NewService(memory int64, accept func(context.Context) (Caller, error)) *Service {
-	s := &Service{accept: accept}
+	s := &Service{accept: accept, clientGate: newGate(memory / 2), nodeGate: newGate(memory / 4)}
 	s.requests.limit, s.responses.limit = memory/2, memory/2
 	return s
 }
 
 // Held returns the bytes now held for callers.
-func (s *Service) Held() int64 { return s.requests.used.Load() + s.responses.used.Load() }
+func (s *Service) Held() int64 {
+	return s.requests.used.Load() + s.responses.used.Load() + s.clientGate.held.Load() + s.nodeGate.held.Load()
+}
 
 // Refused returns how many requests have been refused for want of memory.
 func (s *Service) Refused() uint64 { return s.refused.Load() }
@@ -89,46 +93,6 @@ func (s *Service) handler(serve func(grpc.ServerStream, Caller) error) grpc.Stre
 		return serve(stream, caller)
 	}
 }
-
-// budget counts bytes in use against a limit.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// take reserves n bytes, unless that would pass the limit by more than slack. Small users never
-// keep a large one out for good: under half full, any size is let in.
-func (b *budget) take(n, slack int64) bool {
-	if used := b.used.Add(n); used > b.limit+slack && used-n > b.limit/2 {
-		b.used.Add(-n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(n int64) { b.used.Add(-n) }
-
-// admit reserves memory for a request and returns how much, or says why not.
-func (s *Service) admit(caller Caller, bytes int) (int64, *pb.Error) {
-	if most := max(keys.MaxTxnBytes*5/4, s.requests.limit/2); !caller.node && int64(bytes) > most {
-		return 0, pb.Errorf(pb.Code_LIMIT, "the request has %d bytes; the limit is %d MiB for a transaction and, with this node's memory, %d MiB for any request",
-			bytes, keys.MaxTxnBytes>>20, most>>20)
-	}
-	// A request is held decoded and again as a log entry, along with its bookkeeping.
-	cost := int64(2*bytes + 1<<10)
-	var slack int64
-	if caller.node {
-		// Nodes finish the work that clients have started, so clients must not crowd them out.
-		slack = s.requests.limit / 2
-	}
-	if !s.requests.take(cost, slack) {
-		s.refused.Add(1)
-		return 0, errOverloaded
-	}
-	return cost, nil
-}
-
-var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the node is out of memory for requests")
 
 // smallResponse is the size below which a response is never refused.
 const smallResponse = 4 << 10
