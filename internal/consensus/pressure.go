@@ -28,3 +28,13 @@ func (g *Group) Pressed() (node uint32, diskFull bool) {
 	}
 	return node, false
 }
+
+// AnyBehind reports whether the engine of another live member, voter or not, is behind with its writes.
+func (g *Group) AnyBehind() bool {
+	for _, f := range g.others {
+		if f.peer.Holds() && f.peer.Overloaded {
+			return true
+		}
+	}
+	return false
+}

@@ -111,6 +111,10 @@ func (q *Request) Within(span *pb.Span) bool {
 	return keys.Encloses(span, keys.Hull(q.keys()))
 }
 
+func (q *Request) isBulk() bool {
+	return q.GetTxn().SizeVT()+q.GetCommit().GetTxn().SizeVT()+q.GetPrepare().GetLock().GetTxn().SizeVT() >= bulkBytes
+}
+
 func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(err)) }
 
 func (q *Request) reply(response *pb.Response) (answered bool) {
@@ -237,9 +241,13 @@ func (r *Replica) serve(q *Request) (answered bool) {
 
 // serveChange serves the requests that would keep a leader from handing over.
 func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
-	// A commit does not wait, since it has locks in other ranges.
-	if r.lead.bytes >= bulkInFlight && q.GetTxn().SizeVT()+q.GetPrepare().SizeVT() >= bulkBytes {
+	// A commit does not queue behind other writes, since it has locks in other ranges.
+	if r.lead.bytes >= bulkInFlight && q.GetCommit() == nil && q.isBulk() {
 		return q.wait("earlier large writes to replicate")
+	}
+	// Even a member that the quorum can do without would have to keep the write in memory.
+	if (r.env.Overloaded || r.group.AnyBehind()) && q.isBulk() && !r.env.DiskFull {
+		return q.wait("earlier writes to be stored")
 	}
 	switch op := q.Op.(type) {
 	case *pb.Request_Txn:
