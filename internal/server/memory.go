@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/internal/store"
 )
 
 // The default and the least for Config.Memory.
@@ -26,10 +28,9 @@ func limitHeap(total int64) {
 	// The rest is for the program itself, and for the heap's bursts past its limit.
 	heap := total*85/100 - 48<<20
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		// Pebble then keeps its cache and memtables, whose share the store sets, outside Go's heap.
-		heap -= total * 35 / 100
-		// The C allocator holds on to freed blocks of several MiB, which large values make.
-		heap -= max(0, total-512<<20) / 6
+		// Pebble then keeps its cache and memtables outside Go's heap.
+		engine, _ := store.Caches(total)
+		heap -= engine
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)

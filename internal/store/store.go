@@ -108,6 +108,14 @@ type sizes struct {
 	getters, scanners          int
 }
 
+// Caches returns the parts of a node's memory that go to the storage engine and to the latest values.
+// A small node gives them less, since the program and a large transaction's copies take the same room in any.
+func Caches(memory int64) (engine, latest int64) {
+	const uncached, least = 160 << 20, 32 << 20
+	both := max(least, min(memory*47/100, (memory-uncached)*60/100))
+	return both * 3 / 4, both / 4
+}
+
 func sizesFor(cfg Config) sizes {
 	if cfg.Simulated {
 		return sizes{
@@ -116,11 +124,11 @@ func sizesFor(cfg Config) sizes {
 			getters: 1, scanners: 1,
 		}
 	}
-	memory := max(cfg.Memory, 128<<20)
+	engine, latest := Caches(cfg.Memory)
 	return sizes{
-		page: query.NodeLimits, engine: memory * 35 / 100, cache: memory * 12 / 100,
+		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
-		logCache: max(memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8),
+		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8),
 	}
 }
 
