@@ -67,8 +67,8 @@ func (h *History) AsOf(ts int64) Version {
 	return Version{At: at, source: at}
 }
 
-// locate returns the timestamp of the newest stored version at or below ts, or 0. If it also returns
-// no landmark, the iterator is on that version.
+// locate returns the timestamp of the newest stored version at or below ts, or 0.
+// It moves the iterator there, unless it can return the version's landmark.
 func (h *History) locate(ts int64) (int64, *landmark) {
 	if h.trailing == h.serial && (ts < h.at || ts > h.clear) && h.err == nil {
 		if l := h.trail.asOf(ts); l != nil {
@@ -151,9 +151,9 @@ func (h *History) source(v Version) *Stored {
 	}
 	switch at, landmark := h.locate(v.source); {
 	case at != v.source:
-	case landmark != nil:
+	case landmark != nil && landmark.copied:
 		return &landmark.Stored
-	case h.decode():
+	case h.find(at) == at && h.decode():
 		return &h.decoded
 	}
 	return nil

@@ -160,7 +160,7 @@ func TestMarkerWithAHundredThousandSpans(t *testing.T) {
 }
 
 func TestAScanThroughStackedUndosDoesNotSeek(t *testing.T) {
-	for size, wantSeeks := range map[int]bool{100: false, maxLandmarkBytes + 1: true} {
+	for _, size := range []int{100, maxLandmarkBytes + 1} {
 		f := newFixture(t)
 		f.fill("k", 50, 1, size)
 		f.fill("k", 50, 2, size+1)
@@ -179,7 +179,11 @@ func TestAScanThroughStackedUndosDoesNotSeek(t *testing.T) {
 					visited, seeks = visited+1, c.seeks
 					return true
 				})
-				if err != nil || visited != 50 || seeks > 0 != wantSeeks {
+				wantSeeks := 0
+				if size > maxLandmarkBytes && at == 100 {
+					wantSeeks = visited // back to a value too long to copy
+				}
+				if err != nil || visited != 50 || seeks != wantSeeks {
 					t.Errorf("values of %d bytes as of %d: %d keys took %d seeks, %v", size, at, visited, seeks, err)
 				}
 			})
