@@ -64,6 +64,10 @@ wipes or rolls back one member's disk, and restarts or silences others.
 |---|---|---|
 | As in `8902ca4` | 10 | 16 |
 | With the learner's rule narrowed to three voters | 0 | 28 |
-| With copying, and half of four as witnesses | 1 | 0 |
+| With copying, but only two witnesses out of four voters | 1 | 0 |
+| As built, on 20,000 (`f7122d4`) | 0 | 0 |
 
 The loss with four voters is still rare in them, so it has a script (`TestOldDiskAfterAWriteThatTheOldMembersCommitted`). Both losses are planted faults.
+
+In 1,500 seeds, 929 relayed messages were taken, and only 13 of them replaced entries. None had to search further back for the point where two logs agree.
+So `TestBetterLogIsCopied` tries every pair of short logs. It and `TestLateRelayTakesNothingAway` failed for each of seven rules of copying that I took out in turn.
