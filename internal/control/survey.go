@@ -64,7 +64,7 @@ func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Contro
 }
 
 func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
-	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout)
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout+time.Duration(len(nodes))*roundShare)
 	defer cancel()
 	answers := make([]*pb.Response, len(nodes))
 	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {

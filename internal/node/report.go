@@ -22,9 +22,10 @@ const (
 	busyFor  = time.Second
 	// downAfter is how long reports must fail before the meta range counts as down, not as changing leader.
 	downAfter = 2 * time.Second
-	// After a failure a node pauses for retryPause, and retryShare more for each node, up to reportEvery.
+	// After a failure a node pauses for retryPause, and retryShare more for each node, so that the
+	// meta range's nodes get about as many tries a second from a cluster of any size.
 	retryPause = 50 * time.Millisecond
-	retryShare = 2 * time.Millisecond
+	retryShare = 3 * time.Millisecond
 	// reportGap is the least time between reports, however often the node is nudged.
 	reportGap = 5 * time.Millisecond
 )
@@ -135,7 +136,7 @@ func (r *reporter) failed(err error) {
 		r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
 		r.introduced.Store(true)
 	}
-	pause := min(retryPause+time.Duration(len(known.Nodes))*retryShare, reportEvery)
+	pause := retryPause + time.Duration(len(known.Nodes))*retryShare
 	if r.metaDown.Load() {
 		pause = max(pause, idlePoll)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,7 +43,8 @@ type call struct {
 type peer struct {
 	pool    *Pool
 	address string
-	wake    signal // there is something to write
+	wake    signal      // there is something to write
+	dialled atomic.Bool // until it is, the peer's silence says nothing
 
 	mu      sync.Mutex
 	link    *link     // nil while connecting
@@ -118,8 +120,11 @@ func (p *peer) take(id uint64) (call, bool) {
 
 // run keeps a link up for as long as the address is in use.
 func (p *peer) run() {
+	leave := p.pool.gate.enter(p.pool.ctx.Done())
+	p.dialled.Store(true)
 	for {
 		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)
+		leave()
 		if refusal != nil {
 			p.disconnect(refusal, true)
 			time.Sleep(redialAfter)
@@ -275,7 +280,11 @@ func (p *peer) tick() bool {
 	if p.link != nil {
 		reads = p.link.reads.Load()
 	}
-	switch v := p.silence.tick(at, reads); {
+	v := alive
+	if p.dialled.Load() {
+		v = p.silence.tick(at, reads)
+	}
+	switch {
 	case v == dead && p.link == nil:
 		p.failAll(p.pool.refusal(p.address, errSilent), true)
 		return true

@@ -55,6 +55,7 @@ type Pool struct {
 
 	peers      sync.Map // address to *peer
 	neighbours sync.Map // address to *neighbour
+	gate       gate
 	watching   atomic.Bool
 	permits    Permits
 }
@@ -62,7 +63,7 @@ type Pool struct {
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{config: config, ctx: ctx, close: cancel}
+	return &Pool{config: config, ctx: ctx, close: cancel, gate: make(gate, gateWidth)}
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.
