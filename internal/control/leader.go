@@ -19,8 +19,6 @@ const (
 	recordsGoodFor = 3 * time.Second
 	// roundTimeout bounds a round of reports, and each of the leader's periodic steps.
 	roundTimeout = 2 * time.Second
-	// roundShare is added to a round for each node, to which a connection may have to be made.
-	roundShare = 3 * time.Millisecond
 	// roundWidth is how many nodes are nudged at once.
 	roundWidth = 256
 	// freshNodes is the most nodes that are asked to report just for a status or a listing.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
 	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/turn"
 )
@@ -64,7 +65,7 @@ func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Contro
 }
 
 func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
-	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout+time.Duration(len(nodes))*roundShare)
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout+time.Duration(len(nodes))*route.ConnectShare)
 	defer cancel()
 	answers := make([]*pb.Response, len(nodes))
 	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/hlc"
 	"github.com/ebbkv/ebb/internal/keys"
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/route"
 	"github.com/ebbkv/ebb/internal/sched"
 )
 
@@ -66,7 +67,7 @@ func (m *member) swapClocks(ctx context.Context, nodes []*pb.Node) {
 
 // poll sends a request to all of nodes at once, and returns those that answered, with their answers.
 func (m *member) poll(ctx context.Context, nodes []*pb.Node, req *pb.Request) (heard []*pb.Node, answers []*pb.Response) {
-	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout, m.rt.Remaining(ctx)/2))
+	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout+time.Duration(len(nodes))*route.ConnectShare, m.rt.Remaining(ctx)/2))
 	defer cancel()
 	var mu sync.Mutex
 	ended, progress, calls := 0, m.rt.NewSignal(), sched.NewGroup(m.rt)

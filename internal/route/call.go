@@ -18,6 +18,8 @@ const (
 	maxDoublings = 3
 	// longTry bounds a try of an operation that is meant to take long.
 	longTry = 10 * time.Minute
+	// ConnectShare is the time to allow for each of many nodes to which a connection may have to be made.
+	ConnectShare = 4 * time.Millisecond
 	// lastTry is the most time that a write gives up unused; see reserve.
 	lastTry = 150 * time.Millisecond
 
@@ -140,6 +142,9 @@ func (c *call) tryLimit() time.Duration {
 		return time.Duration(c.req.TimeoutMs) * time.Millisecond
 	case c.req.GetInit() != nil, c.req.GetBootstrap() != nil, c.req.GetSnapshotChunk() != nil, c.req.GetGetRewind().GetWait():
 		return longTry
+	case c.req.GetInstant() != nil, c.req.GetNow() != nil:
+		// The node may have to connect to every other. Leaving it for a second would start that again.
+		return tryTimeout<<min(c.timeouts, maxDoublings) + 2*ConnectShare*time.Duration(len(*c.r.dir.nodes.Load()))
 	}
 	return tryTimeout<<min(c.timeouts, maxDoublings) + c.extra
 }

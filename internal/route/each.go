@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -22,8 +23,9 @@ const (
 
 // part is the share of a set of spans that the directory places in one range.
 type part struct {
-	rg    *pb.Range
-	spans []*pb.Span
+	rg     *pb.Range
+	spans  []*pb.Span
+	leader uint32
 }
 
 // cutter divides a set of spans into parts, in key order, looking up routes only as it needs them.
@@ -59,7 +61,8 @@ func (c *cutter) next(ctx context.Context) (part, error) {
 		taken--
 	}
 	c.rest, c.from = c.rest[taken:], bounds.End
-	return part{seg.route.Load().Range, spans}, nil
+	route := seg.route.Load()
+	return part{route.Range, spans, route.Leader}, nil
 }
 
 // divide returns all the parts of a set.
@@ -86,12 +89,24 @@ func (r *Router) Count(ctx context.Context, spans []*pb.Span) (int, error) {
 // returned nil tile the set if Each returns nil. After any other error it starts no more, waits for
 // those that are running, and returns that error. rg is a hint, and may be the parent of the true range.
 func (r *Router) Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error {
+	return r.each(ctx, spans, width, false, f)
+}
+
+// EachByLeader is Each, but starts one node's parts after another's, so that their requests share packets.
+func (r *Router) EachByLeader(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error {
+	return r.each(ctx, spans, width, true, f)
+}
+
+func (r *Router) each(ctx context.Context, spans []*pb.Span, width int, byLeader bool, f func(context.Context, *pb.Range, []*pb.Span) error) error {
 	if !keys.IsSet(spans) {
 		return pb.Errorf(pb.Code_INVALID, "spans must be sorted and disjoint, and none may be empty")
 	}
 	parts, err := r.divide(ctx, spans)
 	if err != nil {
 		return err
+	}
+	if byLeader && len(parts) > width {
+		slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.leader, b.leader) })
 	}
 	o := &fanOut{r: r, ctx: ctx, f: f, width: max(width, 1), workers: 1, others: sched.NewGroup(r.rt)}
 	o.push(parts)

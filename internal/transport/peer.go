@@ -120,7 +120,7 @@ func (p *peer) take(id uint64) (call, bool) {
 
 // run keeps a link up for as long as the address is in use.
 func (p *peer) run() {
-	leave := p.pool.gate.enter(p.pool.ctx.Done())
+	leave := p.pool.turnstile.enter(p.pool.ctx.Done())
 	p.dialled.Store(true)
 	for {
 		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)

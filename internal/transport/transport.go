@@ -55,7 +55,7 @@ type Pool struct {
 
 	peers      sync.Map // address to *peer
 	neighbours sync.Map // address to *neighbour
-	gate       gate
+	turnstile  turnstile
 	watching   atomic.Bool
 	permits    Permits
 }
@@ -63,7 +63,7 @@ type Pool struct {
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{config: config, ctx: ctx, close: cancel, gate: make(gate, gateWidth)}
+	return &Pool{config: config, ctx: ctx, close: cancel, turnstile: make(turnstile, turnstileWidth)}
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.

@@ -295,19 +295,19 @@ func TestPagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
 func TestWaitingToConnectIsNotSilence(t *testing.T) {
 	_, address := serve(t, plenty, Caller{Handle: echo})
 	pool := newPool(t)
-	for range gateWidth {
-		pool.gate <- struct{}{}
+	for range turnstileWidth {
+		pool.turnstile <- struct{}{}
 	}
 	answer := make(chan *pb.Response, 1)
 	pool.Send(address, get([]byte("k")), func(resp *pb.Response) { answer <- resp })
 	select {
 	case resp := <-answer:
-		t.Fatalf("with the gate full, the call ended with %v", resp)
+		t.Fatalf("with the turnstile full, the call ended with %v", resp)
 	case <-time.After(2 * deadAfter):
 	}
 	// A silent address takes the free place or waits for it, and in either case gives it up.
 	pool.Send(listen(t).Addr().String(), get([]byte("k")), func(*pb.Response) {})
-	<-pool.gate
+	<-pool.turnstile
 	<-answer
 	answered(t, pool, address, get([]byte("k")))
 }

@@ -67,7 +67,7 @@ func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (
 // if given, the parts that answered.
 func (c *Coordinator) highest(ctx context.Context, spans []*pb.Span, ask func([]*pb.Span) *pb.Request, answered *[][]*pb.Span) (at int64, err error) {
 	var mu sync.Mutex
-	err = c.router.Each(ctx, spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err = c.router.EachByLeader(ctx, spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		response, err := c.router.Do(ctx, ask(part))
 		if err != nil {
 			return err
