@@ -30,11 +30,6 @@ the foreground's latency, in steps well under a millisecond, and that would slow
 Thousands of requests also time out. In a shorter run that kept the breakdown, transfers had a p99 of 10 s while reads had 20-220 ms. Transfers on one account take turns, and a turn is a read and a two-phase commit in series. When the deploy raises the latency
 of a write, the hottest account's turns fall behind their arrivals, and the queue outlasts the deploy. The same series bounds the hot account at 453 a second, or 2.2 ms a turn, against 1.0 ms for one write. Only a turn with one round of replication would close that.
 
-## Failover
-
-A follower's promise not to vote lasts 800 ms, which leaves 200 ms of the one-second target for the election and the retry. The run with the highest peak, and so the highest load during the fault, was the slowest.
-Two nodes must then carry 70% of what three could, and a backlog. A shorter lease is the obvious lever. We did not measure it against needless elections.
-
 ## Was etcd treated fairly?
 
 Our first runs had etcd at 3,700 to 9,800 operations a second. Three clusters were sharing one disk. Alone it reached 14,000 to 18,000, so every row that compares the two runs one cluster at a time.

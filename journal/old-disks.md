@@ -32,7 +32,7 @@ old disk catches up in place instead of being rebuilt. The cost is a few message
   last adoption.
 
 **Waiting less.** I looked at letting a leaseholder vouch alone. With three voters it helps only if one is down and the
-other restarts within the 800 ms of a promise, and with five it lets two leaders win one term. It is not built. The price
+other restarts within the length of a promise, and with five it lets two leaders win one term. It is not built. The price
 stands: one replica down and another restarted means waiting, until the first returns or is declared lost.
 
 **What I got wrong.** I let only leaders send snapshots. A member that missed a split has no replica and cannot vote, so a

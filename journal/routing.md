@@ -27,7 +27,8 @@ callers pile up during the outage, and their polls land on the two nodes that ar
 | Every caller polls | 161,016 | 3.2 ms |
 | One polls; the others park until anyone finds a leader | 12,061 | 4.0 ms |
 
-Parked callers still try about twice a second, since the scout may be failing for a reason of its own. When many ranges
+Parked callers still try about twice a second, since the scout may be failing for a reason of its own, unless a round has
+[only just failed](failover.md). When many ranges
 are down together, each scout slows by 100 µs for every one of them.
 
 Hints are never followed blindly. A round tries each replica once, and starts afresh only for a higher term or generation.

@@ -23,7 +23,7 @@ Lookups that follow each other now reach further each time, and the same run tak
 
 **A restarted node stalled its neighbours.** Leaders refuse writes while a follower says that its compactions are behind. When a killed
 node came back, requests took up to 2.3 s, longer than when it died. I guessed that replaying its log made it say so, and silenced it for
-its first 15 s. The next run's longest request at the restart was 0.5 s. I did not confirm the cause any other way.
+its first 15 s. The next run's longest request at the restart was 0.5 s. I did not confirm the cause any other way. A [general rule](failover.md#who-waits-for-a-slow-follower) has since replaced the 15 s.
 
 **Founding.** A thousand empty nodes, each asking three seeds twice a second, kept the seeds at 160% CPU. They now back off to 4 s. That
 was not enough at 37 processes to a two-core machine, with or without seeds, and I cannot say whether the machines or Ebb gave out.

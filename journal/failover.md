@@ -1,0 +1,75 @@
+# Failover, and the length of a lease
+
+**Problem.** Writes should resume within a second of a leader's death, at 70% of peak, and a live leader should never be replaced.
+After a kill they took 1.3 s, and 2.3 s at worst. We blamed the 800 ms promise, which leaves only 200 ms for everything else.
+
+Unless a table says otherwise, figures are from three nodes of two cores on a crowded machine, with two cores for the generator.
+
+## Where the time went
+
+Nodes and generator logged each step on one clock. In ms from the fault, over three faults of each kind at `9b389fc`:
+
+| Fault | Promises lapse | First follower stands | Every range has taken a write |
+|---|---|---|---|
+| Kill | 772-796 | 790-806 | 996-1,211 |
+| Pause | 722-780 | 741-801 | 856-1,111 |
+| Cut off from the other nodes | 712-774 | 720-781 | 1,240-1,340 |
+| Cut off from everyone | 722-800 | 733-804 | 1,288-2,330 |
+
+An election, with the new leader's first entry, usually took under 50 ms. The rest of the overrun came after it, from four causes.
+
+| Cause | Change |
+|---|---|
+| Every call for a leaderless range was refused by both survivors before it parked, and again twice a second. The survivors took more requests than ever. | A call parks without trying if a round has failed in the last 50 ms. If the scout is stuck, that lapses and calls try for themselves. |
+| The writes that a paused leader swallowed are retried together, and a retry waited for every write in flight on its key. A hot key took one round of replication for each. | A retry that reads nothing waits only for its own earlier try. |
+| A cut-off leader held its clients' requests until 400 ms after its lease ended, and again during each hopeless campaign. | A leader that hears no quorum stands down as its followers' promises end. A candidate that hears none holds nothing. |
+| The benchmark sent its first probe only when the killed process had been reaped. On starved cores that took up to 1.3 s. | It no longer waits. Some of the old figure may have been this. |
+
+The first two were found by reading the code. Tests in the simulator show each, but we did not time them apart on real nodes.
+
+## The length of a promise
+
+The billing mix ran for two minutes at 33,000 a second, about its peak there, and then at 70% of that through three kills and three pauses.
+The last column is from four runs of the `values` drill with 16 KiB values, whose bulk writes stall the nodes. Each length was a build with `lease.Duration` changed.
+
+| Promise | Kill: median, worst | Pause: median, worst | Elections in the billing mix | Elections in each bulk run |
+|---|---|---|---|---|
+| 300 ms | 0.35 s, 0.52 s | 0.51 s, 0.54 s | 0 | 17, 15, 10, 9 |
+| 400 ms | 0.47 s, 0.48 s | 0.50 s, 0.52 s | 0 | 0, 37, 0, 16 |
+| 500 ms | 0.60 s, 0.81 s | 0.58 s, 0.60 s | 0 | 15, 0, 0, 0 |
+| **600 ms** | 0.71 s, 0.76 s | 0.69 s, 0.71 s | 0 | 0, 0, 0, 0 |
+| 800 ms | 0.92 s, 1.04 s | 0.98 s, 1.12 s | 0 | 0, 0, 0, 0 |
+
+We expected peak load to delay heartbeats. It does not: in those ten minutes none came more than 160 ms after the last. Nor did one with three times the peak offered, or with two
+busy loops on each of the nodes' cores. The billing mix alone would have chosen 300 ms. Large values are what delay them: the longest gap in a bulk run
+was 370 to 640 ms in 17 runs, and 0.7, 0.9 and 2.0 s in the other three. No length here would have outlasted the last two, and it is luck that they fell on the short ones.
+
+600 ms is the longest that meets the target with room to spare. Below 400 ms a pause gains nothing, since clients take that long to give up on a silent node.
+`45e919b` is the last commit with 800 ms. The price is that, by arithmetic, a lease no longer holds over round trips of more than about 400 ms.
+
+## A lapse need not cost an election
+
+A leader that is silent for a whole promise cannot be told from a dead one. The other needless elections can be avoided.
+
+- **The follower was the one stalled**, or the whole host was. A node that finds 200 ms between two turns of its loop waits 300 ms more before it stands.
+- **The leader's own view lapses first**, by about 130 ms, since a promise comes back only with the next heartbeat. An overdue heartbeat is now answered at once.
+- **A lapse ended the term** whenever a follower had acknowledged an uncommitted entry. One bulk run lost 8 terms that way with every promise still given. That rule
+  is for [old disks](old-disks.md), whose recall starts 1.76 s after a restart, so it now waits for 1.32 s of silence. In each bulk run above at 600 ms, nodes still saw 6 to 13 promises to them lapse, and no term ended.
+
+Two ideas were not built. A refused connection could end the wait after a kill, but it does not prove that the leaseholder has stopped reading. A length that grows after each
+near miss would help only where stalls give warning, and 600 ms already meets the target.
+
+## Shortening it safely
+
+Lowering the constant alone would have been wrong. During an upgrade an old leader would rely for 760 ms on a promise that a new follower kept for 600. So the asker names the length,
+and one that names none gets 800 ms. A restarted node still waits out 800 ms, since its earlier life may have promised that. The black-box test passed three minutes in which each of 43
+starts drew one of the two versions at random.
+
+## Who waits for a slow follower
+
+Leaders refused writes while any voter's compactions were behind, and a restarted node hid its backlog for 15 s to get round that. That did nothing for a node that was behind after
+snapshots or a pause, and left a restarted one unprotected. Now a leader refuses only if it has no quorum without the overloaded voters, or if one is at 1.5 times the limit.
+We first chose twice the limit. Bulk writes then took a node to within one memtable of the point where Pebble blocks the loop.
+
+We did not stop sending to the slow follower instead: under steady writes it would fall off the end of the log, and a snapshot is more work than the entries were.
+No restart in our three-node runs reached the limit at all, so the stall that [first prompted the 15 s](scale.md) is still not reproduced.
