@@ -39,27 +39,31 @@ type table struct {
 	byToken map[tokenHash]*User
 }
 
-// NewGuard returns a guard for the users that source lists; it lists nil until it knows them.
-// Without certs there are no logins, and every caller may do anything.
+// NewGuard returns a guard for the users that source lists; it lists nil until it knows them, and
+// never modifies a list that it has returned. Without certs there are no logins, and every caller may do anything.
 func NewGuard(certs *Certs, source func() []*pb.User) *Guard {
-	g := &Guard{certs: certs, source: source}
-	g.Refresh()
-	return g
+	return &Guard{certs: certs, source: source}
 }
 
 // Secure reports whether callers must log in.
 func (g *Guard) Secure() bool { return g.certs != nil }
 
-// Refresh takes up changes to the users. They apply to the next request, even on an open stream.
-func (g *Guard) Refresh() {
-	if !g.Secure() {
-		return
+// describes reports whether t was made from this very list, which takes no time however long that is.
+func (t *table) describes(records []*pb.User, root tokenHash) bool {
+	return t != nil && t.root == root && (t.records == nil) == (records == nil) &&
+		len(t.records) == len(records) && (len(records) == 0 || &t.records[0] == &records[0])
+}
+
+// users returns the table as of now, so a change applies to the next request, even on an open stream.
+func (g *Guard) users() *table {
+	if t := g.table.Load(); t.describes(g.source(), g.certs.current.Load().root) {
+		return t
 	}
 	g.refreshing.Lock()
 	defer g.refreshing.Unlock()
 	t := &table{records: g.source(), root: g.certs.current.Load().root}
-	if old := g.table.Load(); old != nil && old.root == t.root && (old.records == nil) == (t.records == nil) && slices.Equal(old.records, t.records) {
-		return
+	if old := g.table.Load(); old.describes(t.records, t.root) {
+		return old
 	}
 	t.byToken = map[tokenHash]*User{}
 	root := &pb.User{Name: Root, TokenHash: t.root[:], Grants: []*pb.Grant{{Rights: []pb.Grant_Right{pb.Grant_ADMIN}}}}
@@ -70,6 +74,7 @@ func (g *Guard) Refresh() {
 		}
 	}
 	g.table.Store(t)
+	return t
 }
 
 // Session is the credentials that a caller has shown. What they are worth is looked up anew for each request.
@@ -101,10 +106,6 @@ func (g *Guard) Login(state *tls.ConnectionState, token string) (Session, error)
 	}
 	s := Session{guard: g, token: sha256.Sum256([]byte(token))}
 	_, err := s.User()
-	if err != nil {
-		g.Refresh() // the user may be brand new
-		_, err = s.User()
-	}
 	return s, err
 }
 
@@ -163,7 +164,7 @@ func (s Session) User() (*User, error) {
 	if s.guard == nil {
 		return nil, ErrNoToken
 	}
-	t := s.guard.table.Load()
+	t := s.guard.users()
 	switch u := t.byToken[s.token]; {
 	case u != nil:
 		return u, nil

@@ -97,7 +97,6 @@ func (c *cluster) handle(req *pb.Request, done func(*pb.Response)) {
 // as makes u the only user, and returns its way to the node.
 func (c *cluster) as(u *pb.User) func(*pb.Request) *pb.Response {
 	c.users = []*pb.User{u}
-	c.guard.Refresh()
 	session, err := c.guard.Login(new(tls.ConnectionState), u.Name)
 	if err != nil {
 		c.t.Fatal(err)
@@ -337,7 +336,6 @@ func TestChangesReachAnOpenSession(t *testing.T) {
 		want  pb.Code
 	}{{[]*pb.User{record("u", "b/", read)}, pb.Code_DENIED}, {[]*pb.User{}, pb.Code_UNAUTHENTICATED}} {
 		c.users = test.users
-		c.guard.Refresh()
 		if err := do(request(&pb.Get{Keys: [][]byte{[]byte("a/1")}})).Error; err.GetCode() != test.want {
 			t.Errorf("got %v, want %v", err, test.want)
 		}

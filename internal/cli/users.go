@@ -22,8 +22,8 @@ const rightsHelp = `Rights are held over key prefixes:
   rewind   rewind, undo and cancel; ebb rewind shows a preview first, which needs history
   admin    all of those; with --all, also users, nodes, settings and status`
 
-// spreadNote warns whoever tries a change at once: each node polls for the users.
-const spreadNote = "Nodes take this up within seconds."
+// spreadNote warns that a change does not wait for every node.
+const spreadNote = "A node that is cut off takes this up when it returns."
 
 func usersCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{

@@ -84,29 +84,23 @@ func (f *front) close() {
 	f.tasks.Wait()
 }
 
-const (
-	usersEvery = 500 * time.Millisecond
-	certsEvery = 4 * usersEvery
-)
+const certsEvery = 2 * time.Second
 
-// refresh keeps the users and the credential files current.
+// refresh keeps the credential files current.
 func (f *front) refresh(ctx context.Context) {
-	ticker := time.NewTicker(usersEvery)
+	ticker := time.NewTicker(certsEvery)
 	defer ticker.Stop()
-	for elapsed, failing := usersEvery, false; ; elapsed += usersEvery {
+	for failing := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if elapsed%certsEvery == 0 {
-			err := f.certs.Reload()
-			if err != nil && !failing {
-				f.logger.Warn("keeping the credentials read before", "error", err)
-			}
-			failing = err != nil
+		err := f.certs.Reload()
+		if err != nil && !failing {
+			f.logger.Warn("keeping the credentials read before", "error", err)
 		}
-		f.guard.Refresh()
+		failing = err != nil
 	}
 }
 

@@ -95,18 +95,12 @@ func TestSecureCluster(t *testing.T) {
 	as("root", 0, "users", "grant", "clerk", "read", "--prefix", "a/")
 	as("root", 0, "users", "grant", "clerk", "write", "--prefix", "c/")
 	clerk, runs := open(t, client.Options{Endpoints: cluster.Endpoints(), TLS: trust, Token: tokens["clerk"]}), 0
-	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		runs = 0
-		_, err = clerk.Update(t.Context(), [][]byte{[]byte("a/1")}, func([]client.Version) ([]client.Write, error) {
-			if runs++; runs == 1 {
-				as("billing", 0, "put", "a/1", "changed")
-			}
-			return []client.Write{client.Put([]byte("c/1"), nil)}, nil
-		})
-		if !errors.Is(err, client.ErrDenied) { // new rights take a moment to reach every node
-			break
+	_, err = clerk.Update(t.Context(), [][]byte{[]byte("a/1")}, func([]client.Version) ([]client.Write, error) {
+		if runs++; runs == 1 {
+			as("billing", 0, "put", "a/1", "changed")
 		}
-	}
+		return []client.Write{client.Put([]byte("c/1"), nil)}, nil
+	})
 	if err != nil || runs != 2 {
 		t.Errorf("after %d runs: %v", runs, err)
 	}
