@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,11 +51,20 @@ func main() {
 	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
 	flag.Usage = usage
 	flag.Parse()
+	collectSeldom()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := o.run(ctx, flag.Args())
 	stop()
 	if err != nil {
 		log.Fatal(err)
+	}
+}
+
+// collectSeldom keeps the generator's own garbage collection out of most steps. By default it runs several
+// times a second at Ebb's rates, and its pauses would count as the latency of whichever system is measured.
+func collectSeldom() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(800)
 	}
 }
 
