@@ -2,25 +2,6 @@
 
 The figures are in `docs/performance.md`. Profiles were taken on a busy machine, so only their proportions count.
 
-## The as-of scan, and with it the repair
-
-The rewind is 50 ms of a 4.2 s repair, so the repair is the scan. A row cost a node about 1.2 µs: half in Pebble's iterator, including a fifth of the total in reading blocks,
-16% in filling the page, and 15% in gRPC's writer. Six cores could then give 5 million rows a second, but the nodes used only two.
-
-| Tried | Million rows/s |
-|---|---|
-| One scanning task on each two-core node (`baseline`) | 0.95-1.18 |
-| The client keeps half of its read-ahead for the ranges nearest the consumer | 1.00-1.20 |
-| Also both cores, in the same runs | 1.20-1.47 |
-| Both cores only while the node is otherwise idle (shipped; later runs) | 1.42-1.76 |
-
-We expected much from the read-ahead, since far ranges could take the whole budget and leave the nearest to be read a page at a time. It made no difference that we could measure.
-Under traffic a scan still gets one core of two, to protect the foreground, so the repair gained nothing.
-
-What is left looks like a limit on bytes, not rows: values of 256 bytes, 16 KiB and 1 MiB all scan at 250 to 420 MB/s, and single scans sometimes reach twice that. Each page is a fresh megabyte
-on the node and another in the client, and clearing and copying memory was near the top of both profiles. Our guess, not verified, is page faults on new heap, which are dear in a virtual machine. The next things to try are
-reusing page buffers on both sides, and reading past the block cache.
-
 ## p99 through the incident
 
 By phase, in ms, over three runs: calm 9-18, bad deploy 177-209, as-of read 93-104, rewind 21-56, settling 49-103. At half of peak the nodes already use most of their cores, because a lightly loaded node batches less:

@@ -7,7 +7,7 @@ makes no progress, is an error. The test compares 1,000 random scans with a mode
 
 **A budget in bytes, not pages for each range.** A range may be one page or five hundred. With a fixed depth for each, the
 small ones would leave memory unused and the large ones would stall. Lanes share 128 MiB, half of it kept for those nearest the consumer, and the one being consumed may always read two pages ahead,
-or the others could starve it. This is reasoning; a fixed depth was not built.
+or the others could starve it. This is reasoning; a fixed depth was not built. [Making the as-of scan fast](scan-speed.md) has how lanes are cut and which replica reads them.
 
 **A limit starts with one lane,** and the width doubles each time a range runs out. 15 rows from a span of 1,000 ranges read at most three pages, and
 never fetch most of the directory. An error in a later range waits its turn, because the limit may be reached before it.
