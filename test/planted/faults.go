@@ -57,6 +57,7 @@ var faults = []fault{
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
 		{"lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
 		{"consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
+		{"consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
 	}},
 	{name: "serving before applying an entry of one's own term", edits: []edit{
 		{"replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
