@@ -52,6 +52,22 @@ that has lately heard from any node is safe. With 60 clients that each read abou
 into a partition. In the ordinary mix of faults it then took 16 rounds: a get, again 0.9 s into a partition, missed an acknowledged rewind.
 So a short run says little about leases.
 
+## Rights, a hot key and large ranges
+
+With `--secure`, three users work beside the administrator and also try what they may not. A forbidden write carries the same evidence as any
+other, so one that lands is noticed even if its client heard nothing. Each kind of call has a client to itself, or a permit for one timestamp would excuse
+a look at the past. A fourth user is added and removed before each round. It is new each time, because a node on an old disk goes by the users of that disk's day.
+
+One call in 25 was an `Update`, from teams of six, which is little of a queue. With eight more clients on one key, 378 updates in 77 s rested on a write in flight.
+
+| Planted fault | Result |
+|---|---|
+| The past needs only `read`; only a transaction's first write is checked | Forbidden call served, round 1 |
+| Permits are not honoured | Allowed call denied, round 1 |
+| A claimant is shown the wrong value | Wrong condition, round 1 |
+| `Update` returns its function's error unconfirmed | Missed in two short rounds. [A scenario](bugs-found-by-review.md) catches it. |
+| A kept page is recycled; the wrong blocks are skipped; a scan loses keys where it is cut | `TestLargeScansUnderFaults`. It missed the last until its keys were numbered without gaps. |
+
 ## Where the test was wrong
 
 Both showed as "expired time served". Neither was a wrong value.

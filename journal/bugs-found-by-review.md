@@ -33,6 +33,8 @@ None of these has been reproduced.
 - A neighbour is also excused while another disk answers at its address. That needs no meta range, on purpose, so it
   cannot know whether the membership is out of date. [The promises](../docs/promises.md) list this as an assumption.
 - The longer log is 1 to 2 GiB. Writes to one node faster than its snapshots travel, which is at most 64 MiB/s, can still outrun the largest ones.
+- A member with its own removal in its log does not stand, and relays only entries that it still has. If it has dropped some that
+  the others lack, they wait for the old leader.
 - Status asks the nodes only in clusters of up to 32. A larger one can look healthy for up to 3 s.
 
 ## Rules that look optional
@@ -72,3 +74,26 @@ promotion, committed on the leader and the learner; the leader came back with an
 of the black-box test had passed on that commit. A reviewer asked to break the argument did so in six minutes, with a scripted run that
 failed on six seeds of six. The rule was first narrowed to three voters, which left that script without a leader, and then removed:
 see [changing members](changing-members.md).
+
+## Attacking the changes made for speed
+
+Each change that could touch an answer was read for the rule that it rests on. None gave a wrong answer, but three rules had
+no test of their own.
+
+| Rule | What it takes to break it | Test |
+|---|---|---|
+| A claimant is shown no write stamped above the lease's bound | Two leaders must issue the very same microsecond. That is no accident if one client, its clock 240 ms ahead, talks to both. Without the rule, 20 seeds of 20 reuse the timestamp. | `TestTimestampShownToAClaimantIsNeverReused` |
+| `Update` confirms what its function saw before it returns that function's error | The pending write must be lost. Two rounds of the black-box test did not notice the rule gone. | `TestUpdateDoesNotReturnAnErrorThatRestsOnALostWrite` |
+| A replica takes no relayed entries from a log older than its own | The commit index guards every entry but a new leader's first. So the relay must arrive late, just after that entry committed and before the receiver has heard so. Without the rule a write appears below a read that has been answered. | `TestRelayArrivesAfterANewerEntryCommitted` |
+
+**Much of the new code runs only above some size,** which the simulator and the rounds of the black-box test seldom or never reach. Such a threshold
+is never needed for safety, so each was lowered with `-overlay` until the rare path was the usual one. All of these passed.
+
+| Lowered | Run |
+|---|---|
+| Blocks are skipped after one key with a newer version | 1,500 seeds of the storage model |
+| Logs are fetched after 1 ms without a leader, an entry at a time, from leaders too | 5,000 seeds, with 244,829 relays |
+| Every value goes in a blob file, and packets over 200 bytes go in pieces | 300 seeds of the model, 800 of the simulator, and 2 minutes of the black-box test |
+| Requests over 180 bytes wait at a gate of 5,000 | 90 s of the black-box test |
+
+The black-box test also passed for three minutes while the program was swapped every 14 s between builds with promises of 800 and of 600 ms, so that restarts mixed them.
