@@ -52,7 +52,8 @@ The price is that a restart during a move waits for one more node, as it would w
 
 One more gap was found on paper. With up to four voters a restarted replica takes the first answers that it gets, because whoever counted on its forgotten vote
 is a witness too. A member that has been removed but does not know it is no witness. So a member with its own removal in its log no longer stands.
-That would have been a new stall, had the others not been able to copy its log.
+That would have been a new stall, had the others not been able to copy its log. It still was one where the entries had left that log: I had argued that
+copying never needs a snapshot before adding this rule, and did not go back to the argument. A second reading found it, a script reproduced it, and such a member now sends one.
 
 ## Reaching it in the simulator
 
@@ -65,7 +66,7 @@ wipes or rolls back one member's disk, and restarts or silences others.
 | As in `8902ca4` | 10 | 16 |
 | With the learner's rule narrowed to three voters | 0 | 28 |
 | With copying, but only two witnesses out of four voters | 1 | 0 |
-| As built, on 20,000 (`f7122d4`) | 0 | 0 |
+| As built, on 20,000 (`a851c49`) | 0 | 0 |
 
 The loss with four voters is still rare in them, so it has a script (`TestOldDiskAfterAWriteThatTheOldMembersCommitted`). Both losses are planted faults.
 

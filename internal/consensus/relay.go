@@ -56,8 +56,8 @@ func (g *Group) fetch(node uint32, after position) {
 
 // hearFetch sends entries from the last point at which the two logs may agree.
 //
-// It never needs to send a snapshot. What a replica has dropped from its log it has applied, promotion
-// and all, so either it can stand itself or some voter has those entries.
+// If the log has dropped them, a voter can stand itself, and a learner knows that voters committed them.
+// Only a member that is leaving may have the last copy and no other way to pass it on.
 func (g *Group) hearFetch(m *pb.RangeMessage) {
 	after, last := position{m.LogTerm, m.Index}, lastOf(g.log)
 	if g.Led() || !after.before(last) {
@@ -65,6 +65,9 @@ func (g *Group) hearFetch(m *pb.RangeMessage) {
 	}
 	previous, ok := g.latestUpTo(after)
 	if !ok {
+		if g.leaving() {
+			g.owner.SendSnapshot(m.From)
+		}
 		return
 	}
 	entries, err := g.log.Entries(previous.index+1, last.index+1, messageBytes)

@@ -125,3 +125,43 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 		}
 	})
 }
+
+// As above, but what the other two lack has left the leaver's log. It committed behind the promotion, on two of the old three.
+func TestMemberWithItsOwnRemovalSendsASnapshot(t *testing.T) {
+	play(t, calm(4), func(c *cluster) {
+		leaver := c.replicasOf("a")[1]
+		c.driver.Go(func() { c.decommission(leaver) })
+		replacesLeaver := func(ch *change) bool {
+			return isPromotion(ch) && ch.leader != leaver && ch.desc.Member(leaver.id) != nil
+		}
+		ch := c.interrupt(time.Minute, 20*time.Millisecond, replacesLeaver, func(_ *change, m *machine) reach {
+			if m == leaver {
+				return acksTogether
+			}
+			return func(ch *change, m *pb.RangeMessage) bool { return missesRest(ch, m) && acksTogether(ch, m) }
+		})
+		if ch == nil {
+			c.fail("scenario", "no promotion")
+		}
+		divert, removing := c.network.Divert, false
+		c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetSnapshotChunk().GetRange().GetId() == ch.desc.Id {
+				return 0, true
+			}
+			removing = removing || c.changeIn(from, message, func(next *change) bool { return next.desc.Id == ch.desc.Id && next.member != ch.member }) != nil
+			return divert(from, to, message)
+		}
+		c.require("the write behind the promotion", &c.admin.putAtOnce(ch.firstKey()).Call, check.OK)
+		elsewhere := "a"
+		if ch.firstKey() == elsewhere {
+			elsewhere = "k"
+		}
+		c.during(c.meanwhile(10*time.Millisecond, func(a *actor) { a.putLarge(elsewhere) }), 4*time.Second) // to shorten the log
+		if !removing {
+			c.fail("scenario", "no removal")
+		}
+		c.crash(ch.leader)
+		c.network.Divert = nil
+		c.write(ch.firstKey())
+	})
+}

@@ -29,6 +29,9 @@ var faults = []fault{
 	{name: "an old disk asks half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
 		{"consensus/recall.go", "if heard > voters/2 {", "if heard > (voters-1)/2 {"},
 	}},
+	{name: "a leaving member keeps what has left its log", scenario: "TestMemberWithItsOwnRemovalSendsASnapshot", edits: []edit{
+		{"consensus/relay.go", "if g.leaving() {", "if false {"},
+	}},
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
 		{"consensus/election.go", " && !g.leaving()", ""},
 	}},
