@@ -14,6 +14,8 @@ and its runs last seconds.
 | **A node frozen.** Finding what pins cover was cubic: 28 s on the loop for 1,000 pins in a range, to word one refusal. | The same. | Bisection: 1.7 ms. | `BenchmarkThousandPinsInOneRange` |
 | **A member never catches up** if the log turns over while its snapshot is on the way. | Writes stop before progress is demanded. | The log may grow eight times as long around snapshots. | `TestSnapshotSlowerThanTheLog` |
 | **A node never catches up** if it is owed many large snapshots. Sixteen of 512 MiB shared 64 MiB/s, so 8 MiB/s of writes would outrun them all, each time. Reproduced only at the simulator's scale. | Snapshots were few and tiny. | Those under way total no more than the log that is kept, and the rest wait. A longer log was the alternative, at up to 16 GiB of disk. | `TestManySnapshotsSlowerThanTheLog` |
+| **One broken connection cost a whole snapshot.** | The same. | A piece that gets no answer is sent again, and a repeat is ignored. | `TestSnapshotOverConnectionsThatKeepBreaking` |
+| **A snapshot that had waited its turn was sent again and again.** | The same. | Raft is told the index that arrived; see below. | `TestManySnapshotsSlowerThanTheLog` |
 | **A transaction never commits** while one of its ranges is 500 ms slower than another, which aborts every attempt. | Faults end before progress is demanded. | After a slow attempt, the coordinator asks for more time. | `TestTransactionWithOneSlowRange` |
 | **Status said "Healthy"** just after two of three nodes were killed, and later called the meta range only under-replicated. | Its test had been given a 2 s pause. | Status asks the nodes, and counts the meta range's voters. | `TestStatusWithoutTheMetaRange` |
 | **Status said "Healthy"** while a repair had added a voter but not yet removed the lost one. Stopping a node then leaves two of four. | The simulator stops no node on the strength of a status. | A range with any voter down is under-replicated. | `TestRangeThatStillCountsALostVoterIsNotHealthy`, `TestCleanStatusMeansThatARepairIsOver` |
@@ -21,6 +23,11 @@ and its runs last seconds.
 **The last "Healthy" was first seen as one failure of an empty-disk test.** In 32 runs of those two tests before the fix, 2 failed, with the
 lost node still a member of the stalled range. After it none of 32 did. A test in virtual time, which asks for status every
 millisecond, fails before the fix and passed 100 seeds after it.
+
+**One symptom, three causes.** With snapshots queued by size, their test passed 20 seeds and then failed 1 in 100. The simulated network breaks half of all slow calls, and
+each break cost a whole snapshot. Sending pieces again made it worse, at least 10 in 100, and I blamed the test: the repeats crowd the narrow link. But a variant whose link
+never breaks failed too, and its trace showed snapshots arriving in good time and being sent again. After a snapshot, Raft goes on from the index at which it had asked for one,
+and that had left the log while the snapshot waited in the queue. The leader now tells Raft which index arrived. The first test, unchanged, and the variant both pass.
 
 **A first fix that failed.** For the slow transaction I only stretched the deadline, from which ranges took their patience.
 One seed in 60 still starved: a prepare that arrived after its attempt had ended left a lock that now stood for 4 s, and

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/pb"
@@ -191,13 +192,19 @@ func (g *Group) Transfer(node uint32) {
 	g.owner.Wake()
 }
 
-// SnapshotSent tells Raft how a snapshot asked for by SendSnapshot ended.
-func (g *Group) SnapshotSent(to uint64, ok bool) {
+// SnapshotSent tells Raft how a snapshot asked for by SendSnapshot ended. If ok, the member has applied index.
+func (g *Group) SnapshotSent(to, index uint64, ok bool) {
 	if !g.Leading() {
 		return
 	}
 	if ok {
 		g.raw.ReportSnapshot(to, raft.SnapshotFinish)
+		// Raft would go on from the index at which it asked, which may have left the log while the
+		// snapshot waited its turn. The entry is committed already, so this commits nothing.
+		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &to, Term: new(g.term), Index: &index})
+		if f := g.other(to); f != nil {
+			f.match = max(f.match, index)
+		}
 		g.Announce()
 	} else {
 		g.raw.ReportSnapshot(to, raft.SnapshotFailure)

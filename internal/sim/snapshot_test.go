@@ -47,8 +47,13 @@ func TestSnapshotWhoseLastTableFindsNoRoom(t *testing.T) {
 	})
 }
 
-// One node owes another eight snapshots over a narrow link. Any two arrive before its log has turned over, but not all together.
-func TestManySnapshotsSlowerThanTheLog(t *testing.T) {
+func TestManySnapshotsOverASlowLinkThatBreaks(t *testing.T) { manySnapshots(t, 20<<10, false) }
+
+// Each arrives before the sender's log has turned over, but not all together.
+func TestManySnapshotsSlowerThanTheLog(t *testing.T) { manySnapshots(t, 48<<10, true) }
+
+// manySnapshots has one node owe another eight snapshots, over a link of 64 KiB a second, while writes go on.
+func manySnapshots(t *testing.T, bytes int, sturdy bool) {
 	var large, busy []string
 	for i := 0; i < len(keySpace); i += 2 {
 		large, busy = append(large, keySpace[i]), append(busy, keySpace[i+1])
@@ -72,11 +77,12 @@ func TestManySnapshotsSlowerThanTheLog(t *testing.T) {
 		defer c.meanwhile(15*time.Millisecond, func(a *actor) { turn++; a.putLarge(busy[turn%len(busy)]) })()
 		mend := c.isolate(receiver)
 		for _, key := range large {
-			c.require("a write", &c.admin.putBytes(key, 20<<10).Call, check.OK)
+			c.require("a write", &c.admin.putBytes(key, bytes).Call, check.OK)
 		}
 		c.during(mend, 4*time.Second)
 
 		var free time.Duration
+		c.network.Sturdy = sturdy
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
 			if size := len(req.GetSnapshotChunk().GetData()); size > 0 {
@@ -86,5 +92,32 @@ func TestManySnapshotsSlowerThanTheLog(t *testing.T) {
 			return 0, false
 		}
 		c.within(30*time.Second, "the receiver to catch up", func() error { return c.caughtUp(receiver, busy...) })
+	})
+}
+
+// Every third piece is lost, or arrives after its sender has given up on it. The snapshot has more than three.
+func TestSnapshotOverConnectionsThatKeepBreaking(t *testing.T) {
+	s := calm(3)
+	s.settings.Retention = 20 * time.Second
+	play(t, s, func(c *cluster) {
+		follower, pieces := c.replicasOf("a")[1], 0
+		mend := c.isolate(follower)
+		for range 40 {
+			c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putLarge("a").Call })
+		}
+		c.during(mend, 2*time.Second)
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetSnapshotChunk().GetSequence() == 0 {
+				return 0, false
+			}
+			if pieces++; pieces%3 == 0 {
+				return 300 * time.Millisecond, pieces%2 == 0
+			}
+			return 0, false
+		}
+		c.within(12*time.Second, "the follower to catch up", func() error { return c.caughtUp(follower, "a") })
+		if pieces < 20 {
+			c.fail("scenario", "only %d pieces were sent", pieces)
+		}
 	})
 }

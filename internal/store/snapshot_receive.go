@@ -54,12 +54,18 @@ func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	}))
 }
 
-// admitChunk accepts an offer, or returns the snapshot that a piece continues.
+// admitChunk accepts an offer, or a piece that it has had before, or returns the snapshot that a new piece continues.
 func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	n := &s.snapshots
 	if chunk.Sequence > 0 {
 		for _, in := range n.incoming {
-			if in.offer.Stream == chunk.Stream && in.next == chunk.Sequence && !in.busy {
+			switch {
+			case in.offer.Stream != chunk.Stream:
+			case in.busy:
+				return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d is still at work on an earlier copy of the piece", s.cfg.Node)
+			case chunk.Sequence < in.next:
+				return nil, nil
+			case chunk.Sequence == in.next:
 				in.busy = true
 				in.next++
 				return in, nil

@@ -19,6 +19,8 @@ const (
 	snapshotRate = 64 << 20
 	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
 	chunkLimit = 20 * time.Second
+	// chunkTries is how often a piece is sent, so that a broken connection does not cost all those before it.
+	chunkTries = 8
 	// snapshotRetry is the pause after a failure, such as an offer made before a split had applied.
 	snapshotRetry = 100 * time.Millisecond
 )
@@ -53,7 +55,7 @@ func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
 // the moment that its snapshot starts, and they share one rate. So together they may be no larger than the
 // log that is kept for them, or writes at a fraction of that rate would outrun them all, again and again.
 //
-// Small ones may overtake. They can take only a quarter of the room, and none counts for more than half, so each gets its turn.
+// Small ones may overtake. They can take only a quarter of the room, and none counts for more than the rest, so each gets its turn.
 func (s *Store) startSnapshots() {
 	n, budget := &s.snapshots, snapshotLogFactor*s.sizes.logKeep
 	room, queued := budget, false
@@ -61,7 +63,7 @@ func (s *Store) startSnapshots() {
 		room -= bytes
 	}
 	n.waiting = slices.DeleteFunc(n.waiting, func(t transfer) bool {
-		bytes := min(int64(t.replica.Bytes()), budget/2)
+		bytes := min(int64(t.replica.Bytes()), budget-budget/4)
 		queued = queued || bytes > room
 		if small := bytes <= budget/(4*maxSending); queued && !small || len(n.sending) >= maxSending || s.ctx.Err() != nil {
 			return false
@@ -73,7 +75,7 @@ func (s *Store) startSnapshots() {
 }
 
 func (s *Store) runTransfer(t transfer) {
-	err := s.sendSnapshot(t)
+	index, err := s.sendSnapshot(t)
 	if pb.Is(err, pb.Code_STALE) {
 		err = nil // the member has all that the snapshot would bring
 	} else if err != nil {
@@ -82,15 +84,15 @@ func (s *Store) runTransfer(t transfer) {
 	}
 	s.soon(func() {
 		delete(s.snapshots.sending, t)
-		t.replica.Group().SnapshotSent(t.to, err == nil)
+		t.replica.Group().SnapshotSent(t.to, index, err == nil)
 		s.startSnapshots()
 	})
 }
 
-func (s *Store) sendSnapshot(t transfer) error {
+// sendSnapshot copies the replica as it is now, and returns the index that it has applied.
+func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 	var out *mvcc.Outgoing
 	var offer *pb.SnapshotChunk
-	var err error
 	stopped := s.onLoop(func() {
 		r := t.replica
 		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
@@ -102,16 +104,24 @@ func (s *Store) sendSnapshot(t transfer) error {
 		}
 	})
 	if stopped != nil {
-		return stopped
+		return 0, stopped
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer out.Close()
+	return offer.Index, s.sendChunks(t, offer, out)
+}
 
+func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoing) error {
 	// The offer carries no data, so that a refusal costs nothing.
 	for chunk := offer; ; {
-		if err := s.sendChunk(t, chunk); err != nil || chunk.Last {
+		err := s.sendChunk(t, chunk)
+		// The last piece may have been installed, and its answer lost. The offer is stale if so.
+		if chunk.Last && pb.Is(err, pb.Code_NOT_FOUND) && pb.Is(s.sendChunk(t, offer), pb.Code_STALE) {
+			return nil
+		}
+		if err != nil || chunk.Last {
 			return err
 		}
 		chunk = &pb.SnapshotChunk{Stream: offer.Stream, Sequence: chunk.Sequence + 1}
@@ -148,6 +158,11 @@ func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.Snapsho
 	if chunk.Last {
 		req.TimeoutMs = uint32(chunkLimit.Milliseconds())
 	}
-	_, err := s.cfg.Router.Node(ctx, node, req)
-	return err
+	for try := 1; ; try++ {
+		_, err := s.cfg.Router.Node(ctx, node, req)
+		unanswered := pb.Is(err, pb.Code_INTERRUPTED) || pb.Is(err, pb.Code_UNREACHABLE)
+		if !unanswered || chunk.Sequence == 0 || try == chunkTries || !sched.Sleep(ctx, s.rt, snapshotRetry) {
+			return err
+		}
+	}
 }

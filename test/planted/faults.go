@@ -36,6 +36,17 @@ var faults = []fault{
 		{"consensus/election.go", " && !g.leaving()", ""},
 	}},
 
+	// Snapshots.
+	{name: "sending more snapshots than the log outlasts", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
+		{"store/snapshot_send.go", "queued = queued || bytes > room", ""},
+	}},
+	{name: "going on from before a snapshot that had to wait", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
+		{"store/snapshot_send.go", "SnapshotSent(t.to, index,", "SnapshotSent(t.to, 0*index,"},
+	}},
+	{name: "giving a snapshot up at the first unanswered piece", scenario: "TestSnapshotOverConnectionsThatKeepBreaking", edits: []edit{
+		{"store/snapshot_send.go", "try == chunkTries", "try == 1"},
+	}},
+
 	// Leases.
 	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
 		{"consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},

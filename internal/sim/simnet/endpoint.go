@@ -80,7 +80,7 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 		c.deadline = n.world.Now() + time.Duration(req.TimeoutMs)*time.Millisecond
 	}
 	data, delay, lost := n.launch(e.address, address, req)
-	c.broken = lost || delay > patience/8 && n.world.OneIn(2) // then it arrives after the caller has given up
+	c.broken = lost || !n.Sturdy && delay > patience/8 && n.world.OneIn(2) // then it arrives after the caller has given up
 	c.watchAfter(n.world.Between(patience/20, patience))
 	if lost {
 		return

@@ -37,6 +37,8 @@ type Network struct {
 	Watch func(from, to string, message any)
 	// Divert, if set, is asked about each message, and may delay it further or lose it.
 	Divert func(from, to string, message any) (delay time.Duration, lose bool)
+	// Sturdy keeps slow calls from breaking, as half of them otherwise do.
+	Sturdy bool
 
 	world     *world.World
 	wire      *world.Process // carries messages, so they outlive their senders
