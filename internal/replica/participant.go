@@ -79,9 +79,9 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	if r.lock(res.Id) == nil && !r.locking(res.Id) {
 		// A prepare that is still queued would only leave a lock to chase.
-		for _, w := range r.waiters {
+		for i, w := range r.waiters {
 			if l := w.GetPrepare().GetLock(); l != nil && idOf(l.Id) == idOf(res.Id) {
-				w.Deadline = 0
+				w.Deadline, r.waiters[i].restUntil = 0, 0
 			}
 		}
 		return q.reply(&pb.Response{})

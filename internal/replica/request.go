@@ -43,6 +43,15 @@ type waiter struct {
 	*Request
 	sketch
 	claims bool
+	// restUntil is the deadline of a request that is behind another, and otherwise 0.
+	restUntil time.Duration
+}
+
+func (q *Request) restUntil() time.Duration {
+	if q.behind == nil {
+		return 0
+	}
+	return q.Deadline
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -149,7 +158,7 @@ func (r *Replica) Submit(q *Request) {
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
-	r.waiters = slices.Insert(r.waiters, at, waiter{q, q.sketched(), q.GetGet().GetClaim() != nil})
+	r.waiters = slices.Insert(r.waiters, at, waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, q.restUntil()})
 	r.env.Host.Wake(r)
 }
 
@@ -179,14 +188,26 @@ func (r *Replica) retryWaiters() {
 	waiting := r.waiters
 	// As each is tried, r.waiters holds just those ahead of it.
 	r.waiters = waiting[:0]
+	// freed has the keys of those that no longer hold anyone up.
+	var freed uint64
+	now := r.now()
 	for _, w := range waiting {
-		switch q := w.Request; {
-		case (q.behind == nil || !q.behind.queued) && (r.now() < q.Deadline || !q.behindClaim) && r.serve(q):
-		case r.now() >= q.Deadline:
+		if now < w.restUntil && w.mask&freed == 0 {
+			r.waiters = append(r.waiters, w)
+			continue
+		}
+		q := w.Request
+		switch {
+		case (q.behind == nil || !q.behind.queued) && (now < q.Deadline || !q.behindClaim) && r.serve(q):
+		case now >= q.Deadline:
 			q.queued, q.behind = false, nil
 			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
 		default:
+			w.restUntil = q.restUntil()
 			r.waiters = append(r.waiters, w)
+		}
+		if !q.queued {
+			freed |= w.mask
 		}
 	}
 	clear(waiting[len(r.waiters):])
