@@ -17,7 +17,7 @@ import (
 // share a node come to equal limits.
 
 const (
-	minInFlight, maxInFlight = 4, 4096
+	minInFlight, maxInFlight = 4, 8192
 	// In a round trip the limit falls to this share, or rises by this many times its square root.
 	fallTo, riseBy = 0.8, 2
 	// A request stops counting after one or two of these. By then it is waiting for a lock or a leader,

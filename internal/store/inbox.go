@@ -14,8 +14,9 @@ const (
 	// maxQueuedRequests also bounds a turn, so that heartbeats keep their pace under overload.
 	maxQueuedRequests = 8192
 	maxQueuedPackets  = 4096
-	// busyAt is a few milliseconds of work. Each step of a commit waits behind as much, with its locks held.
-	busyAt = 512
+	// busyAt is about ten milliseconds of work. With less the node idles whenever its disk is slow; with
+	// more, each step of a commit waits longer with its locks held.
+	busyAt = 1536
 )
 
 // mail is what has arrived for the loop.
