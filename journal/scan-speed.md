@@ -65,8 +65,10 @@ On a quiet machine:
 | `bench scan`, million rows/s: three runs, then one each of etcd 3.7.5 and 3.4.23 | 2.85-3.06; 1.14; 0.82 |
 | The incident's read, with the traffic fixed at 30,000, 40,000 and 50,000 operations a second, one run each | 2.3 s, 1.9 s, 2.1 s |
 
+Those two runs of etcd were slower than the 1.5-1.6 million of earlier ones, against which 2.9 million would be just under twice. Later scans of Ebb, twelve to a cluster, had a median of 3.9 million.
+
 On the busy machine, where the generator's two cores were full, the read took 6.0 s at 35,000 a second. The scan was a tenth of the nodes' time there, and compacting the bad deploy's writes a fifth.
 
-With idle nodes the limit is now the one goroutine that consumes the rows. It is busy for 80-90% of a scan. Without the checking of rows a scan reaches about 4.8 million a second against 3.9 with it, on the same cluster;
-we left the checking alone. Two more things changed nothing that we could measure, over twelve scans each: reading through each 16 KiB of a page before unpacking it, and a read buffer of 256 KiB instead of 32.
+With idle nodes the limit is now the one goroutine that consumes the rows. It is busy for about 85% of a scan. Without the checking of rows a scan reaches about 4.8 million a second against 3.9 with it, on the same cluster;
+we left the checking alone. Two more things changed nothing that we could measure, over at least twelve scans each: reading through each 16 KiB of a page before unpacking it, and a read buffer of 256 KiB instead of 32.
 Compactions that reads set off were not a cause either: of 295 in one incident, there were none.
