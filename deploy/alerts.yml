@@ -70,10 +70,10 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left"}
 
       - alert: EbbOverloaded
-        expr: rate(ebb_refused_total[5m]) > 1
+        expr: rate(ebb_refused_total[5m]) + rate(ebb_busy_total[5m]) > 1
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second"}
+        annotations: {summary: "{{ $labels.instance }} refuses or holds back requests {{ $value | humanize }} times a second"}
 
       - alert: EbbCertificateExpiring
         expr: ebb_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -1492,6 +1492,7 @@ type StoreState struct {
 	CollectedBytes uint64     `protobuf:"varint,25,opt,name=collected_bytes,json=collectedBytes,proto3" json:"collected_bytes,omitempty"`
 	DiskBytes      uint64     `protobuf:"varint,26,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	Handovers      uint64     `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
+	Busy           uint64     `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1711,6 +1712,13 @@ func (x *StoreState) GetDiskBytes() uint64 {
 func (x *StoreState) GetHandovers() uint64 {
 	if x != nil {
 		return x.Handovers
+	}
+	return 0
+}
+
+func (x *StoreState) GetBusy() uint64 {
+	if x != nil {
+		return x.Busy
 	}
 	return 0
 }
@@ -2146,7 +2154,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"CLOSED_LAG\x10\x05\x12\x10\n" +
 	"\fCLOCK_OFFSET\x10\x06\x12\x13\n" +
-	"\x0fCOLLECTION_HELD\x10\a\"\xcf\x06\n" +
+	"\x0fCOLLECTION_HELD\x10\a\"\xe3\x06\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2182,7 +2190,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\x12\x1c\n" +
-	"\thandovers\x18\x1e \x01(\x04R\thandovers\"\x80\x02\n" +
+	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
+	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\x80\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +

@@ -508,6 +508,7 @@ func (m *StoreState) CloneVT() *StoreState {
 	r.CollectedBytes = m.CollectedBytes
 	r.DiskBytes = m.DiskBytes
 	r.Handovers = m.Handovers
+	r.Busy = m.Busy
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
 		for k, v := range rhs {
@@ -1822,6 +1823,13 @@ func (m *StoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Busy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busy))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Handovers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Handovers))
 		i--
@@ -2809,6 +2817,9 @@ func (m *StoreState) SizeVT() (n int) {
 	}
 	if m.Handovers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Handovers))
+	}
+	if m.Busy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Busy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6189,6 +6200,25 @@ func (m *StoreState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Handovers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			m.Busy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Busy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10205,6 +10235,25 @@ func (m *StoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Handovers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			m.Busy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Busy |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

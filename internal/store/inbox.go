@@ -37,6 +37,8 @@ type inbox struct {
 	arrived sched.Signal
 	refused atomic.Uint64
 	busy    atomic.Bool
+	// busyTurns belongs to the loop.
+	busyTurns uint64
 
 	mu sync.Mutex
 	mail
@@ -59,7 +61,10 @@ func (s *Store) noteBacklog(m *mail) {
 	if s.cfg.Simulated {
 		limit = 8
 	}
-	s.inbox.busy.Store(len(m.requests)+s.gets.waiting() >= limit)
+	busy := len(m.requests)+s.gets.waiting() >= limit
+	if s.inbox.busy.Store(busy); busy {
+		s.inbox.busyTurns++
+	}
 }
 
 // Busy reports whether callers should be told to keep fewer requests in flight.

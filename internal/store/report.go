@@ -35,7 +35,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed
-		state.Refused = env.Refused + s.inbox.refused.Load()
+		state.Refused, state.Busy = env.Refused+s.inbox.refused.Load(), s.inbox.busyTurns
 	})
 }
 
