@@ -130,7 +130,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			}
 			return nil, c.expire(describe(route.Range))
 		}
-		if c.followScout(s, seg, route.Leader, timeout) {
+		if seg.failures.Load() != 0 && c.followScout(s, seg, timeout) {
 			continue
 		}
 		node := s.next(route, c.r.cfg.Self)
@@ -224,7 +224,12 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 		c.resign(s)
 	}
 	wake := c.r.rt.NewSignal()
-	if c.park(s, seg, wake); s.scouting == seg {
+	s.parked = true
+	if seg.park(wake, c.r.rt.Mono()) {
+		s.scouting = seg
+		c.r.scouts.Add(1)
+	}
+	if s.scouting == seg {
 		c.suspect(s, seg, int(seg.failures.Add(1)))
 	} else {
 		pause = sched.Jitter(c.r.rt, maxPause)
@@ -234,41 +239,22 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 	}
 }
 
-// followScout leaves the search for a leader to the range's scout, and reports whether it waited.
-// Without it, a dead leader's traffic would fall on each survivor in turn, to be refused.
+// followScout waits in place of a round that would only repeat one that has just failed, and reports
+// whether it did. Without it, a dead leader's traffic would fall on each survivor in turn, to be refused.
 // A call that is short of time goes on, so that it can say why it failed.
-func (c *call) followScout(s *search, seg *segment, leader uint32, left time.Duration) bool {
-	// A call is let down when its first try has failed and it has heard of nobody better.
-	letDown := !s.parked && len(s.tried) == 1 && (leader == 0 || leader == s.tried[0])
-	futile := len(s.tried) == 0 && seg.failures.Load() != 0
-	if !letDown && !futile || s.scouting != nil || s.replica > 0 || c.readAt() != 0 || left < 2*maxPause {
+func (c *call) followScout(s *search, seg *segment, left time.Duration) bool {
+	if len(s.tried) > 0 || s.scouting != nil || s.replica > 0 || c.readAt() != 0 || left < 2*maxPause {
 		return false
 	}
-	wake, now, pause := c.r.rt.NewSignal(), c.r.rt.Mono(), 2*scoutPause
-	switch {
-	case letDown:
-		if c.park(s, seg, wake); s.scouting == seg {
-			seg.leave(wake)
-			return false
-		}
-	case seg.join(wake, now-2*scoutPause):
-		s.parked, pause = true, sched.Jitter(c.r.rt, maxPause)
-	default:
+	wake := c.r.rt.NewSignal()
+	if !seg.join(wake, c.r.rt.Mono()-2*scoutPause) {
 		return false
 	}
-	if c.bound(); !wake.Wait(c.ctx, pause) {
+	c.bound()
+	if s.parked = true; !wake.Wait(c.ctx, sched.Jitter(c.r.rt, maxPause)) {
 		seg.leave(wake)
 	}
-	s.newRound()
 	return true
-}
-
-// park puts the call among a segment's waiters, and makes it the scout if there is none.
-func (c *call) park(s *search, seg *segment, wake sched.Signal) {
-	if s.parked = true; seg.park(wake, c.r.rt.Mono()) {
-		s.scouting = seg
-		c.r.scouts.Add(1)
-	}
 }
 
 // suspect has a route that has failed for some rounds looked up again, in the background: the

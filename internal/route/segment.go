@@ -70,7 +70,7 @@ func (s *segment) ledBy(node uint32, old *pb.Route) {
 	s.route.CompareAndSwap(old, &pb.Route{Range: old.Range, Leader: node, Term: old.Term})
 }
 
-// park adds a waiter that has just failed to find a leader. It reports whether the caller has become the scout,
+// park adds a waiter whose round has just failed. It reports whether the caller has become the scout,
 // until it resigns.
 func (s *segment) park(wake sched.Signal, now time.Duration) (scout bool) {
 	s.mu.Lock()
