@@ -47,6 +47,26 @@ was 370 to 640 ms in 17 runs, and 0.7, 0.9 and 2.0 s in the other three. No leng
 600 ms is the longest that meets the target with room to spare. Below 400 ms a pause gains nothing, since clients take that long to give up on a silent node.
 `45e919b` is the last commit with 800 ms. The price is that, by arithmetic, a lease no longer holds over round trips of more than about 400 ms.
 
+## On a quiet machine
+
+With 26 cores for the generator the plain mix peaks far higher, and the backlog with it. This is `4830939` and the same with 800 ms, in turn, by
+`go run -C bench . -systems ebb -step 2s -from 90000 kill pause cut`. A cell is the median of each of three runs, then the worst of their nine faults, in seconds.
+The load was 57,000 to 139,000 a second, and no request failed.
+
+| Fault | 600 ms | 800 ms |
+|---|---|---|
+| Kill | 0.77, 0.82, 0.77; 1.42 | 0.93, 1.14, 1.11; 1.35 |
+| Pause | 0.63, 0.76, 0.76; 0.84 | 0.91, 1.08, 0.98; 1.33 |
+| Cut off from everyone | 0.74, 0.65, 0.71; 0.80 | not run |
+| Cut off from the other nodes | 1.14, 0.89, 0.79; **2.33** | not run |
+
+That 2.33 s misses the target of 2, and we have no trace of it. Of 36 traced cuts of that kind on overloaded one-core nodes, one took 4.2 s and the rest 1.1 s at most.
+In that one the survivors' heartbeats came late though neither node had stalled, and they lost their leases to each other. The proxies run in the generator's process,
+which had tens of thousands of calls to wake, so the benchmark may have caused it. That is a guess.
+
+This cut is the slowest because the old leader gives back all that it holds at the very moment of the election. `64d0b0b` had one of those calls look for the successor while the others waited.
+Refusals fell by a sixth, but the medians of two runs were 0.85 and 0.78 s against 0.86 and 0.79, so it was removed.
+
 ## A lapse need not cost an election
 
 A leader that is silent for a whole promise cannot be told from a dead one. The other needless elections can be avoided.
