@@ -11,10 +11,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/auth"
+	"github.com/ebbkv/ebb/internal/blocking"
 	"github.com/ebbkv/ebb/internal/node"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
@@ -76,7 +76,7 @@ func Start(config Config) (_ *Server, err error) {
 	limitHeap(config.Memory)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	s.node, err = node.Start(node.Config{
-		Runtime: sched.Real, FS: vfs.Default, Dir: config.Dir, Logger: config.Logger,
+		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
 		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Usage: usage, Fatal: config.Fatal,
 	})

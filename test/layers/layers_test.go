@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"route", "consensus", "query", "closed", "cache"},
 	{"lease", "raftlog", "mvcc"},
 	{"keys", "rows", "hlc", "turn"},
-	{"pb", "sched", "text", "when", "inorder", "ballast"},
+	{"pb", "sched", "text", "when", "inorder", "ballast", "blocking"},
 }
 
 // unscheduled are the packages under node that may start goroutines: sched implements the runtime,
