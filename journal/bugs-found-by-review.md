@@ -9,6 +9,7 @@ and its runs last seconds.
 | **Wrong as-of answer.** A follower stopped for a snapshot dropped closed-set news. It restarted still in the leader's idle set, and closed time past a write that it lacked. | An install took no simulated time. | A stopped replica hears the news. Simulated installs take about 250 ms. | `TestWriteWhileASnapshotIsInstalled` |
 | **Lost write.** An old disk's fellow replicas had both left the cluster. Both were excused, so its recall ended with no witness, and it voted for a member that lacked a write. | An old disk was seconds old. | A membership without a possible majority is out of date. The replica asks whoever speaks to it for a newer one. | `TestOldDiskWhoseWitnessesHaveLeft` |
 | **Two leaders.** An old disk met a replica that had been replaced while it was down. The third had left and was excused, so the two elected each other. | The same. | The policy names the nodes that have left every range. A membership with one of them is out of date. | `TestOldDiskMeetsAReplacedReplica` |
+| **Two leaders, by hearsay.** A node whose report had failed heard from a peer that the third was lost, but not that it had been replaced. It excused it, and the case above was back. | The script above met it on 1 seed in 38. | Word of a loss carries both. A recall that ended on a membership since shown to be out of date starts again, unless there has been a leader. | `TestOldDiskHearsOfALossFromAPeer`, `TestRecallIsTakenUpAgainIfItsMembershipWasOutOfDate` |
 | **A range stuck.** A lock lists each key three times, and the keys of a deleted span come on top. A legal transaction made an entry above the 60 MiB of a packet. | Sizes. | A command above 52 MiB is refused. | `TestTransactionTooLargeToReplicate` |
 | **Every leader frozen in turn.** Each span condition had a budget, but a transaction may have 10,000. Over 5,000 keys, the range was still unavailable after 60 s. | Reading takes no simulated time. | One budget for the request, which counts deleted keys and large values too. | `TestConditionsThatReadTheSameKeysOverAndOver` |
 | **A node frozen.** Finding what pins cover was cubic: 28 s on the loop for 1,000 pins in a range, to word one refusal. | The same. | Bisection: 1.7 ms. | `BenchmarkThousandPinsInOneRange` |

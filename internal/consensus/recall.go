@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/raftlog"
@@ -35,6 +37,8 @@ type recall struct {
 	witnesses []witness
 	// callers are the nodes that have spoken of the range. They may know a newer membership.
 	callers []uint32
+	// trusted is the membership on which the recall ended, until there has been a leader.
+	trusted *pb.Range
 	// The replica may have voted in any term up to term, and held any entry up to index.
 	term, index uint64
 }
@@ -107,7 +111,7 @@ func (g *Group) Awaits() (nodes []uint32) {
 	for _, desc := range memberships {
 		nodes = append(nodes, g.unheard(desc)...)
 	}
-	if latest := slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) }); g.outdated(latest) {
+	if latest := latestOf(memberships); g.outdated(latest) {
 		nodes = append(nodes, g.recall.callers...)
 		for _, m := range latest.Members {
 			if m.Node != g.env.Node {
@@ -117,6 +121,10 @@ func (g *Group) Awaits() (nodes []uint32) {
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
+}
+
+func latestOf(memberships []*pb.Range) *pb.Range {
+	return slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) })
 }
 
 // outdated reports whether a membership cannot be the one in force, if the range lives at all.
@@ -214,7 +222,24 @@ func countVoters(desc *pb.Range) (voters int) {
 	return voters
 }
 
+// reconsider takes the recall up again if its membership has turned out to be out of date. The node may
+// have known that a member was lost, and excused it, before it heard that the member has been replaced.
+func (g *Group) reconsider() {
+	r := &g.recall
+	switch {
+	case r.trusted == nil:
+	case g.Led():
+		r.trusted = nil
+	case g.outdated(r.trusted):
+		r.done, r.trusted, r.next = false, nil, 0
+		if g.state == raft.StateCandidate {
+			g.raiseTerm(g.term + 1)
+		}
+	}
+}
+
 func (g *Group) tickRecall() (awake bool) {
+	g.reconsider()
 	r := &g.recall
 	if r.done && !lastOf(g.log).before(g.floor()) {
 		r.witnesses = nil
@@ -268,7 +293,7 @@ func (g *Group) finishRecall() {
 	if r.done {
 		return
 	}
-	r.done, r.callers = true, nil
+	r.done, r.callers, r.trusted = true, nil, latestOf(g.memberships())
 	r.term, r.index = g.term, lastOf(g.log).index
 	for _, w := range r.witnesses {
 		r.term, r.index = max(r.term, w.term), max(r.index, w.last.index)

@@ -101,7 +101,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		if n.Gone() {
 			s.Policy.Lost = append(s.Policy.Lost, n.Id)
 		}
-		if n.State == pb.Node_REMOVED || n.Replaced {
+		if n.Vacated() {
 			s.Policy.Vacated = append(s.Policy.Vacated, n.Id)
 		}
 	}

@@ -40,8 +40,10 @@ func told(k *pb.Known, news []*pb.Node) *pb.Known {
 // combine returns base, but for a later address or a departure that only other knows of.
 func combine(base, other *pb.Node) *pb.Node {
 	moved, left := other.Revision > base.Revision, other.Gone() && !base.Gone()
-	if moved || left {
+	replaced := other.Replaced && !base.Replaced
+	if moved || left || replaced {
 		base = base.CloneVT()
+		base.Replaced = base.Replaced || replaced
 	}
 	if moved {
 		base.Address, base.Zone, base.Revision = other.Address, other.Zone, other.Revision
@@ -104,14 +106,18 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 	}
 }
 
-// policy returns the policy for the store: the meta range's, with the lost nodes that it has yet to hear of.
+// policy returns the policy for the store: the meta range's, with the departures that this node has heard of in other ways.
 func (m *member) policy() *pb.Policy {
 	k := m.known.Load()
 	p := k.Policy
-	if len(k.Unrecorded)+len(m.excused) == 0 {
-		return p
-	}
 	lost := slices.Concat(p.Lost, k.Unrecorded, m.excused)
 	slices.Sort(lost)
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: slices.Compact(lost), Vacated: p.Vacated}
+	// To be excused without being known to have left would let an old disk trust an old membership.
+	vacated := slices.Clone(p.Vacated)
+	for _, n := range k.Nodes {
+		if n.Vacated() && !slices.Contains(p.Vacated, n.Id) {
+			vacated = append(vacated, n.Id)
+		}
+	}
+	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: slices.Compact(lost), Vacated: vacated}
 }
