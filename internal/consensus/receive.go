@@ -150,6 +150,10 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		f.epoch = m.Support
 		g.owner.Republish()
 	}
+	if m.Reject && m.Index <= f.match {
+		// It is late, or from an old disk, which the next heartbeat will show. Raft would answer with the same append, without end.
+		return
+	}
 	if heartbeat || m.Reject {
 		g.probing = true
 	} else {

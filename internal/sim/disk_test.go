@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/consensus"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sim/check"
 )
@@ -80,6 +83,32 @@ func TestPowerLossEverywhereKeepsAcknowledgedWrites(t *testing.T) {
 			c.write("c")
 			c.onAll(c.machines, c.powerOff)()
 			c.succeed(10*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "b", "c", "g").Call })
+		}
+	})
+}
+
+// Until a heartbeat shows what has happened, the follower rejects every append, and the leader has no earlier one to try.
+func TestOldDiskIsNotSentTheSameAppendWithoutEnd(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		follower, rejected := c.replicasOf("a")[1], 0
+		restore := c.rollBackLater(follower)
+		c.write("a")
+		c.write("a")
+		c.driver.Sleep(time.Second)
+		c.onRangeMessage(c.routeOf("a").Range.Id, func(m *pb.RangeMessage) bool {
+			if m.Reject && raftpb.MessageType(m.Type) == raftpb.MsgAppResp {
+				rejected++
+			}
+			return raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat && consensus.NodeOf(m.To) == follower.id
+		})
+		restore()
+		const writes = 20
+		for range writes {
+			c.driver.Sleep(130 * time.Millisecond)
+			c.write("a")
+		}
+		if rejected == 0 || rejected > writes {
+			c.fail("scenario", "%d appends were rejected", rejected)
 		}
 	})
 }

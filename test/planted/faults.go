@@ -35,6 +35,13 @@ var faults = []fault{
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
 		{"consensus/election.go", " && !g.leaving()", ""},
 	}},
+	{name: "excusing a replaced member on hearsay", scenario: "TestOldDiskHearsOfALossFromAPeer/for_long", edits: []edit{
+		{"node/known.go", "if n.Vacated() &&", "if false &&"},
+		{"consensus/recall.go", "\tg.reconsider()", ""},
+	}},
+	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
+		{"consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
+	}},
 
 	// Snapshots.
 	{name: "sending more snapshots than the log outlasts", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
