@@ -72,3 +72,16 @@ The loss with four voters is still rare in them, so it has a script (`TestOldDis
 
 In 1,500 seeds, 929 relayed messages were taken, and only 13 of them replaced entries. None had to search further back for the point where two logs agree.
 So `TestBetterLogIsCopied` tries every pair of short logs. It and `TestLateRelayTakesNothingAway` failed for each of seven rules of copying that I took out in turn.
+
+Later runs of these seeds found two more faults.
+
+- **A range went down to two voters** (seed 225076 at `2462d61`), and then lost a disk. While one removal was under way the planner chose another, and repeated that order once the
+  first had applied. The planner and the leader now both refuse to leave fewer than three, and every simulated run checks for it.
+- **A leader and an old disk spun** (208068 at `5dce30f`). The follower rejected an append that it had once acknowledged the start of, and Raft sent it again at once, until the next heartbeat.
+  With repeated packets that never ended. The leader now ignores such a rejection.
+
+## Left open
+
+A move adds a voter and then removes one. In between, two of the four can be in one zone, and losing that zone then stops the range until one of them returns.
+`TestLoseAZone` met that once. Swapping both in one step, by Raft's joint consensus, would end that, since the old three and the new three each keep a majority.
+It is a new rule of voting, for which recall would need a new argument, and is not built.

@@ -90,13 +90,13 @@ func (p *Planner) pursue(s *shard) {
 	}
 }
 
-// canSpare reports whether a member may go. A live voter may not, if that leaves a silent one and too few live ones.
+// canSpare reports whether a member may go. A live voter may not, if that leaves too few, or a silent one and too few live ones.
 func (s *shard) canSpare(n *node) bool {
 	if !slices.Contains(s.voters, n) || !n.Live {
 		return true
 	}
 	live := s.liveVoters()
-	return live == len(s.voters) || live > userVoters
+	return len(s.voters) > userVoters && (live == len(s.voters) || live > userVoters)
 }
 
 func (s *shard) liveVoters() (live int) {

@@ -15,6 +15,8 @@ const (
 	moveLimit = 10 * time.Second
 	// handoverLimit is how long writes wait for the heir to catch up.
 	handoverLimit = 100 * time.Millisecond
+	// minVoters is the fewest that a removal may leave. Two could not spare a disk.
+	minVoters = 3
 )
 
 // move is what is left of an order: add a voter, then remove one, then hand over.
@@ -126,7 +128,9 @@ func (r *Replica) advanceRemove(m *move) {
 			}
 		}
 	}
-	if fit > voters/2 {
+	if !member.Learner && voters < minVoters {
+		r.endMove() // the order was made for other members
+	} else if fit > voters/2 {
 		r.changeMember(raftpb.ConfChangeRemoveNode, member)
 	}
 }

@@ -29,6 +29,11 @@ func (ch *change) firstKey() string {
 	return keySpace[min(i, len(keySpace)-1)]
 }
 
+// leavesTooFew reports whether the change takes a range down to two members, which could not spare a disk.
+func (ch *change) leavesTooFew() bool {
+	return ch.kind == raftpb.ConfChangeRemoveNode && len(ch.desc.Members) < 3
+}
+
 // changeIn returns the first change of members in a message that is wanted, or nil.
 func (c *cluster) changeIn(from string, message any, wanted func(*change) bool) *change {
 	p, _ := message.(*pb.Packet)

@@ -39,6 +39,9 @@ func (c *cluster) watch(from, to string, message any) {
 			c.counts["entries relayed without a leader"]++
 		}
 		c.at(from).id = m.From
+		if ch := c.changeIn(from, m, (*change).leavesTooFew); ch != nil && c.nodes >= 3 {
+			c.world.Fail(&check.Violation{Rule: "too few voters", Detail: ch.desc.String()})
+		}
 		c.witness.hear(m)
 	case *pb.Response:
 		c.witness.clock = max(c.witness.clock, m.Clock)
