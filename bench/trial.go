@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/drill/dataset"
@@ -179,6 +180,7 @@ func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix t
 		step := traffic.NewStep(rate, run.Stop().Phase("measured"), took, cpu)
 		log.Printf("    %s at %.0f/s: p50 %.2f ms, p99 %.1f ms, %d failed, %.0f per CPU-second", name, rate, step.P50, step.P99, step.Failed, step.OpsPerCPU)
 		if err == nil && !step.Good() {
+			runtime.GC() // or the next step would pay for this one's backlog
 			err = t.quiet(ctx)
 		}
 		return step, err
