@@ -75,6 +75,8 @@ A leader that is silent for a whole promise cannot be told from a dead one. The 
 - **The leader's own view lapses first**, by about 130 ms, since a promise comes back only with the next heartbeat. An overdue heartbeat is now answered at once.
 - **A lapse ended the term** whenever a follower had acknowledged an uncommitted entry. One bulk run lost 8 terms that way with every promise still given. That rule
   is for [old disks](old-disks.md), whose recall starts 1.76 s after a restart, so it now waits for 1.32 s of silence. In each bulk run above at 600 ms, nodes still saw 6 to 13 promises to them lapse, and no term ended.
+- **Handovers were undone**, in three ways. The old leader could stand 10 ms after voting for its heir. The heir gave up when a dead node's silence was noticed, though it had no vote from
+  that node. And late news of a commit made it a follower. The test of a paused follower failed in 4 seeds of 200, after 40 had passed, and led to all three.
 
 Two ideas were not built. A refused connection could end the wait after a kill, but it does not prove that the leaseholder has stopped reading. A length that grows after each
 near miss would help only where stalls give warning, and 600 ms already meets the target.

@@ -40,6 +40,8 @@ type election struct {
 	candidacies int
 	// likely is the member last voted for, a hint for clients until it has spoken as leader.
 	likely uint64
+	// voters are the nodes whose votes, for or against, the present candidacy has counted.
+	voters []uint32
 	// invited says that this replica last stood because its leader asked it to.
 	invited bool
 }

@@ -213,8 +213,11 @@ func (g *Group) observe() {
 		g.beginTenure()
 	case led && !leads:
 		g.owner.Republish()
-		g.scheduleElection(0)
+		if g.election.likely == 0 { // or else it has just voted for its heir, and is giving it time to win
+			g.scheduleElection(0)
+		}
 	case g.state == raft.StateCandidate && !stood:
+		g.election.voters = nil
 		g.awaitVotes()
 	}
 }

@@ -117,7 +117,8 @@ func (g *Group) Committed(index, term uint64) {
 // Raft must have no Ready pending, so that its log and g.log agree.
 func (g *Group) catchUp() bool {
 	c := g.committed
-	if c.index <= g.applied || g.state == raft.StateLeader || !g.has(c) {
+	// The heartbeat would make a candidate a follower, and so throw its election away.
+	if c.index <= g.applied || g.state == raft.StateLeader || g.state == raft.StateCandidate || !g.has(c) {
 		return false
 	}
 	g.committed = position{}

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -98,6 +100,9 @@ func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
 		if !peer.Holds() {
 			return // see PeerChanged
 		}
+		if kind == raftpb.MsgVoteResp && !slices.Contains(g.election.voters, peer.Node) {
+			g.election.voters = append(g.election.voters, peer.Node)
+		}
 	case raftpb.MsgTimeoutNow:
 		if m.Term != g.term || m.From != g.lead || !g.mayStand() {
 			return
@@ -184,7 +189,7 @@ func (g *Group) PeerChanged(peer *lease.Peer) {
 				g.standDown("a follower fell silent with acknowledgements outstanding")
 			}
 		}
-	case g.state == raft.StateCandidate && !peer.Recent():
+	case g.state == raft.StateCandidate && !peer.Recent() && slices.Contains(g.election.voters, peer.Node):
 		g.raiseTerm(g.term + 1)
 		g.scheduleElection(0)
 	case g.election.support.peer == peer && !g.supporting():

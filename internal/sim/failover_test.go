@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/consensus"
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/pb"
@@ -107,5 +108,25 @@ func TestLeaderWithAnAcknowledgementOutstanding(t *testing.T) {
 			c.fail("scenario", "the leader still counts the acknowledgement")
 		}
 		c.network.Divert = nil
+	})
+}
+
+// The heir's first word is slow to come, and the leader that voted for it must not stand meanwhile.
+func TestLeaderDoesNotStandAgainstItsHeir(t *testing.T) {
+	s := calm(3)
+	s.weather.Latency = 20 * time.Millisecond
+	play(t, s, func(c *cluster) {
+		route, handedOver, stood := c.routeOf("a"), false, false
+		c.onRangeMessage(route.Range.Id, func(m *pb.RangeMessage) bool {
+			handedOver = handedOver || raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow
+			stood = stood || handedOver && raftpb.MessageType(m.Type) == raftpb.MsgPreVote
+			return false
+		})
+		c.eventually("a drain", func() error { return c.setState(route.Leader, client.Draining) })
+		c.driver.Sleep(2 * time.Second)
+		c.eventually("the drain's end", func() error { return c.setState(route.Leader, client.Active) })
+		if c.driver.Sleep(10 * time.Second); !handedOver || stood {
+			c.fail("scenario", "handed over: %v; someone stood: %v", handedOver, stood)
+		}
 	})
 }
