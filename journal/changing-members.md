@@ -83,5 +83,7 @@ Later runs of these seeds found two more faults.
 ## Left open
 
 A move adds a voter and then removes one. In between, two of the four can be in one zone, and losing that zone then stops the range until one of them returns.
-`TestLoseAZone` met that once. Swapping both in one step, by Raft's joint consensus, would end that, since the old three and the new three each keep a majority.
+`TestLoseAZone` met that once. The removal used to wait for the planner's next order, and if the leader itself was leaving, for a handover and one more order.
+Now a leader that is leaving hands over before the promotion, and the removal is logged as soon as the promotion has applied. That leaves one round of Raft, or longer
+if another voter is behind. Swapping both in one step, by Raft's joint consensus, would leave nothing, since the old three and the new three each keep a majority.
 It is a new rule of voting, for which recall would need a new argument, and is not built.

@@ -1963,7 +1963,8 @@ func (*GetNodeStatus) Descriptor() ([]byte, []int) {
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
-// A leader told to remove itself hands over instead, and the next order finishes the move.
+// A leader told to remove itself hands over instead, before any promotion, and the next order finishes the move.
+// An order that adds a replica removes one only while all the others are up.
 type Order struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`

@@ -150,12 +150,22 @@ func (c *cluster) advance(r *pb.RangeState, w *work) bool {
 		c.copies++
 		return true
 	case added != nil && added.Learner:
-		if c.now >= w.copied && !c.unreachable[w.Add] {
-			desc.Generation++
-			added.Learner = false
+		if c.now < w.copied || c.unreachable[w.Add] {
+			return true
 		}
+		heir := slices.IndexFunc(desc.Members, func(m *pb.Member) bool { return !m.Learner && m.Node != w.leader && c.node(m.Node).Live })
+		if w.Remove == w.leader && heir >= 0 {
+			r.Route.Leader = desc.Members[heir].Node
+			c.handovers++
+			return false
+		}
+		desc.Generation++
+		added.Learner = false
 		return true
 	case w.Remove != w.leader && desc.Member(w.Remove) != nil:
+		if w.Add != 0 && slices.ContainsFunc(desc.Members, func(m *pb.Member) bool { return !m.Learner && m.Node != w.Remove && !c.node(m.Node).Live }) {
+			return true
+		}
 		before := c.liveVoters(desc)
 		desc.Generation++
 		desc.Members = slices.DeleteFunc(desc.Members, func(m *pb.Member) bool { return m.Node == w.Remove })

@@ -113,10 +113,7 @@ func (p *Planner) order(s *shard) {
 	m, generation := s.move, s.Route.Range.Generation
 	if s.leader != nil && (m.sentTo != s.leader.Id || m.generation != generation || p.now >= m.sentAt+repeatOrderAfter) {
 		m.sentAt, m.sentTo, m.generation = p.now, s.leader.Id, generation
-		o := &pb.Order{Range: s.id, Generation: generation, Add: idOf(m.add)}
-		if m.add == nil { // a copy can take long, and whether a voter can be spared is known only afterwards
-			o.Remove, o.Leader = idOf(m.remove), idOf(m.leader)
-		}
+		o := &pb.Order{Range: s.id, Generation: generation, Add: idOf(m.add), Remove: idOf(m.remove), Leader: idOf(m.leader)}
 		p.orders[m.sentTo] = append(p.orders[m.sentTo], o)
 	}
 	for _, n := range []*node{s.leader, m.add} {

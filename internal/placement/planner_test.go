@@ -144,6 +144,9 @@ func TestBigRangesMoveAFewAtATime(t *testing.T) {
 				for _, m := range r.Route.Range.Members {
 					if m.Learner {
 						busy[m.Node]++
+					}
+					// A leader that took over after the copy has nothing to send.
+					if w := c.work[r.Route.Range.Id]; m.Learner && w != nil && w.copied != 0 {
 						busy[r.Route.Leader]++
 					}
 				}

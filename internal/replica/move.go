@@ -20,9 +20,15 @@ const (
 )
 
 // move is what is left of an order: add a voter, then remove one, then hand over.
+//
+// Between the first two a zone may hold half of the voters, and its loss would stop the range.
+// So nothing is left to wait for in between: not a handover, and not another order.
 type move struct {
 	add, remove, heir uint32
-	expires           time.Duration
+	// swap says that the order came before the copy, and so knew nothing of who would be up after it.
+	// Its removal waits until all the other voters are fit.
+	swap    bool
+	expires time.Duration
 	// handover is when the leader stopped logging so as to hand over, or 0.
 	handover time.Duration
 }
@@ -33,7 +39,7 @@ func (m move) handingOver() bool { return m.handover != 0 }
 // Order starts a move, unless the order is outdated or the leader is about to go.
 func (r *Replica) Order(o *pb.Order) {
 	if r.noticeTerm(); r.lead != nil && o.Generation == r.desc.Generation && !r.lead.move.handingOver() {
-		r.lead.move = move{add: o.Add, remove: o.Remove, heir: o.Leader, expires: r.now() + moveLimit}
+		r.lead.move = move{add: o.Add, remove: o.Remove, heir: o.Leader, swap: o.Add != 0, expires: r.now() + moveLimit}
 		r.env.Host.Wake(r)
 	}
 }
@@ -107,7 +113,14 @@ func (r *Replica) advanceAdd(m *move) {
 	case !member.Learner:
 		m.add = 0
 		r.advanceMove()
-	case r.group.Supported(m.add):
+	case !r.group.Supported(m.add):
+	case m.remove == r.env.Node && r.anyHeir() != 0:
+		// The next leader is given the same order.
+		if m.add, m.remove = 0, 0; !r.fitToLead(m.heir) {
+			m.heir = r.anyHeir()
+		}
+		r.advanceMove()
+	default:
 		r.changeMember(raftpb.ConfChangeAddNode, &pb.Member{Node: m.add, Since: member.Since})
 	}
 }
@@ -130,7 +143,7 @@ func (r *Replica) advanceRemove(m *move) {
 	}
 	if !member.Learner && voters < minVoters {
 		r.endMove() // the order was made for other members
-	} else if fit > voters/2 {
+	} else if fit == voters || fit > voters/2 && !m.swap {
 		r.changeMember(raftpb.ConfChangeRemoveNode, member)
 	}
 }
