@@ -28,6 +28,8 @@ const (
 
 	firstPause = 2 * time.Millisecond
 	maxPause   = 500 * time.Millisecond
+	// longPause is the number of doublings that take a pause to a quarter of a second.
+	longPause = 7
 	// maxCauses bounds the nodes named in one error.
 	maxCauses = 5
 )
@@ -260,6 +262,10 @@ func (c *call) judge(from target, e *pb.Error) step {
 		}
 		return later
 	case pb.Code_OVERLOADED:
+		if c.req.GetGet().GetClaim() != nil {
+			// Hundreds are ahead in the key's queue, so the short pauses would all be wasted.
+			c.backoffs = max(c.backoffs, longPause)
+		}
 		return later
 	case pb.Code_CONFLICT:
 		if c.txn != nil || c.req.GetGet() != nil || c.req.GetInstant() != nil {
