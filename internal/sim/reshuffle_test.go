@@ -114,6 +114,7 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 		if ch == nil {
 			c.fail("scenario", "no removal")
 		}
+		c.driver.Sleep(20 * time.Millisecond) // a new leader may still be probing the leaver's log
 		c.crash(ch.leader)
 		stood := false
 		c.onRangeMessage(ch.desc.Id, func(m *pb.RangeMessage) bool {
