@@ -105,3 +105,17 @@ is never needed for safety, so each was lowered with `-overlay` until the rare p
 | Requests over 180 bytes wait at a gate of 5,000 | 90 s of the black-box test |
 
 The black-box test also passed for three minutes while the program was swapped every 14 s between builds with promises of 800 and of 600 ms, so that restarts mixed them.
+
+## Two leaders, from a scenario's 38th seed
+
+Each scenario runs under two seeds. Under 40, `TestOldDiskMeetsAReplacedReplica` gave a stale read, and under 160 it gave three. The bug was not new,
+and no random seed is long enough for it.
+
+The node that restarted on an old disk had led the meta range, so its first report failed and it swapped news with a few peers. That news said that
+the third replica was lost, but not that it had been replaced everywhere. So it was excused, and within 25 ms the old disk and a replaced replica
+had vouched for each other. The meta range gave the full story 140 ms later, well before they held their election, and nothing looked at it again.
+A script that loses their reports failed on ten seeds of ten (`TestOldDiskHearsOfALossFromAPeer`). The news now carries the replacement, and a recall starts
+again if its membership turns out to be out of date before there is a leader.
+
+The same sweep found a leader standing against its own heir, and one random seed in 30,000 hung: a leader and an old disk passed one append and
+its rejection back and forth, and repeated packets multiplied them. **Run the scenarios under many seeds before a release.** Forty take two minutes.
