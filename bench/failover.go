@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/drill/dataset"
 	"github.com/ebbkv/ebb/internal/drill/latency"
 	"github.com/ebbkv/ebb/internal/drill/traffic"
@@ -117,15 +118,26 @@ func (t *trial) elections(ctx context.Context) error {
 		return err
 	}
 	before, beforeErr := t.cluster.elections(ctx)
+	ranges, rangesErr := t.countRanges(ctx)
 	run := t.checked.Start(ctx, offered(traffic.Plain, peak.Offered), "soak")
 	sleepErr := traffic.Sleep(ctx, t.soak)
 	stats := run.Stop().Phase("soak")
 	after, afterErr := t.cluster.elections(ctx)
-	if err := errors.Join(beforeErr, sleepErr, afterErr); err != nil {
+	grown, grownErr := t.countRanges(ctx)
+	if err := errors.Join(beforeErr, rangesErr, sleepErr, afterErr, grownErr); err != nil {
 		return err
 	}
 	t.report(t.soak.String()+" at peak: elections", float64(after-before))
+	t.report(t.soak.String()+" at peak: new ranges, which need one each", float64(grown-ranges))
 	t.report(t.soak.String()+" at peak: p99, ms", stats.All().Millis(99))
 	t.report(t.soak.String()+" at peak: failed requests", float64(stats.Failed))
 	return nil
+}
+
+func (t *trial) countRanges(ctx context.Context) (int, error) {
+	if !t.system.isEbb {
+		return 1, nil
+	}
+	replicas, err := t.ebb().sum(ctx, func(s client.NodeStatus) int { return s.Replicas })
+	return replicas / nodes, err
 }
