@@ -30,14 +30,39 @@ The collector runs when the heap has grown fivefold, or nears 85% of `--memory`.
 heap when cgo is available and inside when it is not. `go build` usually has cgo and a release never does, so the limit
 depends on the build.
 
-With `--memory 512MiB`, the highest peak among three nodes:
+## The largest transactions in the smallest node
 
-| | With cgo | Without |
+Twelve clients that kept writing 4 and 16 MiB took a node of 256 MiB to 290-370, and one of 512 MiB built with cgo to 780. Some of them
+got nothing through in 20 s. We assumed that the copies of each request were to blame. Heap profiles showed that they were the smaller part.
+
+| What held the memory | On a node of 256 MiB | Change |
 |---|---|---|
-| Every limit, just under and far over | 290 MiB | 416 MiB |
-| 48 clients each write 4 MiB at once, then read it four times at once | 407 MiB | 413 MiB |
+| Log entries that had been applied. A remembered decision pointed into its entry. | 48 MiB on average | Copy the decision |
+| Pebble's blocks. A 4 MiB value is a block, and each iterator and compaction holds one for every sublevel. | Up to 146 MiB | Values of 512 KiB or more go in blob files, which also let through 60% more large writes |
+| Freed blocks that glibc kept, with cgo | About 280 MiB, on a node of 512 | The node starts itself again with `MALLOC_MMAP_THRESHOLD_` set. `mallopt` would need C of our own |
+| Batches that Pebble grew by doubling, and a copy of each entry for each follower | Not measured apart | Size the batch once; send and decode large messages in place |
+| Caches | 120 MiB allowed | 58 MiB: they take at most 60% of what is above 160 MiB |
+
+A large write also waits while any live replica's engine is behind, and not only a quorum's.
+
+Pebble 2.1.7 panics when it first reads a blob file that is missing or cut short. So the engine checks them all as it opens.
+
+Refusing large requests starved them: whoever had just finished came back before those who had backed off. It also refused every small request while one
+large one was held, and two coordinators could each hold the room that the other's prepare needed. Now a request over 2 MiB waits its turn in one of two queues, for clients and for nodes,
+which have another three thirty-seconds of the memory between them. A waiting stream would still buffer 2 MiB, so the caller sends nothing until the node says so. That costs a round trip.
+For ten minutes the queue seemed not to help, because the test's own client was an old build.
+
+We considered a lower limit on transactions for small nodes. It would make a cluster's limit that of its smallest node, and was not needed.
+
+| `--memory`, with cgo, on a quiet machine | Highest peak | Large writes in 20 s | Slowest |
+|---|---|---|---|
+| 256 MiB | 182 MiB | 317 | 3.2 s |
+| 512 MiB | 344 MiB | 575 | 2.1 s |
+
+Without cgo, on a crowded machine, the highest at 256 MiB was 229. Small writes pay: at 256 MiB their median is 32 ms and their p99 0.5 s meanwhile, since each large write puts the engine behind.
 
 ## Not covered
 
 A client that does not use Ebb's transport can send up to 60 MiB on a stream before it is counted. It must log in first.
 Connections are limited in number, to 8,192, and not by memory.
+Each leader limits only its own large writes, so many neighbours could together send a small node more than it can hold. We measured three nodes.
