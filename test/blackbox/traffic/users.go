@@ -160,11 +160,11 @@ func (w *worker) trespass(op *record.Op, send sender) {
 }
 
 // pry asks for the past of a group, or to rewind it.
-func (w *worker) pry() { w.pryInto(w.groupOf(w.team)) }
+func (w *worker) pry() { w.pryInto(w.groupOf(w.team), 0) }
 
-func (w *worker) pryInto(span record.Span) {
+func (w *worker) pryInto(span record.Span, earliest record.Timestamp) {
 	op := w.newOp(record.Scan, span)
-	switch at := w.past(op); w.rand.IntN(4) {
+	switch at := max(w.past(op), earliest); w.rand.IntN(4) {
 	case 0:
 		op.AsOf = at
 		w.trespass(op, w.door.read)
@@ -194,7 +194,8 @@ func (w *worker) overreach() {
 		op.Then = w.puts(op, true, []record.Span{record.One(fence - 1), record.One(fence)})
 		w.trespass(op, w.door.txn)
 	default:
-		w.pryInto(across)
+		// A split at the fence makes one range's share allowed. The round's pin keeps that from being refused as too old.
+		w.pryInto(across, w.round.Start)
 	}
 }
 
