@@ -52,7 +52,7 @@ the 600 MiB cache. Ten markers make a scan four times as slow, which is why mark
 
 A range refuses a rewind while it has 16 unsettled markers. Timing every command at two sizes showed that 200 rewinds of one key took 25 times as long as 20 did, and no other step grew much faster than its input.
 The jobs' setbacks named the range. Settling served ranges in the order of their first marker, so after a wide rewind the range with the long chain waited for all those ahead of it, at the resting pace.
-That is just when support rewinds conflicts one by one. A range with four markers now goes first: twenty such rewinds after one of a million keys went from 2.4-2.6 s to 0.9-1.4 s (three runs each, in turn, on a busy machine).
+That is just when support rewinds conflicts one by one. A range with four markers now goes first: twenty such rewinds after one of a million keys went from 2.4-2.6 s to 0.9-1.4 s (three runs each, in turn, on a busy machine). The 25 fell to 13.
 
 ## What is memoised
 
