@@ -119,3 +119,6 @@ again if its membership turns out to be out of date before there is a leader.
 
 The same sweep found a leader standing against its own heir, and one random seed in 30,000 hung: a leader and an old disk passed one append and
 its rejection back and forth, and repeated packets multiplied them. **Run the scenarios under many seeds before a release.** Forty take two minutes.
+
+**Seed 76415 was the simulator's own mistake.** Between storms it waited for status to count no under-replicated range, and that count leaves out the meta range, which status
+lists as a problem all the same. So the next storm wiped a second of its four voters while a lost one was still a member. It now waits for the meta range too.
