@@ -65,7 +65,7 @@ on eight cores of a machine that was doing other work.
 | **With a longer pause after a refused claim (shipped)** | Alone | 137,000; 138,000; 174,000 | 124,000; 114,000; 154,000 | 90%, 83%, 88% |
 
 The last three passed, but the pause is too small a change to explain that, and the machine had grown quieter. About twice as much is served as before.
-The share is not reliably 80% where others use the same disk.
+A fourth run, on `eee943c` with the machine and its disk otherwise idle, failed: 127,000 of a peak of 178,000, or 71%. So a shared disk is not the whole cause of the low shares.
 
 The peak is the best of about ten bursts of four seconds, each after a rest; neighbouring bursts differ by up to 40%. The overload lasts thirty seconds and pays for its compactions,
 13-19% of a node's CPU and, with the log, about 40 MB a second of writes on each. The shares of 64% and 68% came at the same moment on one disk. We suspect the disk, and did not show it.
