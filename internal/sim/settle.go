@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sim/check"
 )
 
@@ -97,7 +98,9 @@ func (c *cluster) recovered() error {
 	if err != nil {
 		return err
 	}
-	if status.Unavailable+status.UnderReplicated > 0 {
+	// The counts leave the meta range out.
+	metaShort := slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind == "under_replicated" && p.Range == pb.MetaRange })
+	if status.Unavailable+status.UnderReplicated > 0 || metaShort {
 		return fmt.Errorf("%d ranges are unavailable and %d under-replicated: %+v", status.Unavailable, status.UnderReplicated, status.Problems)
 	}
 	staying := 0
