@@ -87,7 +87,7 @@ func (r *Replica) countClaims(q *Request) {
 	for i, key := range q.GetGet().Keys {
 		var n uint32
 		for _, h := range r.lead.holds {
-			if h.owner != 0 && r.now() < h.expires && slices.ContainsFunc(h.spans, func(s *pb.Span) bool { return bytes.Equal(s.Start, key) }) {
+			if h.owner != 0 && r.now() < h.expires && keys.Has(h.spans, key) {
 				n++
 			}
 		}

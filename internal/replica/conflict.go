@@ -140,7 +140,7 @@ type sketch struct {
 
 func sketchOf(spans []*pb.Span) (k sketch) {
 	for _, s := range spans {
-		if len(s.End) != len(s.Start)+1 || s.End[len(s.Start)] != 0 || !bytes.HasPrefix(s.End, s.Start) {
+		if !keys.IsPoint(s) {
 			return sketch{mask: math.MaxUint64}
 		}
 		hash := xxhash.Sum64(s.Start)
