@@ -18,6 +18,7 @@ func quick(t *testing.T) options {
 	t.Parallel()
 	o := defaults()
 	o.seed, o.binary = rand.Uint64N(1e9), devtest.Binary(t)
+	// The round outlasts the longest wait for its first fault.
 	o.duration, o.round, o.rate, o.retention = time.Second, 8*time.Second, 1000, 4*time.Second
 	return o
 }
@@ -43,12 +44,12 @@ func TestUnderFaults(t *testing.T) {
 	t.Run("native", func(t *testing.T) { pass(t, quick(t), "faults") })
 	t.Run("secure", func(t *testing.T) {
 		o := quick(t)
-		o.secure, o.ranges, o.round = true, 30, 5*time.Second
+		o.secure, o.ranges = true, 30
 		pass(t, o, "faults", "rights: allowed calls served", "rights: forbidden calls denied")
 	})
 	t.Run("etcd", func(t *testing.T) {
 		o := quick(t)
-		o.etcd, o.ranges, o.round = true, 30, 5*time.Second
+		o.etcd, o.ranges = true, 30
 		pass(t, o, "faults")
 	})
 }
