@@ -9,7 +9,6 @@ package ballast
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,11 +20,11 @@ const (
 )
 
 // FS is a file system whose writes draw on the ballast, and then wait, rather than fail for lack of room.
-// Tables and blob files are left to fail: they are large, and whoever writes one deletes it and tries again.
 type FS struct {
 	vfs.FS
-	dir  string
-	wait func() bool
+	dir    string
+	exempt func(name string) bool
+	wait   func() bool
 
 	mu sync.Mutex
 	// The pieces from held up are known not to exist.
@@ -33,8 +32,9 @@ type FS struct {
 }
 
 // New keeps the ballast in dir. Once it is used up, a write calls wait and tries again, until wait returns false.
-func New(fs vfs.FS, dir string, wait func() bool) *FS {
-	return &FS{FS: fs, dir: dir, wait: wait, held: pieces}
+// Files that are exempt are left to fail: large ones, whose writer deletes them and tries again.
+func New(fs vfs.FS, dir string, exempt func(name string) bool, wait func() bool) *FS {
+	return &FS{FS: fs, dir: dir, exempt: exempt, wait: wait, held: pieces}
 }
 
 // Unwrap returns the file system beneath.
@@ -81,7 +81,7 @@ func (fs *FS) retry(err error) bool { return vfs.IsNoSpaceError(err) && (fs.rele
 
 func (fs *FS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	f, err := open()
-	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+	if fs.exempt(name) {
 		return f, err
 	}
 	for fs.retry(err) {

@@ -39,7 +39,7 @@ func (f tightFile) Write(p []byte) (int, error) {
 
 func TestWritesUseTheBallastAndThenWait(t *testing.T) {
 	disk, waits := &tight{FS: vfs.NewMem()}, 0
-	fs := New(disk, "ballast", func() bool {
+	fs := New(disk, "ballast", func(name string) bool { return name == "1.sst" }, func() bool {
 		waits++
 		disk.room++
 		return waits <= 8

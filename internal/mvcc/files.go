@@ -16,6 +16,11 @@ const writeBytes = 256 << 10
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
+// IsDataFile reports whether a file is a table or a blob file. If writing one fails, the engine deletes it and tries again.
+func IsDataFile(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, blobSuffix)
+}
+
 // bufferedFS gathers and paces the writes to new tables.
 type bufferedFS struct {
 	vfs.FS
@@ -26,7 +31,7 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, blobSuffix) {
+	if err != nil || !IsDataFile(name) {
 		return file, pauseOn(err)
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)

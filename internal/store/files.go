@@ -72,7 +72,7 @@ func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
 func (s *Store) openFiles() (err error) {
 	fs := s.cfg.FS
 	if !s.cfg.Simulated {
-		s.disk.ballast = ballast.New(fs, fs.PathJoin(s.cfg.Dir, ballastFolder), func() bool {
+		s.disk.ballast = ballast.New(fs, fs.PathJoin(s.cfg.Dir, ballastFolder), mvcc.IsDataFile, func() bool {
 			// A node that is still starting could not be told to stop, so it fails instead.
 			return s.disk.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
 		})
