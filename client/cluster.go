@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// initPause is the wait before Init tries nodes that were not listening yet.
+	// initPause is the wait between the tries of Init.
 	initPause  = 100 * time.Millisecond
 	rangesPage = 1000
 )
@@ -30,7 +30,8 @@ type InitOptions struct {
 }
 
 // Init starts a new cluster on nodes whose disks are empty, and returns when it serves.
-// If they already belong to one, the error is ErrConflict.
+// If they already belong to one, the error is ErrConflict. If it loses touch with the node that leads
+// the work, it asks that node again until its time is up.
 func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	for _, key := range opts.SplitKeys {
 		if err := keys.CheckKey(key); err != nil {
@@ -42,17 +43,35 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	req := &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire()}}}
-	// Two nodes must not both found a cluster, so another is asked only if the last was surely not reached.
+	call := c.rt.Uint64()
+	ask := func(address string, repeated bool) error {
+		_, err := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
+			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Call: call, Repeated: repeated,
+		}}})
+		return err
+	}
+	// Two nodes might choose different founders, so another is asked only if the last was surely not reached.
 	for i := 0; ; i++ {
-		_, err := c.router.Address(ctx, c.endpoints[i%len(c.endpoints)], req)
+		address := c.endpoints[i%len(c.endpoints)]
+		err := ask(address, false)
 		if pb.Is(err, pb.Code_INTERRUPTED) {
-			err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the cluster may or may not have been started: %v", err)
+			return failure(ctx, c.repeatInit(ctx, err, func() error { return ask(address, true) }))
 		}
 		if !pb.Is(err, pb.Code_UNREACHABLE) || !sched.Sleep(ctx, c.rt, initPause) {
 			return failure(ctx, err)
 		}
 	}
+}
+
+// repeatInit follows a try that lost its answer with others, until one has the outcome or ctx ends.
+func (c *Client) repeatInit(ctx context.Context, last error, try func() error) error {
+	for sched.Sleep(ctx, c.rt, initPause) {
+		last = try()
+		if !pb.Is(last, pb.Code_INTERRUPTED) && !pb.Is(last, pb.Code_UNREACHABLE) && !pb.Is(last, pb.Code_OVERLOADED) {
+			return last
+		}
+	}
+	return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the cluster may or may not have been started; it is safe to repeat this: %v", last)
 }
 
 // NodeState is a node's part in the cluster.

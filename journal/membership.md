@@ -15,6 +15,14 @@ virtual time after init begins; that figure leaves out CPU and disk.
 Init refuses if any address in `--join` is silent. Skipping it would be friendlier, but a wiped node whose peers are down
 looks exactly like that.
 
+**A lost answer.** At 1,014 nodes the node that led the work was too busy to answer pings, and `ebb init` gave up on a cluster that lacked two founders.
+The client now asks again, and only that node, since another's `--join` may name other founders. Three things had to change for that to work.
+
+- The work goes on after its caller has gone, so each repeat would have added a thousand calls to a node that was already too busy. Tries now take turns.
+- A repeat that finds the cluster running must succeed if the lost try started it, and fail if it was there before. Comparing the plan's hash cannot tell these apart,
+  and a note in the node's memory dies with it. So a call has a random number, and the transaction that writes the registry records it.
+- The node gave each founder 10 s. Once one founder has its replicas nothing is gained by stopping, so it now keeps trying for as long as the caller waits.
+
 **Lost disks.** A new token at a registered address declares the old node lost. That makes a mistyped `--advertise`
 dangerous, so the meta leader first calls the address and checks that the newcomer is who answers. The same rule must work
 without the meta range, whose own replicas may be waiting for the lost node's word. So each node also probes its silent

@@ -58,7 +58,7 @@ dead because its own handshakes were slow, the client gave up on it after 3 s, a
 | A try at "now" gets 8 ms more for each node, and its probes start grouped by leader. | The scan passed, in about 5 s. |
 
 I changed several things in each step, and do not know the share of each. They are not enough: the last try, at 13 processes to a machine, lost the
-founder's answer again and left the cluster half founded. `ebb init` should ask the same node again by itself. "Now" still asks every node, and a scan as of now every range in
+founder's answer again and left the cluster half founded. `ebb init` now [asks the same node again](membership.md); I have not repeated that run. "Now" still asks every node, and a scan as of now every range in
 it. Warm, the first takes 0.3 s at 1,008 nodes. A tree of relays would remove the connections; I did not build one.
 
 **The meta range's voters were neighbours.** They were the first five nodes of the ring, so any three failures that stopped the meta range

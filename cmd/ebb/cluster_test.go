@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/devcluster"
 )
@@ -50,21 +51,52 @@ func TestRunningACluster(t *testing.T) {
 	s.run("ebb nodes decommission 1 --wait").says("is removed")
 }
 
-func TestInit(t *testing.T) {
-	t.Parallel()
-	s := newShell(t)
+// emptyNodes starts three nodes that know nothing of each other, and aims the shell at them.
+func emptyNodes(s *shell) (nodes []*terminal) {
 	var addresses []string
 	for i := range 3 {
 		node := s.onTerminal("ebb node --data n%d --listen 127.0.0.1:0", i).answer("tls=false", "")
-		defer func() { node.answer("", "\x03").exits(0) }()
-		addresses = append(addresses, regexp.MustCompile(`advertise=(\S+)`).FindStringSubmatch(node.shown())[1])
+		nodes, addresses = append(nodes, node), append(addresses, regexp.MustCompile(`advertise=(\S+)`).FindStringSubmatch(node.shown())[1])
 	}
 	s.use(addresses...)
+	return nodes
+}
+
+func interrupt(nodes []*terminal) {
+	for _, node := range nodes {
+		node.answer("", "\x03").exits(0)
+	}
+}
+
+func TestInit(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	defer interrupt(emptyNodes(s))
 	s.exits(5, "ebb get k --timeout 300ms").says("ebb init")
 	s.write("splits", "t\n\"\\xff\"\nm\n")
 	s.run("ebb init --split m --split c --splits-from splits --retention 2d --range-size 1GiB --repair-after 90s").says("3 nodes")
 	s.run("ebb put k v; ebb settings").says("48h", "1.0 GiB", "1m30s")
 	s.run("ebb ranges --json").has("span.start", " c m t <nil>")
+}
+
+func TestInitWaitsOutAStalledNode(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	nodes := emptyNodes(s)
+	defer interrupt(nodes)
+	signal := func(name string, i int) { s.run("kill -%s %d", name, nodes[i].cmd.Process.Pid) }
+	signal("STOP", 2) // so that the work cannot end before its node stalls
+	init := s.onTerminal("ebb init --split m")
+	nodes[0].answer("asked to start a cluster", "")
+	signal("STOP", 0)
+	signal("CONT", 2)
+	time.Sleep(3 * time.Second) // more than a client allows a silent node
+	signal("CONT", 0)
+	init.exits(0).says("3 nodes")
+	nodes[0].answer("again=true", "")
+	s.run("ebb put k v")
+	s.run("ebb ranges --json").has("span.start", " m")
+	s.exits(1, "ebb init --split m").says("already")
 }
 
 // nodeIndex maps the ids of a cluster's nodes to their numbers in it.

@@ -18,6 +18,7 @@ const (
 	pinPrefix     = clusterPrefix + "pin/"
 	userPrefix    = clusterPrefix + "user/"
 	nextRangeKey  = clusterPrefix + "next-range"
+	seededByKey   = clusterPrefix + "seeded-by"
 	windowPrefix  = clusterPrefix + "window/"
 	horizonKey    = windowPrefix + "horizon"
 	pacedKey      = windowPrefix + "paced"
@@ -28,11 +29,11 @@ const (
 var errUnseeded = pb.Errorf(pb.Code_UNAVAILABLE,
 	"the cluster's start has not finished; if `ebb init` was interrupted, run it again with the same arguments")
 
-// Seed writes a new cluster's first records. It reports false, and changes nothing, if there are records already.
-func (db *DB) Seed(ctx context.Context, nodes []*pb.Node, settings *pb.Settings, nextRange uint64) (seeded bool, err error) {
-	err = db.Update(ctx, func(tx *Tx) error {
+// Seed writes a new cluster's first records, for a call of Init. It changes nothing if there are records already.
+func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings *pb.Settings, nextRange uint64) error {
+	return db.Update(ctx, func(tx *Tx) error {
 		e, err := tx.Get(settingsKey)
-		if seeded = e.At == 0; err != nil || !seeded {
+		if err != nil || e.At != 0 {
 			return err
 		}
 		settings := WithDefaults(settings)
@@ -40,12 +41,18 @@ func (db *DB) Seed(ctx context.Context, nodes []*pb.Node, settings *pb.Settings,
 		tx.putInt(horizonKey, max(0, tx.at-settings.Retention))
 		tx.putInt(pacedKey, tx.at)
 		tx.putInt(nextRangeKey, int64(nextRange))
+		tx.putInt(seededByKey, int64(call))
 		for _, n := range nodes {
 			tx.putMessage(nodeKey(n.Id), n)
 		}
 		return nil
 	})
-	return seeded, err
+}
+
+// SeededBy reports whether it was this call of Init that wrote the first records.
+func (db *DB) SeededBy(ctx context.Context, call uint64) (bool, error) {
+	e, err := db.Get(ctx, seededByKey)
+	return err == nil && e.At != 0 && uint64(intOf(e)) == call, err
 }
 
 // ReserveRanges takes count range ids that nobody has had or will have, and returns the first.

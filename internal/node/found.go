@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/placement"
 	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/turn"
 )
 
 const (
@@ -28,18 +29,42 @@ const (
 	maxSplitKeys = 200_000
 )
 
-// found serves Init: it chooses the founders, bootstraps each, seeds the meta range, and waits for
-// every range to have a leader.
+// found serves Init: it starts the cluster, and waits for every range to have a leader.
 //
-// No step is recorded. The cluster's id is a hash of the founders' tokens and the split keys, so
-// repeating an interrupted Init, at any node, recognises the same plan and finishes it. A wiped
-// founder has a new token, and so can never be handed its old replicas afresh.
+// A caller that loses touch asks again, while the work goes on here. The tries take turns, for a
+// node that is too busy to answer would otherwise be given the whole of the work once more each time.
 func (n *Node) found(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	init := req.GetInit()
 	if err := checkInit(init); err != nil {
 		return nil, err
 	}
-	founders, begun, err := n.founders(ctx, init.GetAddresses())
+	m, err := turn.Take(ctx, n.founding, func() (*member, error) { return n.startCluster(ctx, init) })
+	if init.GetRepeated() && pb.Is(err, pb.Code_CONFLICT) {
+		m, err = n.startedBy(ctx, init.Call, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, ranges := placement.Initial([]*pb.Node{m.self()}, init.GetSplitKeys()) // only to count them
+	return &pb.Response{}, m.awaitLeaders(ctx, len(ranges))
+}
+
+// startCluster chooses the founders, bootstraps each, and seeds the meta range.
+//
+// No step before the last is recorded. The cluster's id is a hash of the founders' tokens and the split keys,
+// so repeating an interrupted Init, at any node, recognises the same plan and finishes it. A wiped
+// founder has a new token, and so can never be handed its old replicas afresh.
+func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error) {
+	n.cfg.Logger.Info("asked to start a cluster", "again", init.GetRepeated())
+	patience := n.cfg.Runtime.Remaining(ctx)
+	if !init.GetRepeated() { // nothing is begun, and a silent address may be a mistyped one
+		patience = min(foundersWait, patience/2)
+	}
+	hellos, err := n.awaitAll(ctx, slices.Concat(init.GetAddresses(), []string{n.cfg.Address}, n.cfg.Join), patience)
+	if err != nil {
+		return nil, err
+	}
+	founders, begun, err := n.founders(ctx, hellos)
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +81,25 @@ func (n *Node) found(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := m.records.Seed(ctx, founders, plan.Settings, ranges[len(ranges)-1].Id+1); err != nil {
+	if err := m.records.Seed(ctx, init.GetCall(), founders, plan.Settings, ranges[len(ranges)-1].Id+1); err != nil {
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the new cluster's records could not be written; run `ebb init` again: %v", err)
 	}
-	return &pb.Response{}, m.awaitLeaders(ctx, len(ranges))
+	return m, nil
+}
+
+// startedBy returns the node's membership if an earlier try of this call started its cluster, and otherwise the refusal.
+func (n *Node) startedBy(ctx context.Context, call uint64, refusal error) (*member, error) {
+	m, err := n.active()
+	if err != nil {
+		return nil, refusal
+	}
+	switch ours, err := m.records.SeededBy(ctx, call); {
+	case err != nil:
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%v; its records cannot be read: %v", refusal, err)
+	case !ours:
+		return nil, refusal
+	}
+	return m, nil
 }
 
 func checkInit(init *pb.Init) error {
@@ -74,13 +114,8 @@ func checkInit(init *pb.Init) error {
 	return meta.CheckSettings(init.GetSettings())
 }
 
-// founders returns the nodes of the new cluster, and its id if an earlier Init has begun it. Every
-// address must answer, for one that does not may belong to a cluster that this node has forgotten.
-func (n *Node) founders(ctx context.Context, named []string) (founders []*pb.Node, begun uint64, err error) {
-	hellos, err := n.awaitAll(ctx, slices.Concat(named, []string{n.cfg.Address}, n.cfg.Join))
-	if err != nil {
-		return nil, 0, err
-	}
+// founders returns the nodes of the new cluster, and its id if an earlier Init has begun it.
+func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders []*pb.Node, begun uint64, err error) {
 	seen := map[uint64]bool{}
 	for _, h := range hellos {
 		if h.Cluster != 0 {
@@ -98,11 +133,12 @@ func (n *Node) founders(ctx context.Context, named []string) (founders []*pb.Nod
 	return founders, 0, nil
 }
 
-// awaitAll greets every address, and fails as soon as one belongs to a running cluster.
-func (n *Node) awaitAll(ctx context.Context, addresses []string) ([]*pb.HelloResult, error) {
+// awaitAll greets every address, and fails as soon as one belongs to a running cluster. All must
+// answer, for one that does not may belong to a cluster that this node has forgotten.
+func (n *Node) awaitAll(ctx context.Context, addresses []string, patience time.Duration) ([]*pb.HelloResult, error) {
 	rt := n.cfg.Runtime
 	byAddress := map[string]*pb.HelloResult{n.cfg.Address: n.hello()}
-	deadline := rt.Mono() + min(foundersWait, rt.Remaining(ctx)/2)
+	var deadline time.Duration
 	for tried := false; ; tried = true {
 		var hellos []*pb.HelloResult
 		var missing []string
@@ -126,6 +162,9 @@ func (n *Node) awaitAll(ctx context.Context, addresses []string) ([]*pb.HelloRes
 		missing = slices.Compact(missing)
 		for i, h := range n.greetAll(ctx, missing, foundingWidth) {
 			byAddress[missing[i]] = h
+		}
+		if !tried { // greeting a thousand may itself take as long as the wait
+			deadline = rt.Mono() + patience
 		}
 	}
 }
@@ -155,7 +194,8 @@ func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
 		req := &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: &pb.Bootstrap{
 			Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Ranges: own[f.Id], Settings: plan.Settings,
 		}}}
-		for giveUp := n.cfg.Runtime.Mono() + foundersWait; ; {
+		// A half-started cluster is of no use to anyone, so a silent founder gets all the time that there is.
+		for {
 			_, err := n.strangers.Address(ctx, f.Address, req)
 			if err == nil {
 				return
@@ -164,7 +204,7 @@ func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
 			if code == pb.Code_UNREACHABLE || code == pb.Code_INTERRUPTED {
 				code = pb.Code_UNAVAILABLE
 			}
-			if code != pb.Code_UNAVAILABLE || n.cfg.Runtime.Mono() > giveUp || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
+			if code != pb.Code_UNAVAILABLE || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
 				failures[i] = pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", f.Address, err)
 				return
 			}

@@ -59,6 +59,60 @@ func TestInterruptedInitIsFinishedAtAnotherNode(t *testing.T) {
 	})
 }
 
+// The node that leads the work dies as it sends a message: before it has begun, midway, and when only its answer is left.
+func TestInitOutlivesItsNode(t *testing.T) {
+	for name, fatal := range map[string]func(*pb.Request) bool{
+		"greeting":      func(req *pb.Request) bool { return req.GetHello() != nil },
+		"bootstrapping": func(req *pb.Request) bool { return req.GetBootstrap().GetNode() == 3 },
+		"seeding":       func(req *pb.Request) bool { return req.GetReport() != nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, struck, asked := l.add(5), false, map[string]int{}
+				l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+					req, _ := message.(*pb.Request)
+					if req.GetInit() != nil {
+						asked[to]++
+					}
+					if from == machines[0].address && len(asked) > 0 && !struck && fatal(req) {
+						struck = true
+						l.driver.Go(func() {
+							l.stop(machines[0])
+							l.driver.Sleep(time.Second)
+							l.start(machines[0])
+						})
+						return 0, true
+					}
+					return 0, false
+				}
+				c := l.client(machines...)
+				l.must(c.Init(ctx, client.InitOptions{SplitKeys: [][]byte{[]byte("m")}}))
+				l.check(len(asked) == 1 && asked[machines[0].address] > 1, "the tries went to %v", asked)
+				l.healthy(c, active(5)...)
+				l.put(c, "k", "v")
+			})
+		})
+	}
+}
+
+// A try whose answer is lost makes the next succeed only if it was the one that started the cluster.
+func TestInitKnowsItsOwnCluster(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		for _, want := range []error{nil, client.ErrConflict} {
+			c, tries := l.client(machines...), 0
+			l.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+				if req, _ := message.(*pb.Request); req.GetInit() != nil {
+					tries++
+				}
+				return 0, tries == 1 && strings.HasPrefix(to, "client")
+			}
+			l.refused(c.Init(ctx, client.InitOptions{}), want)
+			l.check(tries > 1, "no answer was lost")
+		}
+	})
+}
+
 func TestGrowFromOneNodeAndShrink(t *testing.T) {
 	inLab(t, func(l *lab) {
 		first, c := l.cluster(1, client.Settings{}, alphabet()...)

@@ -62,9 +62,9 @@ type Node struct {
 	// serving counts the requests that have a task of their own.
 	serving atomic.Int64
 
-	// entering is taken to become a member.
-	entering turn.Turn
-	member   atomic.Pointer[member]
+	// founding is taken to lead a cluster's start, and entering to become a member.
+	founding, entering turn.Turn
+	member             atomic.Pointer[member]
 	// stranded is set while nothing in --join leads anywhere.
 	stranded atomic.Pointer[pb.Error]
 }
@@ -80,7 +80,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, folder: f, token: id.Token, clock: hlc.New(rt), tasks: sched.NewGroup(rt), entering: turn.New(rt),
+		cfg: cfg, folder: f, token: id.Token, clock: hlc.New(rt), tasks: sched.NewGroup(rt), founding: turn.New(rt), entering: turn.New(rt),
 		strangers: route.New(route.Config{Runtime: rt, Network: cfg.Network}),
 	}
 	n.ctx, n.cancel = rt.WithCancel(context.Background())

@@ -622,10 +622,14 @@ func (x *HelloResult) GetFounding() bool {
 
 // Init starts a new cluster on the empty nodes at addresses. The node that gets it leads the work.
 type Init struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	SplitKeys     [][]byte               `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"` // zero fields take the defaults
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	SplitKeys [][]byte               `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	Settings  *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"` // zero fields take the defaults
+	// A random number that every try of one call shares. The new cluster records it.
+	Call uint64 `protobuf:"fixed64,4,opt,name=call,proto3" json:"call,omitempty"`
+	// An earlier try may have arrived. If that one started the cluster, this one succeeds too.
+	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +683,20 @@ func (x *Init) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Init) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Init) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
 }
 
 // Lookup asks any node for routes. They are hints.
@@ -2085,12 +2103,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
 	"\x04join\x18\x03 \x03(\tR\x04join\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1a\n" +
-	"\bfounding\x18\x05 \x01(\bR\bfounding\"q\n" +
+	"\bfounding\x18\x05 \x01(\bR\bfounding\"\xa1\x01\n" +
 	"\x04Init\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12,\n" +
-	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"\xd2\x01\n" +
+	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x12\n" +
+	"\x04call\x18\x04 \x01(\x06R\x04call\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"\xd2\x01\n" +
 	"\x06Lookup\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +

@@ -37,7 +37,7 @@ func (r *Range) Seeded(t testing.TB) *meta.DB {
 	t.Helper()
 	db := meta.New(sched.Real, r)
 	nodes := []*pb.Node{{Id: 1, Address: "a", Token: 1}, {Id: 2, Address: "b", Token: 2}, {Id: 3, Address: "c", Token: 3}}
-	if _, err := db.Seed(context.Background(), nodes, nil, 3); err != nil {
+	if err := db.Seed(context.Background(), 1, nodes, nil, 3); err != nil {
 		t.Fatal(err)
 	}
 	return db
