@@ -36,8 +36,8 @@ type Env struct {
 	AfterSync func(f func())
 	// Lost reports whether a node's disk is gone for good.
 	Lost func(node uint32) bool
-	// Vacated reports whether a lost node is known to be in no range any more.
-	Vacated func(node uint32) bool
+	// HighestNode returns the highest id of a node that this one has heard of. Ids are given out from 1, without gaps.
+	HighestNode func() uint32
 	// Draining makes this node's replicas slow to stand for election.
 	Draining bool
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.

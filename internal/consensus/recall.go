@@ -2,12 +2,9 @@ package consensus
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/ebbkv/ebb/internal/lease"
 	"github.com/ebbkv/ebb/internal/pb"
@@ -22,7 +19,7 @@ import (
 // as the longest of theirs, and as if it had already voted in their terms.
 //
 // This holds as long as no witness has lost data at the same time. A voter that is gone for good is
-// excused, but only from a membership that may still be in force: see outdated.
+// excused, but only from a membership that is still in force: see canvass.go.
 
 // lateAsk is the bit of a nonce that marks a question asked after lease.Amnesia. With more than
 // four voters the leader or candidate that counted on the forgotten word need not be a witness.
@@ -35,10 +32,7 @@ type recall struct {
 	next  time.Duration
 	// witnesses is kept until this replica's own log has caught up with theirs.
 	witnesses []witness
-	// callers are the nodes that have spoken of the range. They may know a newer membership.
-	callers []uint32
-	// trusted is the membership on which the recall ended, until there has been a leader.
-	trusted *pb.Range
+	canvass   canvass
 	// The replica may have voted in any term up to term, and held any entry up to index.
 	term, index uint64
 }
@@ -54,8 +48,10 @@ type witness struct {
 
 // Witness answers a RECALL. log is nil if the node has none for the range. desc is nil if it has
 // never applied one; for a removed replica it is the descriptor that removed it.
-func Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied uint64) *pb.RangeMessage {
-	m := &pb.RangeMessage{Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce}
+func (env *Env) Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied uint64) *pb.RangeMessage {
+	m := &pb.RangeMessage{
+		Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce, HighestNode: env.HighestNode(),
+	}
 	if desc == nil {
 		desc = &pb.Range{}
 	}
@@ -70,33 +66,23 @@ func Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied u
 
 // unapplied returns the descriptors of the membership changes in a log after applied.
 func unapplied(log *raftlog.Group, applied uint64) (descriptors []*pb.Range) {
-	for _, desc := range changes(log, applied) {
-		descriptors = append(descriptors, desc)
+	first, _ := log.FirstIndex()
+	first = max(first, applied+1)
+	last, _ := log.LastIndex()
+	if first > last {
+		return nil
+	}
+	entries, err := log.Entries(first, last+1, math.MaxUint64)
+	if err != nil {
+		panic("consensus: reading unapplied entries: " + err.Error())
+	}
+	for _, e := range entries {
+		var commands pb.Commands
+		if change := changeIn(e); change != nil && commands.UnmarshalVT(change.Context) == nil {
+			descriptors = append(descriptors, commands.Commands[0].Range)
+		}
 	}
 	return descriptors
-}
-
-// changes yields the membership changes in a log after applied, and the descriptor that each makes.
-func changes(log *raftlog.Group, applied uint64) iter.Seq2[position, *pb.Range] {
-	return func(yield func(position, *pb.Range) bool) {
-		first, _ := log.FirstIndex()
-		first = max(first, applied+1)
-		last, _ := log.LastIndex()
-		if first > last {
-			return
-		}
-		entries, err := log.Entries(first, last+1, math.MaxUint64)
-		if err != nil {
-			panic("consensus: reading unapplied entries: " + err.Error())
-		}
-		for _, e := range entries {
-			var commands pb.Commands
-			change := changeIn(e)
-			if change != nil && commands.UnmarshalVT(change.Context) == nil && !yield(position{e.GetTerm(), e.GetIndex()}, commands.Commands[0].Range) {
-				return
-			}
-		}
-	}
 }
 
 // BornFresh reports whether a split at index was first committed in this life of the node.
@@ -107,48 +93,21 @@ func (g *Group) Awaits() (nodes []uint32) {
 	if g.recall.done {
 		return nil
 	}
-	memberships := g.memberships()
+	memberships, excuses := g.memberships(), false
 	for _, desc := range memberships {
-		nodes = append(nodes, g.unheard(desc)...)
+		silent, lost := g.unheard(desc)
+		nodes, excuses = append(nodes, silent...), excuses || len(lost) > 0
 	}
-	if latest := latestOf(memberships); g.outdated(latest) {
-		nodes = append(nodes, g.recall.callers...)
-		for _, m := range latest.Members {
-			if m.Node != g.env.Node {
-				nodes = append(nodes, m.Node)
-			}
+	if excuses {
+		nodes = append(nodes, g.uncanvassed()...)
+		// With half of its voters lost, a membership may have committed what no witness has.
+		latest := slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) })
+		if _, lost := g.unheard(latest); 2*len(lost) >= countVoters(latest) {
+			nodes = append(nodes, lost...)
 		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
-}
-
-func latestOf(memberships []*pb.Range) *pb.Range {
-	return slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) })
-}
-
-// outdated reports whether a membership cannot be the one in force, if the range lives at all.
-// The voters who would have said so are gone, so the replica must find someone else who can.
-func (g *Group) outdated(desc *pb.Range) bool {
-	voters, lost := 0, 0
-	for _, m := range desc.Members {
-		if m.Learner {
-			continue
-		}
-		if g.env.Vacated(m.Node) {
-			return true
-		}
-		if voters++; g.env.Lost(m.Node) {
-			lost++
-		}
-	}
-	return 2*lost >= voters
-}
-
-func (g *Group) noteCaller(node uint32) {
-	if r := &g.recall; !r.done && !slices.Contains(r.callers, node) {
-		r.callers = append(r.callers, node)
-	}
 }
 
 // memberships returns the newest descriptor known to be applied anywhere, and any that may follow it.
@@ -164,27 +123,28 @@ func (g *Group) memberships() []*pb.Range {
 	return append(pending, newest)
 }
 
-// unheard returns a descriptor's voters that have not answered, or nil if enough have.
+// unheard returns a descriptor's voters that have not answered, and those that never will. Both are nil if enough have.
 //
 // Half of an even number would meet every quorum of this membership, but not of the one before. That one
 // still decides, even about later entries, for any leader or candidate that has not applied the change.
-func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {
+func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {
 	voters, heard := countVoters(desc), 0
 	everyone := voters <= 4 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
 	for _, m := range desc.Members {
-		if m.Learner || m.Node == g.env.Node || g.env.Lost(m.Node) {
-			continue
-		}
-		if w := g.witness(m.Node); w != nil && (w.late || everyone) {
+		switch w := g.witness(m.Node); {
+		case m.Learner || m.Node == g.env.Node:
+		case g.env.Lost(m.Node):
+			lost = append(lost, m.Node)
+		case w != nil && (w.late || everyone):
 			heard++
-		} else {
-			nodes = append(nodes, m.Node)
+		default:
+			silent = append(silent, m.Node)
 		}
 	}
 	if heard > voters/2 {
-		return nil
+		return nil, nil
 	}
-	return nodes
+	return silent, lost
 }
 
 func (g *Group) witness(node uint32) *witness {
@@ -207,10 +167,11 @@ func (g *Group) floor() (floor position) {
 	return floor
 }
 
-// leaving reports whether the log has this replica's own removal. It must not stand then: where the removal
-// has been applied it is nobody's witness, and might count a vote that has since been forgotten.
+// leaving reports whether this replica is a voter whose log takes its vote away. It must not stand then: where
+// that has been applied it is nobody's witness, and might count a vote that has since been forgotten.
 func (g *Group) leaving() bool {
-	return slices.ContainsFunc(unapplied(g.log, g.applied), func(desc *pb.Range) bool { return Excludes(desc, g.id) })
+	demotes := func(desc *pb.Range) bool { return desc.Member(g.env.Node).GetLearner() }
+	return !demotes(g.desc) && slices.ContainsFunc(unapplied(g.log, g.applied), demotes)
 }
 
 func countVoters(desc *pb.Range) (voters int) {
@@ -222,24 +183,7 @@ func countVoters(desc *pb.Range) (voters int) {
 	return voters
 }
 
-// reconsider takes the recall up again if its membership has turned out to be out of date. The node may
-// have known that a member was lost, and excused it, before it heard that the member has been replaced.
-func (g *Group) reconsider() {
-	r := &g.recall
-	switch {
-	case r.trusted == nil:
-	case g.Led():
-		r.trusted = nil
-	case g.outdated(r.trusted):
-		r.done, r.trusted, r.next = false, nil, 0
-		if g.state == raft.StateCandidate {
-			g.raiseTerm(g.term + 1)
-		}
-	}
-}
-
 func (g *Group) tickRecall() (awake bool) {
-	g.reconsider()
 	r := &g.recall
 	if r.done && !lastOf(g.log).before(g.floor()) {
 		r.witnesses = nil
@@ -273,7 +217,7 @@ func (g *Group) tickRecall() (awake bool) {
 
 func (g *Group) hearWitness(node uint32, m *pb.RangeMessage) {
 	r := &g.recall
-	if m.Nonce&^lateAsk != r.nonce || len(m.Descriptors) == 0 {
+	if m.Nonce&^lateAsk != r.nonce || len(m.Descriptors) == 0 || !r.done && g.hearStranger(node, m) {
 		return
 	}
 	heard := witness{node, m.Nonce&lateAsk != 0, m.Term, position{m.LogTerm, m.Index}, m.Descriptors}
@@ -293,7 +237,7 @@ func (g *Group) finishRecall() {
 	if r.done {
 		return
 	}
-	r.done, r.callers, r.trusted = true, nil, latestOf(g.memberships())
+	r.done, r.canvass = true, canvass{}
 	r.term, r.index = g.term, lastOf(g.log).index
 	for _, w := range r.witnesses {
 		r.term, r.index = max(r.term, w.term), max(r.index, w.last.index)

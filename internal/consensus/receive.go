@@ -15,18 +15,14 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	if g.raw == nil {
 		return
 	}
-	for _, desc := range m.Descriptors[:min(1, len(m.Descriptors))] {
-		if Excludes(desc, g.id) {
-			g.owner.Removed(desc)
-			return
-		}
-		g.hearApplied(desc)
+	if len(m.Descriptors) > 0 && Excludes(m.Descriptors[0], g.id) {
+		g.owner.Removed(m.Descriptors[0])
+		return
 	}
 	g.owner.Wake()
-	g.noteCaller(peer.Node)
 	switch {
 	case m.Kind == pb.RangeMessage_RECALL:
-		g.env.Send(Witness(m, g.log, g.desc, g.applied))
+		g.env.Send(g.env.Witness(m, g.log, g.desc, g.applied))
 	case m.Kind == pb.RangeMessage_WITNESS:
 		g.hearWitness(peer.Node, m)
 	case m.Kind == pb.RangeMessage_REMOVED:
@@ -53,19 +49,6 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.relay.received = m
 	case g.recall.done:
 		g.receiveRaft(peer, m)
-	}
-}
-
-// hearApplied commits the change that made a descriptor which another node has applied. The member
-// that it removed no longer votes, so replicas that still count on it might never elect a leader to tell them.
-func (g *Group) hearApplied(desc *pb.Range) {
-	if desc.Generation <= g.desc.Generation {
-		return
-	}
-	for at, logged := range changes(g.log, g.applied) {
-		if logged.Generation == desc.Generation && at.term == desc.Term {
-			g.Committed(at.index, at.term)
-		}
 	}
 }
 

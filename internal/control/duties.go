@@ -171,20 +171,19 @@ func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (t
 	return told
 }
 
-// removeEmpty records which decommissioning or lost nodes have stayed out of every range.
+// removeEmpty removes the decommissioning nodes that have stayed out of every range.
 func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, emptySince map[uint32]time.Duration) {
 	for _, n := range records.Nodes {
 		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }
 		since, wasEmpty := emptySince[n.Id]
-		leaving := n.State == pb.Node_DECOMMISSIONING || n.State == pb.Node_LOST && !n.Replaced
 		switch now := l.Runtime.Mono(); {
-		case !leaving || slices.ContainsFunc(ranges, holds):
+		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds):
 			delete(emptySince, n.Id)
 		case !wasEmpty:
 			emptySince[n.Id] = now
 		case now-since >= emptyFor:
 			l.step("removing a node", func(ctx context.Context) error {
-				if err := l.Meta.Vacate(ctx, n); err != nil {
+				if err := l.Meta.SetNodeState(ctx, n.Id, pb.Node_REMOVED); err != nil {
 					return err
 				}
 				l.Logger.Info("a node has left every range", "removed", n.Id, "address", n.Address)

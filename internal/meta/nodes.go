@@ -86,17 +86,6 @@ func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) 
 	})
 }
 
-// Vacate records that a node which is being decommissioned, or is lost, is in no range any more.
-func (db *DB) Vacate(ctx context.Context, n *pb.Node) error {
-	if n.State != pb.Node_LOST {
-		return db.SetNodeState(ctx, n.Id, pb.Node_REMOVED)
-	}
-	return db.changeNode(ctx, n.Id, func(n *pb.Node, _ []*pb.Node) error {
-		n.Replaced = true
-		return nil
-	})
-}
-
 // StateName shows a node's state in a message.
 func StateName(state pb.Node_State) string { return strings.ToLower(state.String()) }
 

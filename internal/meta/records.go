@@ -108,9 +108,6 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		if n.Gone() {
 			s.Policy.Lost = append(s.Policy.Lost, n.Id)
 		}
-		if n.Vacated() {
-			s.Policy.Vacated = append(s.Policy.Vacated, n.Id)
-		}
 	}
 	if s.Users, err = decodeAll[pb.User](users); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
 	next.Edition = u.Edition
-	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Pins: rules.Pins, Lost: rules.Lost, Vacated: rules.Vacated}
+	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Pins: rules.Pins, Lost: rules.Lost}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
 	if u.Users != nil {
 		next.Users = u.Users.Users
@@ -40,10 +40,8 @@ func told(k *pb.Known, news []*pb.Node) *pb.Known {
 // combine returns base, but for a later address or a departure that only other knows of.
 func combine(base, other *pb.Node) *pb.Node {
 	moved, left := other.Revision > base.Revision, other.Gone() && !base.Gone()
-	replaced := other.Replaced && !base.Replaced
-	if moved || left || replaced {
+	if moved || left {
 		base = base.CloneVT()
-		base.Replaced = base.Replaced || replaced
 	}
 	if moved {
 		base.Address, base.Zone, base.Revision = other.Address, other.Zone, other.Revision
@@ -110,14 +108,11 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 func (m *member) policy() *pb.Policy {
 	k := m.known.Load()
 	p := k.Policy
-	lost := slices.Concat(p.Lost, k.Unrecorded, m.excused)
-	slices.Sort(lost)
-	// To be excused without being known to have left would let an old disk trust an old membership.
-	vacated := slices.Clone(p.Vacated)
+	lost := slices.Clone(m.excused)
 	for _, n := range k.Nodes {
-		if n.Vacated() && !slices.Contains(p.Vacated, n.Id) {
-			vacated = append(vacated, n.Id)
+		if n.Gone() {
+			lost = append(lost, n.Id)
 		}
 	}
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: slices.Compact(lost), Vacated: vacated}
+	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: lost, HighestNode: k.Nodes[len(k.Nodes)-1].Id}
 }

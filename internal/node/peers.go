@@ -43,12 +43,13 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 	return nil, pb.Errorf(pb.Code_INVALID, "only the meta leader serves %T", c.GetOp())
 }
 
-// news returns what a peer that knows the nodes up to highest may have missed.
+// news returns what a peer that knows the nodes up to highest may have missed. This node is always
+// among it, since a peer on an old disk may know no other that could name it.
 func (m *member) news(highest uint32) *pb.Control_Meet {
 	nodes := m.known.Load().Nodes
 	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta(), Highest: nodes[len(nodes)-1].Id}
 	for _, n := range nodes {
-		if n.Revision > 0 || n.Gone() || n.Id > highest {
+		if n.Revision > 0 || n.Gone() || n.Id > highest || n.Id == m.id {
 			meet.Nodes = append(meet.Nodes, n)
 		}
 	}

@@ -202,9 +202,7 @@ type Node struct {
 	// Drawn when the folder was made, so that joining twice gives one id.
 	Token uint64 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Grows when the node returns with another address or zone.
-	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
-	// A lost node's replicas have all been rebuilt elsewhere.
-	Replaced      bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Revision      uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,13 +277,6 @@ func (x *Node) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
-}
-
-func (x *Node) GetReplaced() bool {
-	if x != nil {
-		return x.Replaced
-	}
-	return false
 }
 
 type Settings struct {
@@ -435,8 +426,8 @@ type Policy struct {
 	Pins    []*Pin `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Nodes whose disks are gone for good. A restarted replica does not wait for their word.
 	Lost []uint32 `protobuf:"varint,4,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	// Those of lost that are in no range any more. A membership in which one votes is out of date.
-	Vacated       []uint32 `protobuf:"varint,5,rep,packed,name=vacated,proto3" json:"vacated,omitempty"`
+	// The highest id of a node. Each node fills it in from what it knows.
+	HighestNode   uint32 `protobuf:"varint,6,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,11 +490,11 @@ func (x *Policy) GetLost() []uint32 {
 	return nil
 }
 
-func (x *Policy) GetVacated() []uint32 {
+func (x *Policy) GetHighestNode() uint32 {
 	if x != nil {
-		return x.Vacated
+		return x.HighestNode
 	}
-	return nil
+	return 0
 }
 
 // Hello is answered by any node, joined or not.
@@ -2064,22 +2055,21 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\x8b\x02\n" +
+	"data.proto\"\xf5\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12(\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\rR\brevision\x12\x1a\n" +
-	"\breplaced\x18\a \x01(\bR\breplaced\"M\n" +
+	"\brevision\x18\x06 \x01(\rR\brevision\"M\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04\"l\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"l\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2090,13 +2080,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\x9f\x01\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\xae\x01\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
 	"\x04pins\x18\x03 \x03(\v2\v.ebb.v1.PinR\x04pins\x12\x12\n" +
-	"\x04lost\x18\x04 \x03(\rR\x04lost\x12\x18\n" +
-	"\avacated\x18\x05 \x03(\rR\avacated\"\a\n" +
+	"\x04lost\x18\x04 \x03(\rR\x04lost\x12!\n" +
+	"\fhighest_node\x18\x06 \x01(\rR\vhighestNodeJ\x04\b\x05\x10\x06\"\a\n" +
 	"\x05Hello\"\x93\x01\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +

@@ -408,10 +408,8 @@ type Range struct {
 	Span  *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Grows with each split and membership change; both halves of a split get the next one.
 	// Of two descriptors that overlap, the one with the higher generation is newer.
-	Generation uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Members    []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	// If a change of members made this descriptor, the term of its entry. With the generation it names that entry.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Generation    uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Members       []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,13 +470,6 @@ func (x *Range) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
-}
-
-func (x *Range) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 // Route is a hint of where a range is served.
@@ -2206,15 +2197,14 @@ const file_data_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\x97\x01\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\x89\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12(\n" +
-	"\amembers\x18\x04 \x03(\v2\x0e.ebb.v1.MemberR\amembers\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"X\n" +
+	"\amembers\x18\x04 \x03(\v2\x0e.ebb.v1.MemberR\amembersJ\x04\b\x05\x10\x06\"X\n" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +

@@ -53,6 +53,3 @@ func (r *Range) Member(node uint32) *Member {
 
 // Gone reports whether a node has left the cluster for good.
 func (n *Node) Gone() bool { return n.GetState() == Node_REMOVED || n.GetState() == Node_LOST }
-
-// Vacated reports whether a node that is gone is known to be in no range any more.
-func (n *Node) Vacated() bool { return n.GetState() == Node_REMOVED || n.GetReplaced() }

@@ -530,7 +530,9 @@ type RangeMessage struct {
 	// The applied descriptor, then any in the unapplied log.
 	Descriptors []*Range `protobuf:"bytes,15,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// In RECALL and WITNESS, ties the answer to one life of the replica.
-	Nonce         uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In WITNESS, the highest id of a node that the sender has heard of.
+	HighestNode   uint32 `protobuf:"varint,17,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *RangeMessage) GetDescriptors() []*Range {
 func (x *RangeMessage) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RangeMessage) GetHighestNode() uint32 {
+	if x != nil {
+		return x.HighestNode
 	}
 	return 0
 }
@@ -1163,7 +1172,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xbb\x04\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xde\x04\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1182,7 +1191,8 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x18\n" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
-	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\"q\n" +
+	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12!\n" +
+	"\fhighest_node\x18\x11 \x01(\rR\vhighestNode\"q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +

@@ -148,6 +148,7 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.RejectHint = m.RejectHint
 	r.Support = m.Support
 	r.Nonce = m.Nonce
+	r.HighestNode = m.HighestNode
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
 		for k, v := range rhs {
@@ -699,6 +700,13 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestNode))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -1401,6 +1409,9 @@ func (m *RangeMessage) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 10
+	}
+	if m.HighestNode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestNode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2796,6 +2807,25 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
+			}
+			m.HighestNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5069,6 +5099,25 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
+			}
+			m.HighestNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

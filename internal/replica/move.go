@@ -125,14 +125,12 @@ func (r *Replica) advanceAdd(m *move) {
 	}
 }
 
-// advanceRemove removes a member once those that remain can keep the lease without it.
+// advanceRemove makes a learner of a voter once those that remain can keep the lease without it, and then removes the learner.
+//
+// Followers count the voter until they hear that the first step has committed, and may need its vote if the leader
+// is lost. Whoever has the second entry has heard. So a node that is in no range can be let go.
 func (r *Replica) advanceRemove(m *move) {
 	member := r.desc.Member(m.remove)
-	if member == nil {
-		m.remove = 0
-		r.advanceMove()
-		return
-	}
 	voters, fit := 0, 1
 	for _, other := range r.desc.Members {
 		if other != member && !other.Learner {
@@ -141,10 +139,16 @@ func (r *Replica) advanceRemove(m *move) {
 			}
 		}
 	}
-	if !member.Learner && voters < minVoters {
-		r.endMove() // the order was made for other members
-	} else if fit == voters || fit > voters/2 && !m.swap {
+	switch {
+	case member == nil:
+		m.remove = 0
+		r.advanceMove()
+	case member.Learner:
 		r.changeMember(raftpb.ConfChangeRemoveNode, member)
+	case voters < minVoters:
+		r.endMove() // the order was made for other members
+	case fit == voters || fit > voters/2 && !m.swap:
+		r.changeMember(raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: member.Node, Since: member.Since, Learner: true})
 	}
 }
 
@@ -159,7 +163,7 @@ func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
 	for p.proposed < len(p.inflight) {
 		r.mustPropose(r.group.Propose(p.seal()))
 	}
-	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members, Term: r.lead.term}
+	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
 	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal()))

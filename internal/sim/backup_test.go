@@ -69,25 +69,123 @@ func meetReplaced(t *testing.T, leave func(*cluster, *machine)) {
 		was := c.replicasOf("a")
 		old, replaced, id := was[0], was[1], c.routeOf("a").Range.Id
 		restore, start := c.rollBackLater(old), c.powerOff(replaced)
-		c.eventually("a repair", func() error {
-			if r := c.routeOf("a"); r.Range.Member(replaced.id) != nil {
-				return fmt.Errorf("%+v", r)
-			}
-			return nil
-		})
+		c.awaitRebuilt("a", replaced.id)
 		leave(c, was[2])
 		c.write("a")
-		stale := func(member uint64) bool {
-			return slices.Contains([]uint32{old.id, replaced.id}, consensus.NodeOf(member))
-		}
-		c.onRangeMessage(id, func(m *pb.RangeMessage) bool { return stale(m.From) != stale(m.To) })
-		restore()
-		start()
-		for range 40 {
-			c.driver.Sleep(100 * time.Millisecond)
-			c.admin.probe(old, "a", 0)
-			c.admin.probe(replaced, "a", 0)
-		}
-		c.network.Divert = nil
+		c.meetApart(id, old, replaced, together(restore, start), func(string, *pb.Request) bool { return false })
 	})
+}
+
+// An old disk meets a replica that was replaced while it was down, and the third has been lost and rebuilt.
+// Their first reports fail, so they hear of the loss from other nodes. That must not excuse the third.
+func TestOldDiskHearsOfALossFromAPeer(t *testing.T) {
+	for name, unreported := range map[string]time.Duration{"briefly": 300 * time.Millisecond, "for long": time.Minute} {
+		t.Run(name, func(t *testing.T) { hearOfALoss(t, unreported) })
+	}
+}
+
+func hearOfALoss(t *testing.T, unreported time.Duration) {
+	s := calm(7)
+	s.settings.RepairAfter = 2 * time.Second
+	play(t, s, func(c *cluster) {
+		was := c.replicasOf("a")
+		old, replaced, lost, id := was[0], was[1], was[2], c.routeOf("a").Range.Id
+		restore, start := c.rollBackLater(old), c.powerOff(replaced)
+		c.awaitRebuilt("a", replaced.id)
+		lostID := lost.id
+		defer c.wipe(lost)()
+		c.eventually("a node to be declared lost", func() error { return c.declareLost(lostID) })
+		c.driver.Sleep(8 * time.Second) // for its replicas to be rebuilt
+		c.write("a")
+
+		until := c.world.Now() + unreported
+		c.meetApart(id, old, replaced, together(restore, start), func(from string, req *pb.Request) bool {
+			return req.GetReport() != nil && (from == old.address || from == replaced.address) && c.world.Now() < until
+		})
+	})
+}
+
+// As in TestOldDiskMeetsAReplacedReplica, the third replica is lost and the range has rebuilt it. But another range
+// has not, so the meta range, which the two can reach, says of that node only that it is lost.
+func TestOldDiskWhileALostNodeIsStillBeingRebuilt(t *testing.T) {
+	s := calm(7)
+	s.settings.RepairAfter = 2 * time.Second
+	s.splitKeys = []string{"b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"}
+	play(t, s, func(c *cluster) {
+		was := c.replicasOf("a")
+		old, replaced, lost, id := was[0], was[1], was[2], c.routeOf("a").Range.Id
+		restore, start := c.rollBackLater(old), c.powerOff(replaced)
+		c.awaitRebuilt("a", replaced.id)
+
+		lostID := lost.id
+		i := slices.IndexFunc(s.splitKeys, func(key string) bool { return c.routeOf(key).Range.Member(lostID) != nil })
+		if i < 0 {
+			c.fail("scenario", "node %d has only one range", lostID)
+		}
+		other := c.routeOf(s.splitKeys[i]).Range.Id
+		isCopy := func(_ string, req *pb.Request) bool { return req.GetSnapshotChunk().GetRange().GetId() == other }
+		c.loseRequests(isCopy)
+		defer c.wipe(lost)()
+		c.eventually("a node to be declared lost", func() error { return c.declareLost(lostID) })
+		c.awaitRebuilt("a", lostID)
+		c.write("a")
+		c.meetApart(id, old, replaced, together(restore, start), isCopy)
+	})
+}
+
+// One replica moves while another hears nothing of it, and the node that it left then loses its disk. An old disk
+// and the replica that is behind get no news, and cannot reach the newcomer, which alone has the range's last write.
+func TestOldDiskWhileOnlyANewcomerKnowsOfAMove(t *testing.T) {
+	play(t, calm(7), func(c *cluster) {
+		was := c.replicasOf("a")
+		old, behind, leaver, id := was[0], was[1], was[2], c.routeOf("a").Range.Id
+		restore := c.rollBackLater(old)
+		// It stays up, so that the move is not held back, and only hears nothing of this range.
+		c.onRangeMessage(id, func(m *pb.RangeMessage) bool { return consensus.NodeOf(m.To) == behind.id && len(m.Entries) > 0 })
+		leaverID := leaver.id
+		c.decommission(leaver)
+		c.awaitRebuilt("a", leaverID)
+		c.write("a")
+		c.meetApart(id, old, behind, together(c.wipe(leaver), restore), func(_ string, req *pb.Request) bool {
+			return req.GetReport() != nil || req.GetControl().GetMeet() != nil
+		})
+	})
+}
+
+// awaitRebuilt returns once the range that holds a key no longer has a replica on a node.
+func (c *cluster) awaitRebuilt(key string, node uint32) {
+	c.eventually("a repair", func() error {
+		if r := c.routeOf(key); r.Range.Member(node) != nil {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+}
+
+// loseRequests loses some requests, on top of whatever is being lost already.
+func (c *cluster) loseRequests(lose func(from string, req *pb.Request) bool) {
+	before := c.network.Divert
+	c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		if req, _ := message.(*pb.Request); req != nil && lose(from, req) {
+			return 0, true
+		}
+		if before == nil {
+			return 0, false
+		}
+		return before(from, to, message)
+	}
+}
+
+// meetApart keeps two machines' replicas of a range from the others, does begin, and then keeps reading from the two.
+func (c *cluster) meetApart(id uint64, a, b *machine, begin func(), lose func(from string, req *pb.Request) bool) {
+	stale := func(member uint64) bool { return slices.Contains([]uint32{a.id, b.id}, consensus.NodeOf(member)) }
+	c.onRangeMessage(id, func(m *pb.RangeMessage) bool { return stale(m.From) != stale(m.To) })
+	c.loseRequests(lose)
+	begin()
+	for range 60 {
+		c.driver.Sleep(100 * time.Millisecond)
+		c.admin.probe(a, "a", 0)
+		c.admin.probe(b, "a", 0)
+	}
+	c.network.Divert = nil
 }

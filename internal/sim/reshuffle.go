@@ -29,9 +29,15 @@ func (ch *change) firstKey() string {
 	return keySpace[min(i, len(keySpace)-1)]
 }
 
-// leavesTooFew reports whether the change takes a range down to two members, which could not spare a disk.
+// takesVote reports whether the change removes a member, or makes a learner of one that voted.
+func (ch *change) takesVote() bool {
+	return ch.kind == raftpb.ConfChangeRemoveNode || ch.kind == raftpb.ConfChangeAddLearnerNode && ch.member>>32 != ch.desc.Generation
+}
+
+// leavesTooFew reports whether the change takes a range down to two voters, which could not spare a disk.
 func (ch *change) leavesTooFew() bool {
-	return ch.kind == raftpb.ConfChangeRemoveNode && len(ch.desc.Members) < 3
+	voters := slices.DeleteFunc(slices.Clone(ch.desc.Members), (*pb.Member).GetLearner)
+	return ch.takesVote() && len(voters) < 3
 }
 
 // changeIn returns the first change of members in a message that is wanted, or nil.
@@ -141,7 +147,11 @@ func (c *cluster) reshuffle(length, gap time.Duration) {
 	}
 	var victim *machine
 	meta := w.OneIn(8)
-	wanted := func(ch *change) bool { return ch.kind == kind && (meta || ch.desc.Id != pb.MetaRange) }
+	// A removal has two steps, and is mostly caught at the first.
+	firstStep := kind == raftpb.ConfChangeRemoveNode && !w.OneIn(4)
+	wanted := func(ch *change) bool {
+		return (ch.kind == kind || firstStep && ch.takesVote()) && (meta || ch.desc.Id != pb.MetaRange)
+	}
 	ch := c.interrupt(2*length, w.Between(0, 50*time.Millisecond), wanted, func(ch *change, m *machine) reach {
 		if victim == nil {
 			members := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return ch.desc.Member(m.id) == nil })

@@ -104,7 +104,7 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 	play(t, calm(4), func(c *cluster) {
 		leaver := c.replicasOf("a")[1]
 		c.driver.Go(func() { c.decommission(leaver) })
-		isRemoval := func(ch *change) bool { return ch.kind == raftpb.ConfChangeRemoveNode && ch.desc.Id != pb.MetaRange }
+		isRemoval := func(ch *change) bool { return ch.takesVote() && ch.desc.Id != pb.MetaRange }
 		ch := c.interrupt(time.Minute, 0, isRemoval, func(ch *change, m *machine) reach {
 			if m.id == consensus.NodeOf(ch.member) {
 				return missesNothing
@@ -164,5 +164,36 @@ func TestMemberWithItsOwnRemovalSendsASnapshot(t *testing.T) {
 		c.crash(ch.leader)
 		c.network.Divert = nil
 		c.write(ch.firstKey())
+	})
+}
+
+// Only the leader and the member that is leaving hear that its vote is gone, and then the leader's disk is lost.
+// The other two still count four voters, so the cluster must not have let the leaver go.
+func TestLeaderIsWipedAndOnlyTheLeaverKnows(t *testing.T) {
+	s := calm(7)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		leaver := c.replicasOf("a")[1]
+		id := c.routeOf("a").Range.Id
+		c.driver.Go(func() { c.decommission(leaver) })
+		takesItsVote := func(ch *change) bool {
+			return ch.takesVote() && consensus.NodeOf(ch.member) == leaver.id && ch.desc.Id == id
+		}
+		ch := c.interrupt(time.Minute, 0, takesItsVote, func(_ *change, m *machine) reach {
+			if m == leaver {
+				return missesNothing
+			}
+			return missesCommit
+		})
+		if ch == nil {
+			c.fail("scenario", "no removal")
+		}
+		c.driver.Sleep(300 * time.Millisecond) // for the leader to report it
+		// The other two must not learn it from the leaver, nor elect a leader, until the cluster has had time to remove it.
+		c.onRangeMessage(ch.desc.Id, func(*pb.RangeMessage) bool { return true })
+		c.wipe(ch.leader)()
+		c.driver.Sleep(10 * time.Second)
+		c.network.Divert = nil
+		c.write("a")
 	})
 }

@@ -134,11 +134,11 @@ func (s *Store) receiveStrays() {
 			r.Group().Receive(st.from.Peer, m)
 		case s.snapshots.installing(m.Range):
 		case m.Kind == pb.RangeMessage_RECALL:
-			s.send(consensus.Witness(m, s.log.Find(m.Range), tombstone, 0))
+			s.send(s.env.Witness(m, s.log.Find(m.Range), tombstone, 0))
 		default:
 			if reply := consensus.Missing(m); reply != nil {
 				if tombstone != nil {
-					reply.Descriptors = []*pb.Range{tombstone} // the sender may not know that the removal committed
+					reply.Descriptors = []*pb.Range{tombstone} // which may show the sender that it has been removed too
 				}
 				s.send(reply)
 			}

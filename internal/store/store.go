@@ -169,8 +169,8 @@ func (s *Store) newEnv() *replica.Env {
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
 		Send: s.send, AfterSync: s.afterSync,
-		Lost:    func(node uint32) bool { return slices.Contains(env.Window.Policy.GetLost(), node) },
-		Vacated: func(node uint32) bool { return slices.Contains(env.Window.Policy.GetVacated(), node) },
+		Lost:        func(node uint32) bool { return slices.Contains(env.Window.Policy.GetLost(), node) },
+		HighestNode: func() uint32 { return env.Window.Policy.GetHighestNode() },
 	}
 	return env
 }

@@ -10,10 +10,10 @@ var faults = []fault{
 		{"consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
 	}},
 	{name: "an old disk asks only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-		{"consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (nodes []uint32) {", "$0\nif len(g.recall.witnesses) > 0 { return nil }"},
+		{"consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {", "$0\nif len(g.recall.witnesses) > 0 { return nil, nil }"},
 	}},
-	{name: "waiting for the vote of a removed member", scenario: "TestOnlyTheRemovedMemberKnowsOfItsRemoval", edits: []edit{
-		{"consensus/receive.go", "\tg.hearApplied(desc)", ""},
+	{name: "excusing a lost voter without asking around", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: []edit{
+		{"consensus/recall.go", "nodes = append(nodes, g.uncanvassed()...)", ""},
 	}},
 
 	// Changes of members.
@@ -35,9 +35,8 @@ var faults = []fault{
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
 		{"consensus/election.go", " && !g.leaving()", ""},
 	}},
-	{name: "excusing a replaced member on hearsay", scenario: "TestOldDiskHearsOfALossFromAPeer/for_long", edits: []edit{
-		{"node/known.go", "if n.Vacated() &&", "if false &&"},
-		{"consensus/recall.go", "\tg.reconsider()", ""},
+	{name: "removing a voter in one step", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
+		{"replica/move.go", "raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: member.Node,", "raftpb.ConfChangeRemoveNode, &pb.Member{Node: member.Node,"},
 	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
 		{"consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
