@@ -28,6 +28,7 @@ func main() {
 	flag.DurationVar(&o.retention, "retention", 0, "the retention to set (default 6s, or with --endpoints what the cluster has)")
 	flag.BoolVar(&o.etcd, "etcd", false, "read and write through the etcd protocol")
 	flag.BoolVar(&o.secure, "secure", false, "give the local cluster TLS and logins, and check rights")
+	flag.BoolVar(&o.powerLoss, "power-loss", false, "put each node on an ext4 image of its own, and also stall those and cut their power (needs root)")
 	flag.StringVar(&o.binary, "ebb", "", "the ebb program to test (default: built from the current module)")
 	flag.StringVar(&o.dir, "dir", "", "a new `folder` for the nodes, and for the record of a failure (default: a temporary one)")
 	endpoints := flag.String("endpoints", "", "use the cluster at these `addresses`, with commas, and make no faults")
@@ -59,6 +60,9 @@ func (o *options) connectTo(endpoints, ca, tokenFile string) error {
 	}
 	if o.secure {
 		return errors.New("--secure is for a local cluster; with --endpoints, give --ca and --token-file")
+	}
+	if o.powerLoss {
+		return errors.New("--power-loss is for a local cluster; with --endpoints, make the faults yourself")
 	}
 	o.client.Endpoints = strings.Split(endpoints, ",")
 	return o.logIn(ca, tokenFile)

@@ -27,7 +27,7 @@ type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
 	nodes, ranges, rate                  int
-	etcd, secure                         bool
+	etcd, secure, powerLoss              bool
 	binary, dir                          string
 	// client has endpoints if the cluster is someone else's.
 	client client.Options
@@ -42,6 +42,7 @@ type runner struct {
 	options
 	out     io.Writer
 	began   time.Time
+	volumes faults.Volumes
 	cluster *faults.Cluster
 	nemesis *faults.Nemesis
 	admin   *client.Client
@@ -78,8 +79,7 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 		r.totals["seconds"] = int(r.clock().Seconds())
 		r.totals.Print(out)
 	}
-	r.close()
-	if err == nil {
+	if err = errors.Join(err, r.close()); err == nil {
 		return r.totals, os.RemoveAll(o.dir)
 	}
 	saved := os.WriteFile(filepath.Join(o.dir, "failure.txt"), fmt.Appendf(nil, "%s\n%q\n%v\n", about, os.Args, err), 0o644)
@@ -133,14 +133,19 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 		cluster.NodeArgs = func(int) []string { return []string{"--certs", filepath.Join(certs, "node")} }
 		cluster.Admin.TLS, cluster.Admin.Token = r.client.TLS, r.client.Token
 	}
-	if r.cluster, err = faults.Start(ctx, cluster); err != nil {
+	if r.powerLoss {
+		if r.volumes, err = faults.NewVolumes(r.dir, r.nodes); err != nil {
+			return err
+		}
+	}
+	if r.cluster, err = faults.StartOn(ctx, cluster, r.volumes); err != nil {
 		return err
 	}
 	r.client.Endpoints, r.nemesis = r.cluster.Endpoints(), faults.NewNemesis(r.cluster, r.seed, r.clock)
 	return nil
 }
 
-func (r *runner) close() {
+func (r *runner) close() error {
 	if r.traffic != nil {
 		_ = r.traffic.Close()
 	}
@@ -150,6 +155,7 @@ func (r *runner) close() {
 	if r.cluster != nil {
 		r.cluster.Stop()
 	}
+	return r.volumes.Unmount()
 }
 
 // runRound runs traffic under faults, lets the cluster heal under that traffic, and checks the record.

@@ -1,11 +1,13 @@
 package main
 
+var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
+	{"store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
+}}
+
 // faults are planted one at a time. Each removes one rule that a promise rests on.
 var faults = []fault{
 	// Durability and disks.
-	{name: "acknowledging before fsync", edits: []edit{
-		{"store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
-	}},
+	ackBeforeSync,
 	{name: "voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
 		{"consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
 	}},

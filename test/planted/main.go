@@ -1,8 +1,9 @@
 // Planted shows that the simulator's checkers can fail. It plants faults in the store, one at a
 // time, and runs seeds until each is caught.
 //
-//	go run ./test/planted            every fault
-//	go run ./test/planted lease      those whose name contains "lease"
+//	go run ./test/planted              every fault
+//	go run ./test/planted lease        those whose name contains "lease"
+//	go run ./test/planted -power-loss  faults in syncing, hunted by the black-box test instead (needs root)
 //
 // A fault is a substitution in a copy of one source file, built with -overlay. The tree is never
 // changed, and nothing of this is in the shipped binary. It exits with 1 if a fault is not caught.
@@ -23,8 +24,9 @@ import (
 )
 
 var (
-	seeds   = flag.Int("n", 20000, "how many random seeds a fault may survive")
-	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
+	seeds     = flag.Int("n", 20000, "how many random seeds a fault may survive")
+	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
+	powerLoss = flag.Bool("power-loss", false, "plant the faults in syncing, and run the black-box test with --power-loss")
 )
 
 // fault is a mistake that the store could have made.
@@ -61,12 +63,15 @@ func plantAll(filter string) (missed int, err error) {
 		return 0, err
 	}
 	defer os.RemoveAll(scratch)
-	planted := 0
-	for _, f := range faults {
+	planted, list, hunt := 0, faults, fault.hunt
+	if *powerLoss {
+		list, hunt = syncFaults, fault.cutPower
+	}
+	for _, f := range list {
 		if !strings.Contains(f.name, filter) {
 			continue
 		}
-		verdict, err := f.hunt(root, scratch)
+		verdict, err := hunt(f, root, scratch)
 		if planted++; err != nil {
 			missed, verdict = missed+1, "ERROR: "+err.Error()
 		} else if verdict == "" {
@@ -153,6 +158,10 @@ func (f fault) simulate(root, overlay, seed string) (string, error) {
 	default:
 		args = []string{"run", "-overlay=" + overlay, "./internal/sim/seeds", "-failures=1", fmt.Sprint("-n=", *seeds), fmt.Sprint("-workers=", *workers)}
 	}
+	return goCommand(root, args...)
+}
+
+func goCommand(root string, args ...string) (string, error) {
 	cmd := exec.Command("go", args...)
 	cmd.Dir = root
 	out, err := cmd.CombinedOutput()

@@ -23,23 +23,29 @@ type Cluster struct {
 	// Admin is an operator's client.
 	Admin   *client.Client
 	network *network
+	volumes Volumes
 }
 
 // OnTwoCores is a devcluster.Options.Wrap that keeps the nodes from crowding one machine with threads.
 func OnTwoCores(int) []string { return []string{"env", "GOMAXPROCS=2"} }
 
 // Start starts a new cluster.
-func Start(ctx context.Context, options devcluster.Options) (c *Cluster, err error) {
+func Start(ctx context.Context, options devcluster.Options) (*Cluster, error) {
+	return StartOn(ctx, options, nil)
+}
+
+// StartOn starts a new cluster with its data on volumes, unless those are nil.
+func StartOn(ctx context.Context, options devcluster.Options, volumes Volumes) (c *Cluster, err error) {
 	for range 10 {
-		if c, err = startAt(ctx, options, 10000+rand.IntN(22000)); !errors.Is(err, syscall.EADDRINUSE) {
+		if c, err = startAt(ctx, options, volumes, 10000+rand.IntN(22000)); !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}
 	}
 	return c, err
 }
 
-func startAt(ctx context.Context, options devcluster.Options, port int) (*Cluster, error) {
-	c := &Cluster{network: newNetwork()}
+func startAt(ctx context.Context, options devcluster.Options, volumes Volumes, port int) (*Cluster, error) {
+	c := &Cluster{network: newNetwork(), volumes: volumes}
 	var hosts []string
 	for i := range options.Nodes {
 		hosts = append(hosts, fmt.Sprintf("127.0.0.%d", 10+i))
@@ -53,6 +59,9 @@ func startAt(ctx context.Context, options devcluster.Options, port int) (*Cluste
 	options.NodeArgs = func(i int) (args []string) {
 		if given != nil {
 			args = given(i)
+		}
+		if volumes != nil {
+			args = append(args, "--data", c.DataDir(i))
 		}
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free

@@ -20,7 +20,7 @@ func (l *lane) copyOf(node int) string { return l.cluster.DataDir(node) + ".old"
 // copyDisk keeps the disk of a stopped node, for a later rollback.
 func (l *lane) copyDisk(node int) error {
 	l.copied[node] = true
-	return errors.Join(os.RemoveAll(l.copyOf(node)), os.CopyFS(l.copyOf(node), os.DirFS(l.cluster.DataDir(node))))
+	return errors.Join(os.RemoveAll(l.copyOf(node)), os.CopyFS(l.copyOf(node), os.DirFS(l.cluster.DataDir(node))), l.cluster.keepFiles(node))
 }
 
 // rollBack restarts a node on a copy of its disk, from an earlier kill or from some seconds ago.
@@ -34,14 +34,14 @@ func (l *lane) rollBack(nodes []int) error {
 	}
 	l.cluster.Kill(node)
 	delete(l.copied, node)
-	return errors.Join(os.RemoveAll(dir), os.Rename(l.copyOf(node), dir), l.cluster.Restart(node))
+	return errors.Join(os.RemoveAll(dir), os.Rename(l.copyOf(node), dir), l.cluster.keepFiles(node), l.cluster.Restart(node))
 }
 
 func (l *lane) wipe(nodes []int) error {
 	node := nodes[0]
 	l.cluster.Kill(node)
 	delete(l.copied, node) // it is the disk of a node that will be declared lost, and must stay away
-	return errors.Join(os.RemoveAll(l.cluster.DataDir(node)), l.cluster.Restart(node))
+	return errors.Join(os.RemoveAll(l.cluster.DataDir(node)), l.cluster.keepFiles(node), l.cluster.Restart(node))
 }
 
 // rollBackAlone is rollBack at its most dangerous, to a copy that is just old enough.

@@ -62,6 +62,9 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 		{"pause two", 2, (*lane).pause},
 		{"drain", 1, (*lane).drain},
 	}}
+	if c.volumes != nil {
+		n.lanes[0].kinds = append(n.lanes[0].kinds, powerFaults(len(c.volumes))...)
+	}
 	n.lanes[1] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 2<<32)), longestGap: 8 * time.Second, kinds: []fault{
 		{"cut off from nodes", 1, cut(func(f Flow, in side) bool { return f.Dialler != Clients && in(f.From) != in(f.To) })},
 		{"cut off with some clients", 1, (*lane).strand},
