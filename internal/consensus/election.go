@@ -92,15 +92,7 @@ func (g *Group) Standing() bool {
 
 // alone reports whether so many voters are silent that the rest make no quorum.
 func (g *Group) alone() bool {
-	voters, heard := 1, 1
-	for _, f := range g.others {
-		if f.voter {
-			if voters++; !f.peer.Silent(g.now()) {
-				heard++
-			}
-		}
-	}
-	return heard <= voters/2
+	return !quorum(g.desc, func(node uint32) bool { return node == g.env.Node || !g.otherOn(node).peer.Silent(g.now()) })
 }
 
 // scheduleElection sets the first campaign. Members stand in turn, starting after the one that led.

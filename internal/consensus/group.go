@@ -47,7 +47,7 @@ type Env struct {
 // Owner is the state machine above a group.
 type Owner interface {
 	// Apply takes the next committed entry. change is nil unless the entry changes the membership.
-	Apply(index, term uint64, data []byte, change *raftpb.ConfChange)
+	Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2)
 	// Wake asks for Advance and then Tick to be called.
 	Wake()
 	// Republish says that the lease or the set of followers may have changed.
@@ -56,18 +56,6 @@ type Owner interface {
 	SendSnapshot(to uint64)
 	// Removed says that a newer descriptor leaves this replica out.
 	Removed(by *pb.Range)
-}
-
-// ID returns a member's Raft id, from which NodeOf recovers its node.
-func ID(m *pb.Member) uint64 { return m.Since<<32 | uint64(m.Node) }
-
-// NodeOf returns the node of a Raft id.
-func NodeOf(id uint64) uint32 { return uint32(id) }
-
-// Excludes reports whether a descriptor proves that a member has been removed.
-func Excludes(desc *pb.Range, id uint64) bool {
-	m := desc.Member(NodeOf(id))
-	return id>>32 <= desc.Generation && (m == nil || ID(m) != id)
 }
 
 // Group is one member of one Raft group.
@@ -186,20 +174,6 @@ func (g *Group) Tick(covered bool) (awake bool) {
 
 // Propose appends an entry to the leader's log.
 func (g *Group) Propose(data []byte) error { return g.raw.Propose(data) }
-
-// ProposeChange appends a change of one member. data is handed to Apply with it.
-func (g *Group) ProposeChange(kind raftpb.ConfChangeType, member uint64, data []byte) error {
-	return g.raw.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &member, Context: data})
-}
-
-// ApplyChange must be called from Apply for a membership change that leaves this replica in.
-func (g *Group) ApplyChange(change *raftpb.ConfChange, desc *pb.Range) {
-	if removed := change.GetNodeId(); g.Leading() && Excludes(desc, removed) {
-		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: removed, Descriptors: []*pb.Range{desc}})
-	}
-	g.raw.ApplyConfChange(change)
-	g.SetRange(desc)
-}
 
 // observe copies Raft's state after a step that may have changed it.
 func (g *Group) observe() {

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -96,18 +96,13 @@ func (g *Group) Lease() (bound int64, ok bool) {
 	if g.state != raft.StateLeader || g.tenure.resigned != 0 {
 		return 0, false
 	}
-	var buf [8]int64
-	bounds := buf[:0]
-	for _, f := range g.others {
-		if f.voter {
-			bounds = append(bounds, f.peer.Backs(f.epoch))
+	bound = min(g.env.Leases.Ceiling(), reached(g.desc, func(node uint32) int64 {
+		if node == g.env.Node {
+			return math.MaxInt64
 		}
-	}
-	bound = g.env.Leases.Ceiling()
-	if needed := (len(bounds) + 1) / 2; needed > 0 {
-		slices.Sort(bounds)
-		bound = min(bound, bounds[len(bounds)-needed])
-	}
+		f := g.otherOn(node)
+		return f.peer.Backs(f.epoch)
+	}))
 	return bound, bound > 0
 }
 

@@ -3,11 +3,9 @@ package consensus
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/pb"
 )
@@ -78,7 +76,7 @@ func (g *Group) apply(m *raftpb.Message) {
 	raw := g.raw
 	for _, e := range m.Entries {
 		g.applied, g.appliedTerm = e.GetIndex(), e.GetTerm()
-		if change := changeIn(e); change != nil {
+		if change := ChangeIn(e.GetType(), e.Data); change != nil {
 			g.owner.Apply(g.applied, g.appliedTerm, change.Context, change)
 		} else {
 			g.owner.Apply(g.applied, g.appliedTerm, e.Data, nil)
@@ -91,18 +89,6 @@ func (g *Group) apply(m *raftpb.Message) {
 		g.step(r)
 	}
 	g.log.Release(g.applied)
-}
-
-// changeIn returns the membership change in an entry, or nil.
-func changeIn(e *raftpb.Entry) *raftpb.ConfChange {
-	if e.GetType() != raftpb.EntryConfChange {
-		return nil
-	}
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(e.Data, change); err != nil {
-		panic(fmt.Sprintf("consensus: entry %d passed its checksum but does not decode: %v", e.GetIndex(), err))
-	}
-	return change
 }
 
 // Committed tells a follower that an entry is committed.

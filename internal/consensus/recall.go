@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -64,27 +63,6 @@ func (env *Env) Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range
 	return m
 }
 
-// unapplied returns the descriptors of the membership changes in a log after applied.
-func unapplied(log *raftlog.Group, applied uint64) (descriptors []*pb.Range) {
-	first, _ := log.FirstIndex()
-	first = max(first, applied+1)
-	last, _ := log.LastIndex()
-	if first > last {
-		return nil
-	}
-	entries, err := log.Entries(first, last+1, math.MaxUint64)
-	if err != nil {
-		panic("consensus: reading unapplied entries: " + err.Error())
-	}
-	for _, e := range entries {
-		var commands pb.Commands
-		if change := changeIn(e); change != nil && commands.UnmarshalVT(change.Context) == nil {
-			descriptors = append(descriptors, commands.Commands[0].Range)
-		}
-	}
-	return descriptors
-}
-
 // BornFresh reports whether a split at index was first committed in this life of the node.
 func (g *Group) BornFresh(index uint64) bool { return g.recall.done && index > g.recall.index }
 
@@ -100,9 +78,9 @@ func (g *Group) Awaits() (nodes []uint32) {
 	}
 	if excuses {
 		nodes = append(nodes, g.uncanvassed()...)
-		// With half of its voters lost, a membership may have committed what no witness has.
+		// If the rest make no quorum, the lost may have committed what no witness has.
 		latest := slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) })
-		if _, lost := g.unheard(latest); 2*len(lost) >= countVoters(latest) {
+		if _, lost := g.unheard(latest); !quorum(latest, func(node uint32) bool { return !slices.Contains(lost, node) }) {
 			nodes = append(nodes, lost...)
 		}
 	}
@@ -129,10 +107,10 @@ func (g *Group) memberships() []*pb.Range {
 // still decides, even about later entries, for any leader or candidate that has not applied the change.
 func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {
 	voters, heard := countVoters(desc), 0
-	everyone := voters <= 4 && desc.Member(g.env.Node) != nil && !desc.Member(g.env.Node).Learner
+	everyone := voters <= 4 && votes(desc, desc.Member(g.env.Node))
 	for _, m := range desc.Members {
 		switch w := g.witness(m.Node); {
-		case m.Learner || m.Node == g.env.Node:
+		case !votes(desc, m) || m.Node == g.env.Node:
 		case g.env.Lost(m.Node):
 			lost = append(lost, m.Node)
 		case w != nil && (w.late || everyone):
@@ -170,17 +148,8 @@ func (g *Group) floor() (floor position) {
 // leaving reports whether this replica is a voter whose log takes its vote away. It must not stand then: where
 // that has been applied it is nobody's witness, and might count a vote that has since been forgotten.
 func (g *Group) leaving() bool {
-	demotes := func(desc *pb.Range) bool { return desc.Member(g.env.Node).GetLearner() }
-	return !demotes(g.desc) && slices.ContainsFunc(unapplied(g.log, g.applied), demotes)
-}
-
-func countVoters(desc *pb.Range) (voters int) {
-	for _, m := range desc.Members {
-		if !m.Learner {
-			voters++
-		}
-	}
-	return voters
+	demotes := func(desc *pb.Range) bool { return desc.Member(g.env.Node) == nil || desc.Member(g.env.Node).Learner }
+	return votes(g.desc, g.desc.Member(g.env.Node)) && slices.ContainsFunc(append(unapplied(g.log, g.applied), g.desc), demotes)
 }
 
 func (g *Group) tickRecall() (awake bool) {

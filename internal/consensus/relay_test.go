@@ -45,8 +45,8 @@ func coexist(a, b terms) bool {
 
 type idleOwner struct{ Owner }
 
-func (idleOwner) Wake()                                            {}
-func (idleOwner) Apply(uint64, uint64, []byte, *raftpb.ConfChange) {}
+func (idleOwner) Wake()                                              {}
+func (idleOwner) Apply(uint64, uint64, []byte, *raftpb.ConfChangeV2) {}
 
 // leaderless returns node's replica of a range of three. Its first entries are known to be committed.
 func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.RangeMessage) *Group {

@@ -18,26 +18,14 @@ type storage struct {
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.HardState(), s.confState(), nil
+	return s.HardState(), confState(s.g.desc), nil
 }
 
 // Snapshot has no data: the store streams that, and the receiver restarts its group on it.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: s.confState(), Index: new(s.g.applied), Term: new(s.g.appliedTerm),
+		ConfState: confState(s.g.desc), Index: new(s.g.applied), Term: new(s.g.appliedTerm),
 	}}, nil
-}
-
-func (s storage) confState() *raftpb.ConfState {
-	conf := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, m := range s.g.desc.Members {
-		if m.Learner {
-			conf.Learners = append(conf.Learners, ID(m))
-		} else {
-			conf.Voters = append(conf.Voters, ID(m))
-		}
-	}
-	return conf
 }
 
 // lastOf returns the position of a log's last entry.

@@ -179,7 +179,7 @@ func (x Condition_Target) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Target.Descriptor instead.
 func (Condition_Target) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9, 0}
+	return file_data_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Condition_Comparison int32
@@ -231,7 +231,7 @@ func (x Condition_Comparison) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Comparison.Descriptor instead.
 func (Condition_Comparison) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9, 1}
+	return file_data_proto_rawDescGZIP(), []int{10, 1}
 }
 
 type Write_Kind int32
@@ -281,7 +281,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10, 0}
+	return file_data_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
@@ -408,8 +408,10 @@ type Range struct {
 	Span  *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Grows with each split and membership change; both halves of a split get the next one.
 	// Of two descriptors that overlap, the one with the higher generation is newer.
-	Generation    uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Members       []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Generation uint64    `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Members    []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// Set only in the middle of a move.
+	Swap          *Swap `protobuf:"bytes,6,opt,name=swap,proto3" json:"swap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,67 @@ func (x *Range) GetMembers() []*Member {
 	return nil
 }
 
+func (x *Range) GetSwap() *Swap {
+	if x != nil {
+		return x.Swap
+	}
+	return nil
+}
+
+// Swap names the node of a voter that has just been promoted, and that of a learner which it replaces.
+// Until the swap ends, the learner still votes, and a quorum needs a majority both without in and without out.
+type Swap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	In            uint32                 `protobuf:"varint,1,opt,name=in,proto3" json:"in,omitempty"`
+	Out           uint32                 `protobuf:"varint,2,opt,name=out,proto3" json:"out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swap) Reset() {
+	*x = Swap{}
+	mi := &file_data_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swap) ProtoMessage() {}
+
+func (x *Swap) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swap.ProtoReflect.Descriptor instead.
+func (*Swap) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Swap) GetIn() uint32 {
+	if x != nil {
+		return x.In
+	}
+	return 0
+}
+
+func (x *Swap) GetOut() uint32 {
+	if x != nil {
+		return x.Out
+	}
+	return 0
+}
+
 // Route is a hint of where a range is served.
 type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +547,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_data_proto_msgTypes[3]
+	mi := &file_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +559,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[3]
+	mi := &file_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +572,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{3}
+	return file_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetRange() *Range {
@@ -546,7 +609,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_data_proto_msgTypes[4]
+	mi := &file_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +621,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[4]
+	mi := &file_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +634,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{4}
+	return file_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() Code {
@@ -623,7 +686,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_data_proto_msgTypes[5]
+	mi := &file_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +698,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[5]
+	mi := &file_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +711,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{5}
+	return file_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Version) GetAt() int64 {
@@ -709,7 +772,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +784,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[6]
+	mi := &file_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +797,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{6}
+	return file_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Get) GetKeys() [][]byte {
@@ -778,7 +841,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +853,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[7]
+	mi := &file_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +866,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{7}
+	return file_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetOwner() uint64 {
@@ -837,7 +900,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +912,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +925,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
+	return file_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResult) GetVersions() []*Version {
@@ -893,7 +956,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +968,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +981,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9}
+	return file_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetTarget() Condition_Target {
@@ -978,7 +1041,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1053,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1066,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10}
+	return file_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetKind() Write_Kind {
@@ -1070,7 +1133,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1145,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1158,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{11}
+	return file_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Txn) GetClient() uint64 {
@@ -1195,7 +1258,7 @@ type TxnResult struct {
 
 func (x *TxnResult) Reset() {
 	*x = TxnResult{}
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1270,7 @@ func (x *TxnResult) String() string {
 func (*TxnResult) ProtoMessage() {}
 
 func (x *TxnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1283,7 @@ func (x *TxnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
 func (*TxnResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TxnResult) GetSucceeded() bool {
@@ -1257,7 +1320,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1332,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1345,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Instant) GetSpans() []*Span {
@@ -1321,7 +1384,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1396,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1409,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetSpans() []*Span {
@@ -1467,7 +1530,7 @@ type RowsQuery struct {
 
 func (x *RowsQuery) Reset() {
 	*x = RowsQuery{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1542,7 @@ func (x *RowsQuery) String() string {
 func (*RowsQuery) ProtoMessage() {}
 
 func (x *RowsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1555,7 @@ func (x *RowsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsQuery.ProtoReflect.Descriptor instead.
 func (*RowsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RowsQuery) GetReverse() bool {
@@ -1527,7 +1590,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1602,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1615,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryQuery) GetEarliest() int64 {
@@ -1573,7 +1636,7 @@ type DiffQuery struct {
 
 func (x *DiffQuery) Reset() {
 	*x = DiffQuery{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1648,7 @@ func (x *DiffQuery) String() string {
 func (*DiffQuery) ProtoMessage() {}
 
 func (x *DiffQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1661,7 @@ func (x *DiffQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffQuery.ProtoReflect.Descriptor instead.
 func (*DiffQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiffQuery) GetFrom() int64 {
@@ -1630,7 +1693,7 @@ type PlanQuery struct {
 
 func (x *PlanQuery) Reset() {
 	*x = PlanQuery{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1705,7 @@ func (x *PlanQuery) String() string {
 func (*PlanQuery) ProtoMessage() {}
 
 func (x *PlanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1718,7 @@ func (x *PlanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanQuery.ProtoReflect.Descriptor instead.
 func (*PlanQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanQuery) GetTo() int64 {
@@ -1704,7 +1767,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1779,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1792,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -1765,7 +1828,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1840,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1853,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -1874,7 +1937,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1949,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1962,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetKey() []byte {
@@ -1957,7 +2020,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2032,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2045,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -2024,7 +2087,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2099,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2112,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -2122,7 +2185,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2197,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2210,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -2197,14 +2260,18 @@ const file_data_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\x89\x01\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xab\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12(\n" +
-	"\amembers\x18\x04 \x03(\v2\x0e.ebb.v1.MemberR\amembersJ\x04\b\x05\x10\x06\"X\n" +
+	"\amembers\x18\x04 \x03(\v2\x0e.ebb.v1.MemberR\amembers\x12 \n" +
+	"\x04swap\x18\x06 \x01(\v2\f.ebb.v1.SwapR\x04swapJ\x04\b\x05\x10\x06\"(\n" +
+	"\x04Swap\x12\x0e\n" +
+	"\x02in\x18\x01 \x01(\rR\x02in\x12\x10\n" +
+	"\x03out\x18\x02 \x01(\rR\x03out\"X\n" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -2398,7 +2465,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -2407,65 +2474,67 @@ var file_data_proto_goTypes = []any{
 	(*Span)(nil),              // 4: ebb.v1.Span
 	(*Member)(nil),            // 5: ebb.v1.Member
 	(*Range)(nil),             // 6: ebb.v1.Range
-	(*Route)(nil),             // 7: ebb.v1.Route
-	(*Error)(nil),             // 8: ebb.v1.Error
-	(*Version)(nil),           // 9: ebb.v1.Version
-	(*Get)(nil),               // 10: ebb.v1.Get
-	(*Claim)(nil),             // 11: ebb.v1.Claim
-	(*GetResult)(nil),         // 12: ebb.v1.GetResult
-	(*Condition)(nil),         // 13: ebb.v1.Condition
-	(*Write)(nil),             // 14: ebb.v1.Write
-	(*Txn)(nil),               // 15: ebb.v1.Txn
-	(*TxnResult)(nil),         // 16: ebb.v1.TxnResult
-	(*Instant)(nil),           // 17: ebb.v1.Instant
-	(*Page)(nil),              // 18: ebb.v1.Page
-	(*RowsQuery)(nil),         // 19: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 20: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 21: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 22: ebb.v1.PlanQuery
-	(*ActivityQuery)(nil),     // 23: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 24: ebb.v1.PageResult
-	(*Change)(nil),            // 25: ebb.v1.Change
-	(*Summary)(nil),           // 26: ebb.v1.Summary
-	(*TagSummary)(nil),        // 27: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 28: ebb.v1.Bucket
+	(*Swap)(nil),              // 7: ebb.v1.Swap
+	(*Route)(nil),             // 8: ebb.v1.Route
+	(*Error)(nil),             // 9: ebb.v1.Error
+	(*Version)(nil),           // 10: ebb.v1.Version
+	(*Get)(nil),               // 11: ebb.v1.Get
+	(*Claim)(nil),             // 12: ebb.v1.Claim
+	(*GetResult)(nil),         // 13: ebb.v1.GetResult
+	(*Condition)(nil),         // 14: ebb.v1.Condition
+	(*Write)(nil),             // 15: ebb.v1.Write
+	(*Txn)(nil),               // 16: ebb.v1.Txn
+	(*TxnResult)(nil),         // 17: ebb.v1.TxnResult
+	(*Instant)(nil),           // 18: ebb.v1.Instant
+	(*Page)(nil),              // 19: ebb.v1.Page
+	(*RowsQuery)(nil),         // 20: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 21: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 22: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 23: ebb.v1.PlanQuery
+	(*ActivityQuery)(nil),     // 24: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 25: ebb.v1.PageResult
+	(*Change)(nil),            // 26: ebb.v1.Change
+	(*Summary)(nil),           // 27: ebb.v1.Summary
+	(*TagSummary)(nil),        // 28: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 29: ebb.v1.Bucket
 }
 var file_data_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
 	5,  // 1: ebb.v1.Range.members:type_name -> ebb.v1.Member
-	6,  // 2: ebb.v1.Route.range:type_name -> ebb.v1.Range
-	0,  // 3: ebb.v1.Error.code:type_name -> ebb.v1.Code
-	7,  // 4: ebb.v1.Error.routes:type_name -> ebb.v1.Route
-	11, // 5: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
-	9,  // 6: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
-	1,  // 7: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
-	2,  // 8: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
-	3,  // 9: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
-	13, // 10: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
-	14, // 11: ebb.v1.Txn.then:type_name -> ebb.v1.Write
-	14, // 12: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
-	4,  // 13: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	4,  // 14: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	4,  // 15: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	19, // 16: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	20, // 17: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	21, // 18: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	22, // 19: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	23, // 20: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	9,  // 21: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	25, // 22: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	26, // 23: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	28, // 24: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	9,  // 25: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	9,  // 26: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	9,  // 27: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	27, // 28: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	25, // 29: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 2: ebb.v1.Range.swap:type_name -> ebb.v1.Swap
+	6,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
+	0,  // 4: ebb.v1.Error.code:type_name -> ebb.v1.Code
+	8,  // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
+	12, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
+	10, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
+	1,  // 8: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
+	2,  // 9: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
+	3,  // 10: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
+	14, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
+	15, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
+	15, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
+	4,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
+	4,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	4,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	20, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	21, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	22, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	23, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	24, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	10, // 22: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	26, // 23: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	27, // 24: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	29, // 25: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	10, // 26: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	10, // 27: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	10, // 28: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	28, // 29: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	26, // 30: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2473,7 +2542,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
-	file_data_proto_msgTypes[14].OneofWrappers = []any{
+	file_data_proto_msgTypes[15].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
@@ -2486,7 +2555,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 )
 
 // Apply takes a committed entry. Every replica must reach the same state from it.
-func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChange) {
+func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2) {
 	r := o.Replica
 	r.applied.Index, r.applied.Term, r.unsaved = index, term, true
 	if len(data) == 0 {
@@ -34,7 +34,7 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChange)
 	}
 }
 
-func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChange) {
+func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	if c.Stamp <= r.applied.Stamp {
 		panic(fmt.Sprintf("replica: range %d entry %d is stamped %d, after %d", r.desc.Id, r.applied.Index, c.Stamp, r.applied.Stamp))
 	}
@@ -113,7 +113,7 @@ func branch(t *pb.Txn, succeeded bool) []*pb.Write {
 	return t.Otherwise
 }
 
-func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChange) {
+func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {
 	desc = desc.CloneVT()
 	if consensus.Excludes(desc, r.group.ID()) {
 		r.env.Host.Remove(r, desc)

@@ -20,26 +20,25 @@ const (
 )
 
 // move is what is left of an order: add a voter, then remove one, then hand over.
-//
-// Between the first two a zone may hold half of the voters, and its loss would stop the range.
-// So nothing is left to wait for in between: not a handover, and not another order.
 type move struct {
 	add, remove, heir uint32
-	// swap says that the order came before the copy, and so knew nothing of who would be up after it.
-	// Its removal waits until all the other voters are fit.
-	swap    bool
-	expires time.Duration
+	expires           time.Duration
 	// handover is when the leader stopped logging so as to hand over, or 0.
 	handover time.Duration
 }
 
-func (m move) active() bool      { return m.add|m.remove|m.heir != 0 }
 func (m move) handingOver() bool { return m.handover != 0 }
+
+// moving reports whether the leader has an order to carry out, or a swap to end, which an earlier leader may have begun.
+func (r *Replica) moving() bool {
+	m := &r.lead.move
+	return m.add|m.remove|m.heir != 0 || r.desc.Swap != nil
+}
 
 // Order starts a move, unless the order is outdated or the leader is about to go.
 func (r *Replica) Order(o *pb.Order) {
 	if r.noticeTerm(); r.lead != nil && o.Generation == r.desc.Generation && !r.lead.move.handingOver() {
-		r.lead.move = move{add: o.Add, remove: o.Remove, heir: o.Leader, swap: o.Add != 0, expires: r.now() + moveLimit}
+		r.lead.move = move{add: o.Add, remove: o.Remove, heir: o.Leader, expires: r.now() + moveLimit}
 		r.env.Host.Wake(r)
 	}
 }
@@ -81,10 +80,12 @@ func (r *Replica) anyHeir() uint32 {
 
 func (r *Replica) advanceMove() {
 	m := &r.lead.move
-	if _, leased := r.safeTime(); !m.active() || !leased || r.lead.changing {
+	if _, leased := r.safeTime(); !r.moving() || !leased || r.lead.changing {
 		return
 	}
 	switch {
+	case r.desc.Swap != nil:
+		r.mustPropose(r.group.ProposeSwap(nil, r.logMembers(r.desc.Members, nil)))
 	case r.now() >= m.expires:
 		r.endMove()
 	case m.add != 0:
@@ -105,30 +106,35 @@ func (r *Replica) endMove() {
 	r.env.Host.Wake(r)
 }
 
-// advanceAdd adds a learner, and makes it a voter once it has caught up.
+// advanceAdd adds a learner, and makes it a voter once it has caught up: in place of the one that is to go, if any.
 func (r *Replica) advanceAdd(m *move) {
-	switch member := r.desc.Member(m.add); {
+	switch member, leaver := r.desc.Member(m.add), r.desc.Member(m.remove); {
 	case member == nil:
 		r.changeMember(raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: m.add, Since: r.desc.Generation + 1, Learner: true})
 	case !member.Learner:
 		m.add = 0
 		r.advanceMove()
 	case !r.group.Supported(m.add):
-	case m.remove == r.env.Node && r.anyHeir() != 0:
+	case m.remove == r.env.Node && r.anyHeir() == 0:
+	case m.remove == r.env.Node:
 		// The next leader is given the same order.
 		if m.add, m.remove = 0, 0; !r.fitToLead(m.heir) {
 			m.heir = r.anyHeir()
 		}
 		r.advanceMove()
+	case leaver != nil && !leaver.Learner:
+		swap := &pb.Swap{In: m.add, Out: m.remove}
+		members := with(with(r.desc.Members, asLearner(leaver, true)), asLearner(member, false))
+		r.mustPropose(r.group.ProposeSwap(swap, r.logMembers(members, swap)))
 	default:
-		r.changeMember(raftpb.ConfChangeAddNode, &pb.Member{Node: m.add, Since: member.Since})
+		r.changeMember(raftpb.ConfChangeAddNode, asLearner(member, false))
 	}
 }
 
 // advanceRemove makes a learner of a voter once those that remain can keep the lease without it, and then removes the learner.
 //
-// Followers count the voter until they hear that the first step has committed, and may need its vote if the leader
-// is lost. Whoever has the second entry has heard. So a node that is in no range can be let go.
+// Followers count a voter until they hear that the end of its vote has committed, and may need it if the leader
+// is lost. Whoever has the learner's removal has heard. So a node that is in no range can be let go.
 func (r *Replica) advanceRemove(m *move) {
 	member := r.desc.Member(m.remove)
 	voters, fit := 0, 1
@@ -147,27 +153,43 @@ func (r *Replica) advanceRemove(m *move) {
 		r.changeMember(raftpb.ConfChangeRemoveNode, member)
 	case voters < minVoters:
 		r.endMove() // the order was made for other members
-	case fit == voters || fit > voters/2 && !m.swap:
-		r.changeMember(raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: member.Node, Since: member.Since, Learner: true})
+	case fit > voters/2:
+		r.changeMember(raftpb.ConfChangeAddLearnerNode, asLearner(member, true))
 	}
 }
 
-// changeMember logs a change in an entry of its own. It is stamped like any other, so the time
-// closed under the old membership stays below it.
+func asLearner(m *pb.Member, learner bool) *pb.Member {
+	return &pb.Member{Node: m.Node, Since: m.Since, Learner: learner}
+}
+
+func without(members []*pb.Member, node uint32) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *pb.Member) bool { return m.Node == node })
+}
+
+func with(members []*pb.Member, m *pb.Member) []*pb.Member {
+	return append(without(members, m.Node), m)
+}
+
 func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
-	members := slices.DeleteFunc(slices.Clone(r.desc.Members), func(m *pb.Member) bool { return m.Node == member.Node })
-	if kind != raftpb.ConfChangeRemoveNode {
-		members = append(members, member)
+	members := with(r.desc.Members, member)
+	if kind == raftpb.ConfChangeRemoveNode {
+		members = without(members, member.Node)
 	}
+	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), r.logMembers(members, nil)))
+}
+
+// logMembers returns the entry for a change, which has it to itself. It is stamped like any other, so the time
+// closed under the old membership stays below it.
+func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 	p := &r.lead.pipeline
 	for p.proposed < len(p.inflight) {
 		r.mustPropose(r.group.Propose(p.seal()))
 	}
-	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members}
+	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members, Swap: swap}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
-	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), p.seal()))
 	r.Prolong()
+	return p.seal()
 }
 
 // advanceHandover lets what is in flight land first, so that no write is left in doubt.

@@ -214,7 +214,7 @@ func (r *Replica) Advance() (more bool) {
 	if r.stirred || len(r.waiters) > 0 && r.waiters[0].awaitsLeader {
 		r.retryWaiters()
 	}
-	if r.lead != nil && r.lead.move.active() {
+	if r.lead != nil && r.moving() {
 		r.advanceMove()
 	}
 	return r.propose() || more
@@ -229,7 +229,7 @@ func (r *Replica) Tick() (awake bool) {
 	r.noticeTerm()
 	r.retryWaiters()
 	if r.lead != nil {
-		awake = r.sweep() || r.lead.move.active() || len(r.lead.inflight) > 0 || awake
+		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
 		r.advanceMove()
 	}
 	return awake || len(r.waiters) > 0

@@ -12,7 +12,7 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 	if bytes.Equal(key, r.desc.Span.GetStart()) {
 		return q.reply(&pb.Response{})
 	}
-	if r.lead.changing {
+	if r.lead.changing || r.desc.Swap != nil {
 		return q.wait("a split or a change of members")
 	}
 	half := func(id uint64, span *pb.Span) *pb.Range {

@@ -6,15 +6,16 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/ebbkv/ebb/internal/consensus"
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/sim/check"
 	"github.com/ebbkv/ebb/internal/sim/disk"
 )
 
-// change is a change of members, caught as its leader first sends it.
+// change is a change of members, caught as its leader first sends it. The beginning of a swap counts as the
+// promotion of the member that comes in, and its end as the demotion of the one that goes out.
 type change struct {
 	kind   raftpb.ConfChangeType
 	leader *machine
@@ -27,6 +28,16 @@ type change struct {
 func (ch *change) firstKey() string {
 	i, _ := slices.BinarySearch(keySpace, string(ch.desc.Span.GetStart()))
 	return keySpace[min(i, len(keySpace)-1)]
+}
+
+// newestLearner returns the last learner to have become one: a member that changes goes to the end of the list.
+func (ch *change) newestLearner() (id uint64) {
+	for _, m := range ch.desc.Members {
+		if m.Learner {
+			id = consensus.ID(m)
+		}
+	}
+	return id
 }
 
 // takesVote reports whether the change removes a member, or makes a learner of one that voted.
@@ -45,12 +56,17 @@ func (c *cluster) changeIn(from string, message any, wanted func(*change) bool) 
 	p, _ := message.(*pb.Packet)
 	for _, m := range p.GetMessages() {
 		for _, e := range m.Entries {
-			var cc raftpb.ConfChange
 			var payload pb.Commands
-			if e.Type != uint32(raftpb.EntryConfChange) || proto.Unmarshal(e.Data, &cc) != nil || payload.UnmarshalVT(cc.Context) != nil {
+			cc := consensus.ChangeIn(raftpb.EntryType(e.Type), e.Data)
+			if cc == nil || payload.UnmarshalVT(cc.Context) != nil {
 				continue
 			}
-			ch := &change{cc.GetType(), c.at(from), cc.GetNodeId(), payload.Commands[0].Range, e.Index}
+			ch := &change{leader: c.at(from), desc: payload.Commands[0].Range, index: e.Index}
+			if len(cc.Changes) > 0 {
+				ch.kind, ch.member = cc.Changes[0].GetType(), cc.Changes[0].GetNodeId()
+			} else {
+				ch.kind, ch.member = raftpb.ConfChangeAddLearnerNode, ch.newestLearner()
+			}
 			if m.Commit < e.Index && wanted(ch) {
 				return ch
 			}

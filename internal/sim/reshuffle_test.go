@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,7 +79,7 @@ func TestOldDiskAfterAWriteThatTheOldMembersCommitted(t *testing.T) {
 		copies := c.copyDisks()
 		c.start(c.addMachine())
 		ch := c.interrupt(time.Minute, 20*time.Millisecond, isPromotion, func(ch *change, m *machine) reach {
-			if forgetful == nil && m != ch.leader {
+			if forgetful == nil && m != ch.leader && m.id != ch.desc.Swap.GetOut() {
 				forgetful = m
 				return acksTogether
 			}
@@ -104,10 +106,10 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 	play(t, calm(4), func(c *cluster) {
 		leaver := c.replicasOf("a")[1]
 		c.driver.Go(func() { c.decommission(leaver) })
-		isRemoval := func(ch *change) bool { return ch.takesVote() && ch.desc.Id != pb.MetaRange }
-		ch := c.interrupt(time.Minute, 0, isRemoval, func(ch *change, m *machine) reach {
-			if m.id == consensus.NodeOf(ch.member) {
-				return missesNothing
+		isRemoval := func(ch *change) bool { return ch.desc.Swap.GetOut() == leaver.id && ch.desc.Id != pb.MetaRange }
+		ch := c.interrupt(time.Minute, 0, isRemoval, func(_ *change, m *machine) reach {
+			if m == leaver {
+				return missesCommit
 			}
 			return missesChange
 		})
@@ -118,7 +120,7 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 		c.crash(ch.leader)
 		stood := false
 		c.onRangeMessage(ch.desc.Id, func(m *pb.RangeMessage) bool {
-			stood = stood || m.From == ch.member && raftpb.MessageType(m.Type) == raftpb.MsgPreVote
+			stood = stood || consensus.NodeOf(m.From) == leaver.id && raftpb.MessageType(m.Type) == raftpb.MsgPreVote
 			return false
 		})
 		if c.write(ch.firstKey()); stood {
@@ -195,5 +197,35 @@ func TestLeaderIsWipedAndOnlyTheLeaverKnows(t *testing.T) {
 		c.driver.Sleep(10 * time.Second)
 		c.network.Divert = nil
 		c.write("a")
+	})
+}
+
+// A replica moves within a zone, and that zone is cut off at either end of the swap. The two others carry on, however much they had heard of it.
+func TestZoneLostInTheMiddleOfAMove(t *testing.T) {
+	play(t, calm(9), func(c *cluster) {
+		w, id := c.world, c.routeOf("a").Range.Id
+		leaver, atEnd := c.replicasOf("a")[1], w.OneIn(2)
+		c.driver.Go(func() { c.decommission(leaver) })
+		var swap *pb.Swap
+		ch := c.interrupt(time.Minute, 0, func(ch *change) bool {
+			if ch.desc.Id != id {
+				return false
+			}
+			swap = cmp.Or(ch.desc.Swap, swap)
+			return swap != nil && atEnd == (ch.desc.Swap == nil)
+		}, func(*change, *machine) reach {
+			return pick[reach](w, missesChange, missesRest, missesCommit, missesNothing)
+		})
+		if ch == nil {
+			c.fail("scenario", "no swap")
+		}
+		c.driver.Sleep(w.Between(0, 20*time.Millisecond))
+		// Only this range loses the two, since the nodes have no zones and others may need them both.
+		gone := func(member uint64) bool {
+			return slices.Contains([]uint32{swap.In, swap.Out}, consensus.NodeOf(member))
+		}
+		c.onRangeMessage(id, func(m *pb.RangeMessage) bool { return gone(m.From) || gone(m.To) })
+		c.write("a")
+		c.network.Divert = nil
 	})
 }

@@ -37,8 +37,8 @@ var faults = []fault{
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
 		{"consensus/election.go", " && !g.leaving()", ""},
 	}},
-	{name: "removing a voter in one step", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
-		{"replica/move.go", "raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: member.Node,", "raftpb.ConfChangeRemoveNode, &pb.Member{Node: member.Node,"},
+	{name: "letting a node go while it is still a learner", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
+		{"control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
 	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
 		{"consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
