@@ -23,6 +23,8 @@ type rig struct {
 	term atomic.Uint64 // 0 while the node does not lead
 	// greeter is the token of whoever answers at any address.
 	greeter atomic.Uint64
+	// leavesAtGreeting makes the meta range leave the node once it has greeted someone.
+	leavesAtGreeting, left atomic.Bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -33,11 +35,15 @@ func newRig(t *testing.T) *rig {
 	r.Controller = New(t.Context(), tasks, Config{
 		Runtime: sched.Real, Logger: slog.New(slog.DiscardHandler), Clock: hlc.New(sched.Real), Meta: r.db,
 		MetaRoute: func() (*pb.Route, bool) {
+			if r.left.Load() {
+				return nil, false
+			}
 			term := r.term.Load()
 			return state(pb.MetaRange, "", "", 1, 1, term).Route, term != 0
 		},
 		Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) { return &pb.Response{}, nil },
 		Greet: func(context.Context, string) (*pb.HelloResult, error) {
+			r.left.Store(r.leavesAtGreeting.Load())
 			return &pb.HelloResult{Node: &pb.Node{Token: r.greeter.Load()}}, nil
 		},
 		Adopt: func(context.Context) ([]*pb.Problem, error) { return nil, nil },
@@ -88,6 +94,15 @@ func TestJoinCannotTakeARunningNodesAddress(t *testing.T) {
 	}
 	if lost := r.report(report(1, true)).Update.Rules.Lost; !slices.Equal(lost, []uint32{2}) {
 		t.Fatalf("lost nodes are %v after a new disk came up at node 2's address", lost)
+	}
+}
+
+func TestJoinerIsNotSentAwayWithoutARoute(t *testing.T) {
+	r := newRig(t)
+	r.greeter.Store(77)
+	r.leavesAtGreeting.Store(true)
+	if err := r.join("new:7100", 77); !pb.Is(err, pb.Code_UNAVAILABLE) {
+		t.Fatalf("got %v", err)
 	}
 }
 

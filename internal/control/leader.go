@@ -60,7 +60,7 @@ func newLeader(ctx context.Context, cfg Config, term uint64) *leader {
 	return l
 }
 
-// route returns the meta range's route.
+// route returns the meta range's route, or nil if the range has left this node.
 func (l *leader) route() *pb.Route {
 	route, _ := l.MetaRoute()
 	return route
@@ -181,8 +181,12 @@ func (l *leader) join(ctx context.Context, joiner *pb.Node) (*pb.JoinResult, err
 	if err != nil {
 		return nil, err
 	}
+	route := l.route()
+	if route == nil { // the joiner could never report without one, and gets the same id when it asks again
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the meta range has left this node")
+	}
 	l.Logger.Info("a node has joined", "joined", id, "address", joiner.Address)
-	return &pb.JoinResult{Node: id, Meta: l.route(), Update: records.Since(nil)}, nil
+	return &pb.JoinResult{Node: id, Meta: route, Update: records.Since(nil)}, nil
 }
 
 func (l *leader) reserve(ctx context.Context, count uint64) (uint64, error) {

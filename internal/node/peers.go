@@ -47,8 +47,11 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 // among it, since a peer on an old disk may know no other that could name it.
 func (m *member) news(highest uint32) *pb.Control_Meet {
 	nodes := m.known.Load().Nodes
-	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta(), Highest: nodes[len(nodes)-1].Id}
+	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta()}
 	for _, n := range nodes {
+		if n.Id == meet.Highest+1 { // a peer may have named itself ahead of others
+			meet.Highest++
+		}
 		if n.Revision > 0 || n.Gone() || n.Id > highest || n.Id == m.id {
 			meet.Nodes = append(meet.Nodes, n)
 		}

@@ -984,10 +984,10 @@ func (x *Control_Nudge) GetFull() bool {
 // Meet swaps addresses, and spreads word of lost nodes, without the meta range.
 type Control_Meet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Nodes that have moved or gone and, in the answer, those above highest.
+	// The sender, the nodes that have moved or gone and, in the answer, those above highest.
 	Nodes         []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Meta          *Route  `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
-	Highest       uint32  `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the highest id that the sender knows
+	Highest       uint32  `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the sender knows every node up to this id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

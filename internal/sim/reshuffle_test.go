@@ -81,7 +81,8 @@ func TestOldDiskAfterAWriteThatTheOldMembersCommitted(t *testing.T) {
 		ch := c.interrupt(time.Minute, 20*time.Millisecond, isPromotion, func(ch *change, m *machine) reach {
 			if forgetful == nil && m != ch.leader && m.id != ch.desc.Swap.GetOut() {
 				forgetful = m
-				return acksTogether
+				// It gets the write, but not the end of the swap.
+				return func(ch *change, m *pb.RangeMessage) bool { return acksTogether(ch, m) && upTo(ch.index+1, m) }
 			}
 			if m.id == consensus.NodeOf(ch.member) {
 				return missesRest
