@@ -46,6 +46,10 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			}
 			return resp, nil
 		}
+		// A favourite that is cut off from the other nodes would use up the time of every later call too.
+		if f := c.r.favourite.Load(); f != nil && *f == to && (resp.Error.Code == pb.Code_UNAVAILABLE || resp.Error.Code == pb.Code_INTERRUPTED) {
+			c.r.favourite.CompareAndSwap(f, nil)
+		}
 		switch c.judge(to, resp.Error) {
 		case stop:
 			return nil, c.fail(resp.Error)

@@ -279,6 +279,21 @@ func TestAnyTriesOtherNodes(t *testing.T) {
 	})
 }
 
+func TestAnyLeavesAFavouriteThatUsesUpItsTime(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		_, err := f.r.Instant(f.ctx, span(0, 1), false)
+		f.succeeds(err)
+		stuck := *f.r.favourite.Load()
+		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.Node == stuck.node }
+		for tries := 0; ; tries++ {
+			if _, err = f.r.Instant(f.within(300*time.Millisecond), span(0, 1), false); err == nil {
+				break
+			}
+			f.require(tries < 10, "every call goes to %v", stuck)
+		}
+	})
+}
+
 func TestAClientOutlivesTheNodesThatItKnew(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		_, _, err := f.r.Survey(f.ctx)
