@@ -281,9 +281,10 @@ func TestAnyTriesOtherNodes(t *testing.T) {
 
 func TestAnyLeavesAFavouriteThatUsesUpItsTime(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
-		_, err := f.r.Instant(f.ctx, span(0, 1), false)
+		_, _, err := f.r.Survey(f.ctx)
 		f.succeeds(err)
-		stuck := *f.r.favourite.Load()
+		stuck := target{node: 4}
+		f.r.favourite.Store(&stuck)
 		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.Node == stuck.node }
 		for tries := 0; ; tries++ {
 			if _, err = f.r.Instant(f.within(300*time.Millisecond), span(0, 1), false); err == nil {
