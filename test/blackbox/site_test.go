@@ -26,22 +26,30 @@ type site struct {
 
 func shelfKey(shelf, item int) []byte { return fmt.Appendf(nil, "%05d/%05d", shelf, item) }
 
+func shelfStarts(shelves int) (keys [][]byte) {
+	for shelf := 1; shelf < shelves; shelf++ {
+		keys = append(keys, shelfKey(shelf, 0))
+	}
+	return keys
+}
+
 func newSite(t *testing.T, shelves int) *site {
 	if testing.Short() {
 		t.Skip("it only drives other processes")
 	}
 	t.Parallel()
-	options := devcluster.Options{Nodes: 5, Wrap: faults.OnTwoCores}
-	for shelf := 1; shelf < shelves; shelf++ {
-		options.SplitKeys = append(options.SplitKeys, shelfKey(shelf, 0))
-	}
+	options := devcluster.Options{Nodes: 5, Wrap: faults.OnTwoCores, SplitKeys: shelfStarts(shelves)}
 	s := &site{Cluster: &faults.Cluster{Cluster: devtest.Start(t, options)}, t: t, ctx: t.Context()}
+	s.connect()
+	return s
+}
+
+func (s *site) connect() {
 	var err error
 	s.Admin, err = client.Open(client.Options{Endpoints: s.Endpoints(), Timeout: time.Minute})
 	s.must(err)
-	t.Cleanup(func() { _ = s.Admin.Close() })
+	s.t.Cleanup(func() { _ = s.Admin.Close() })
 	s.await(s.Healed)
-	return s
 }
 
 func (s *site) must(err error) {

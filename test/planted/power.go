@@ -5,22 +5,23 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 )
 
 // syncFaults lose nothing that the kernel has been given, or only for an instant, so killing a process does not show them.
 var syncFaults = []fault{
-	{name: "fdatasync does nothing", edits: []edit{
-		{"blocking/linux.go", "call(unix.SYS_FDATASYNC,", "call(unix.SYS_GETPID,"},
-	}},
-	{name: "the log is never synced", edits: []edit{
+	{name: "acknowledging without fdatasync", edits: []edit{
 		{"raftlog/writer.go", "err := s.file.SyncData();", "err := error(nil);"},
 	}},
 	ackBeforeSync,
 }
 
-var failedRound = regexp.MustCompile(`(?m)^FAIL: round (\d+): (.{1,100})`)
+// powerRuns is how many runs a fault may take to lose a write. Often it first leaves a range that cannot start or elect.
+const powerRuns = 8
 
-// cutPower runs the black-box test on a build with the fault in it, and returns how that failed, or "".
+var lostWrite = regexp.MustCompile(`(?m)^FAIL: round (\d+): lost write`)
+
+// cutPower runs the black-box test on a build with the fault in it, and returns where that found a lost write, or "".
 func (f fault) cutPower(root, scratch string) (string, error) {
 	overlay, err := f.overlay(root, scratch)
 	if err != nil {
@@ -30,10 +31,18 @@ func (f fault) cutPower(root, scratch string) (string, error) {
 	if _, err := goCommand(root, "build", "-overlay="+overlay, "-o", ebb, "./cmd/ebb"); err != nil {
 		return "", err
 	}
-	defer os.RemoveAll(dir)
-	out, err := goCommand(root, "run", "./test/blackbox", "--power-loss", "--duration=10m", "--ebb", ebb, "--dir", dir)
-	if match := failedRound.FindStringSubmatch(out); match != nil {
-		return fmt.Sprintf("%s (round %s)", match[2], match[1]), nil
+	for run := 1; run <= powerRuns; run++ {
+		var out string
+		out, err = goCommand(root, "run", "./test/blackbox", "--power-loss", "--duration=10m", "--patience=30s", "--ebb", ebb, "--dir", dir)
+		if err := os.RemoveAll(dir); err != nil {
+			return "", err
+		}
+		if match := lostWrite.FindStringSubmatch(out); match != nil {
+			return fmt.Sprintf("lost write (run %d, round %s)", run, match[1]), nil
+		}
+		if !strings.Contains(out, "FAIL: round") {
+			break
+		}
 	}
 	return "", err
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
@@ -61,6 +60,7 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 		{"pause", 1, (*lane).pause},
 		{"pause two", 2, (*lane).pause},
 		{"drain", 1, (*lane).drain},
+		{"decommission, and join afresh", 1, (*lane).decommission},
 	}}
 	if c.volumes != nil {
 		n.lanes[0].kinds = append(n.lanes[0].kinds, powerFaults(len(c.volumes))...)
@@ -184,26 +184,6 @@ func (l *lane) pause(nodes []int) error {
 	}
 	l.linger()
 	return nil
-}
-
-// drain has a node hand over its leaderships for a while.
-func (l *lane) drain(nodes []int) error {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	set := func(state client.NodeState) error {
-		return Await(ctx, func(ctx context.Context) error {
-			who, err := l.cluster.Admin.Hello(ctx, l.cluster.Endpoints()[nodes[0]])
-			if err != nil {
-				return err
-			}
-			return l.cluster.Admin.SetNodeState(ctx, who.Node.ID, state)
-		})
-	}
-	if err := set(client.Draining); err != nil {
-		return err
-	}
-	l.linger()
-	return set(client.Active)
 }
 
 // side reports whether a fault has struck a party.

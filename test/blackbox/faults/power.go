@@ -64,17 +64,21 @@ func (c *Cluster) keepFiles(node int) error {
 	return c.volumes[node].sync()
 }
 
-// losePower ends the processes first, since no real one lives to see its disk go. That syncs nothing.
+// CutPower kills nodes and drops what they had not synced. The processes end first, since no real one
+// lives to see its disk go. That syncs nothing.
+func (c *Cluster) CutPower(nodes ...int) error {
+	c.Crash(nodes...)
+	if err := c.volumes.each(nodes, volume.cutPower); err != nil {
+		return err
+	}
+	return c.volumes.each(nodes, volume.restorePower)
+}
+
 func (l *lane) losePower(nodes []int) error {
-	l.cluster.Crash(nodes...)
-	volumes := l.cluster.volumes
-	if err := volumes.each(nodes, volume.cutPower); err != nil {
+	if err := l.cluster.CutPower(nodes...); err != nil {
 		return err
 	}
-	if err := volumes.each(nodes, volume.restorePower); err != nil {
-		return err
-	}
-	if len(nodes) < len(volumes) {
+	if len(nodes) < len(l.cluster.volumes) {
 		l.linger()
 	}
 	return l.cluster.Revive(nodes...)
