@@ -115,7 +115,7 @@ The node that restarted on an old disk had led the meta range, so its first repo
 the third replica was lost, but not that it had been replaced everywhere. So it was excused, and within 25 ms the old disk and a replaced replica
 had vouched for each other. The meta range gave the full story 140 ms later, well before they held their election, and nothing looked at it again.
 A script that loses their reports failed on ten seeds of ten (`TestOldDiskHearsOfALossFromAPeer`). The news now carries the replacement, and a recall starts
-again if its membership turns out to be out of date before there is a leader.
+again if its membership turns out to be out of date before there is a leader. Those rules still left a stale read, and have been [replaced](excusing-the-lost.md).
 
 The same sweep found a leader standing against its own heir, and one random seed in 30,000 hung: a leader and an old disk passed one append and
 its rejection back and forth, and repeated packets multiplied them. **Run the scenarios under many seeds before a release.** Forty take two minutes.

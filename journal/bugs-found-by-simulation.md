@@ -10,7 +10,7 @@ found each bug. A seed replays only on the commit where it failed, since any cha
 | **Pinned history was refused as too old.** | 6 of 3,000 (520 at `645ed4c`) | A replica that was cut off when the pin was taken judged by its own clock, and the router took its word. | Only the horizon is sure to come with every pin. Between it and the window's edge a replica waits for the next policy, or sends the reader elsewhere (`c9e8f61`). |
 | **A range never elected again** after a split. | 11 of 3,000 (197 at `645ed4c`) | One member caught up by a snapshot of the parent from after the split, so it had no replica of the child and could not vote. A second had an old or empty disk. Only leaders sent snapshots. | A replica with no leader sends one to a member that has none (`c9e8f61`). |
 | **A snapshot was offered for ever.** | 958 at `645ed4c` | The follower already had one as new and refused. Raft took that as a failure, and still had no entries to send. | That refusal counts as success (`c9e8f61`). |
-| **A range waited for the vote of a removed member.** | 1 of 5,000 | Of four voters one was removed and one wiped. The other two restarted with the removal in their logs but not its commit, which is not synced by itself. They needed three votes of four. | A descriptor names the term of the entry that made it. The removed member answers with it, which proves the commit. |
+| **A range waited for the vote of a removed member.** | 1 of 5,000 | Of four voters one was removed and one wiped. The other two restarted with the removal in their logs but not its commit, which is not synced by itself. They needed three votes of four. | A descriptor names the term of the entry that made it. The removed member answers with it, which proves the commit. That was [not enough](moving-a-voter.md), and is gone. |
 | **Followers supported a removed leader for ever.** | 1 of 4,000 | It answered their question with "resigned", and they dropped that as a message from a non-member. | They hear it. |
 | **A follower slept through its leader's removal.** | 1 of the same 4,000 | It was still in the closed set of the leader before, whose disk was then wiped. A covered follower asks nothing. | Only the set of the current term's leader lets a follower sleep. |
 | **A restarted voter waited for a log that only a learner had.** | 1 of 100,000 (54681 at `6bc36de`); none in the 100,200 before it | The leader's disk was wiped while its last entries had reached only the learner. The voter took the learner's log as the least that a candidate must have, and a learner cannot stand. | Replicas without a leader [copy the best log](changing-members.md). The first fix, which left a learner's log out, lost a write. |

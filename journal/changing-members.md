@@ -80,21 +80,4 @@ Later runs of these seeds found two more faults.
 - **A leader and an old disk spun** (208068 at `5dce30f`). The follower rejected an append that it had once acknowledged the start of, and Raft sent it again at once, until the next heartbeat.
   With repeated packets that never ended. The leader now ignores such a rejection.
 
-## Left open
-
-A move adds a voter and then removes one. In between, two of the four can be in one zone, and losing that zone then stops the range until one of them returns.
-`TestLoseAZone` met that once. The removal used to wait for the planner's next order, and if the leader itself was leaving, for a handover and one more order.
-Now a leader that is leaving hands over before the promotion, and the removal is logged as soon as the promotion has applied. That leaves one round of Raft, or longer
-if another voter is behind. Swapping both in one step, by Raft's joint consensus, would leave nothing, since the old three and the new three each keep a majority.
-It is a new rule of voting, for which recall would need a new argument, and is not built.
-
-**A removal that only the departed know to have committed** (seed 38284 at `eee943c`, one in 100,000). Node 2 is being decommissioned, and leader 3 commits its removal
-from a range of four voters. Followers 1 and 4 have the entry, but never hear of the commit. Then 3 loses its disk. Node 2 could have told them, but by then it has left
-every range, and a removed node serves nothing. So 1 and 4 count four voters and ask for pre-votes for ever. They hold every entry, and no command helps.
-
-The short cut is to commit any logged removal of a node that has left every range. That is unsafe: the entry may be a twin from an earlier term, overwritten elsewhere.
-Two ways look safe, and neither is built.
-
-- Call a node removed or replaced only once most of each range's remaining voters have applied the removal. The leader could go on reporting the old members until they have
-  acknowledged a later entry, since that append carries the commit.
-- Have the meta range keep the generation and term of each such removal, which is what a replica needs to commit the entry on another's word.
+How a voter leaves, which these seeds also put to the test, is in [moving a voter](moving-a-voter.md).

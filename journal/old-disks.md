@@ -33,7 +33,7 @@ old disk catches up in place instead of being rebuilt. The cost is a few message
 
 **Waiting less.** I looked at letting a leaseholder vouch alone. With three voters it helps only if one is down and the
 other restarts within the length of a promise, and with five it lets two leaders win one term. It is not built. The price
-stands: one replica down and another restarted means waiting, until the first returns or is declared lost.
+stands: one replica down and another restarted means waiting, until the first returns or is declared lost, which has [its own rule](excusing-the-lost.md).
 
 **What I got wrong.** I let only leaders send snapshots. A member that missed a split has no replica and cannot vote, so a
 range could be left unable to elect the leader that would have sent it one. The simulator found that in 12 of its first

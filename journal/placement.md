@@ -20,7 +20,7 @@ stretch a node to 20 for a large imbalance, and a node above 16 then empties its
 | Single moves | A hot node shed down to its lowest count and stuck there, with 186% more than its share of load | Exchange a heavy range for a light one: 33% |
 | Exchange with the best partner | That partner had nothing to give back | Let chance weigh in, along with the next row's cap: 8% |
 | A range counts for its full load | With one range at about a third of all load and noisy reports, 5 to 56 moves a minute went on | Cap it. A whole node's share left a long tail (22 moves in the seventh minute); half a share gives 0 to 6 after five minutes |
-| Add and remove in one order | A voter that fell silent during the copy left two live ones | Order the removal only after the copy |
+| Add and remove in one order | A voter that fell silent during the copy left two live ones | Order the removal only after the copy. That has since given way to a [swap](moving-a-voter.md), which can again leave two, as many as there were without the move |
 
 **The last few neighbours took five tries**, at full size. Sampling a node's ranges seldom hit a link of one range (most
 neighbours: 18). Looking at those ranges on purpose made it worse (20): the link could not be closed, as every other node

@@ -154,18 +154,21 @@ func (c *cluster) advance(r *pb.RangeState, w *work) bool {
 			return true
 		}
 		heir := slices.IndexFunc(desc.Members, func(m *pb.Member) bool { return !m.Learner && m.Node != w.leader && c.node(m.Node).Live })
-		if w.Remove == w.leader && heir >= 0 {
+		if w.Remove == w.leader {
+			if heir < 0 {
+				return true
+			}
 			r.Route.Leader = desc.Members[heir].Node
 			c.handovers++
 			return false
 		}
 		desc.Generation++
 		added.Learner = false
+		if leaver := desc.Member(w.Remove); leaver != nil {
+			leaver.Learner = true // by a swap
+		}
 		return true
 	case w.Remove != w.leader && desc.Member(w.Remove) != nil:
-		if w.Add != 0 && slices.ContainsFunc(desc.Members, func(m *pb.Member) bool { return !m.Learner && m.Node != w.Remove && !c.node(m.Node).Live }) {
-			return true
-		}
 		before := c.liveVoters(desc)
 		desc.Generation++
 		desc.Members = slices.DeleteFunc(desc.Members, func(m *pb.Member) bool { return m.Node == w.Remove })

@@ -69,7 +69,9 @@ func (p *Planner) pursue(s *shard) {
 	if m.remove != nil && desc.Member(m.remove.Id) == nil {
 		m.remove = nil
 	}
-	if m.leader != nil && (!m.leader.leads() || m.leader == s.leader && m.add == nil) {
+	// An earlier order may since have swapped the heir out.
+	votes := m.leader == m.add || slices.Contains(s.voters, m.leader)
+	if m.leader != nil && (!m.leader.leads() || !votes || m.leader == s.leader && m.add == nil) {
 		m.leader = nil
 	}
 	switch {

@@ -142,6 +142,9 @@ func TestBigRangesMoveAFewAtATime(t *testing.T) {
 			busy := map[uint32]int{}
 			for _, r := range c.ranges[1:] {
 				for _, m := range r.Route.Range.Members {
+					if m.Since != r.Route.Range.Generation {
+						continue // not the newcomer, though it may be a learner on its way out
+					}
 					if m.Learner {
 						busy[m.Node]++
 					}

@@ -85,7 +85,8 @@ func TestOldDiskAfterAWriteThatTheOldMembersCommitted(t *testing.T) {
 				return func(ch *change, m *pb.RangeMessage) bool { return acksTogether(ch, m) && upTo(ch.index+1, m) }
 			}
 			if m.id == consensus.NodeOf(ch.member) {
-				return missesRest
+				// Word of a later commit, which it could not act on, would hide that of the promotion.
+				return func(ch *change, m *pb.RangeMessage) bool { return missesRest(ch, m) && m.Commit <= ch.index }
 			}
 			return missesChange
 		})

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +67,44 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 		t.Fatalf("after healing: %q, %v", v.Value, err)
 	}
 	traffic.finish()
+}
+
+// A range has lost a voter, and another restarts. Any node could know that the range has moved on, so it waits for all of them.
+func TestRestartBesideALostVoterWaitsForEveryNode(t *testing.T) {
+	s, key := newSite(t, devcluster.Options{Nodes: 4}), []byte("witness")
+	_, err := s.client.Put(s.ctx, key, []byte("newest"))
+	s.must(err)
+	var voters []uint32
+	for r, err := range s.client.Ranges(s.ctx, client.All()) {
+		s.must(err)
+		voters = r.Voters
+	}
+	nodes, err := s.client.Nodes(s.ctx)
+	s.must(err)
+	process := func(id uint32) int { return slices.Index(s.Endpoints(), nodes[id-1].Address) }
+	restarts, lost, bystander := voters[1], voters[2], 1+2+3+4-voters[0]-voters[1]-voters[2]
+
+	for _, id := range []uint32{bystander, lost, restarts} {
+		s.Kill(process(id))
+	}
+	s.must(s.Restart(process(restarts)))
+	s.must(s.client.SetNodeState(s.ctx, lost, client.Lost))
+	s.await(time.Minute, func(status client.Status) error {
+		names := func(p client.Problem) bool {
+			return strings.Contains(p.Message, fmt.Sprintf("from nodes [%d];", bystander))
+		}
+		if !slices.ContainsFunc(status.Problems, names) {
+			return fmt.Errorf("problems %v", status.Problems)
+		}
+		return nil
+	})
+	if v, err := s.connect(2*time.Second, s.Endpoints()...).Get(s.ctx, key); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("with a node unheard, the range answers %q, %v", v.Value, err)
+	}
+
+	s.must(s.Restart(process(bystander)))
+	s.await(time.Minute, healthy(3))
+	if v, err := s.client.Get(s.ctx, key); err != nil || string(v.Value) != "newest" {
+		t.Fatalf("after healing: %q, %v", v.Value, err)
+	}
 }
