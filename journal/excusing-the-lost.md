@@ -30,7 +30,7 @@ The three earlier rules, their record in the meta range and their gossip are del
 ## The price
 
 A range with a lost voter and a restarted one now waits for any node in the cluster that is down, until it returns or is declared lost. Status names it. That takes three faults at once, and costs only time.
-A replica asks 64 nodes every 200 ms, and not again those that knew nothing, so 1,000 nodes should take some seconds. That has not been measured. A restart with no lost voter asks nobody new.
+A replica asks 64 nodes every 200 ms, and not again those that knew nothing. In the simulator the range took a write 1.0 s after the restart with 7 nodes, 1.9 s with 300 and 6.2 s with 1,000 (one run each, of one range, in virtual time). A restart with no lost voter asks nobody new.
 
 ## What no rule can do
 

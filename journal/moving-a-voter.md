@@ -48,4 +48,4 @@ that the script meant to keep behind. Both scripts had stopped reaching their ca
 
 ## Left open
 
-The meta range grows from three voters to five by plain promotions, so it has four for the length of one copy, once in a cluster's life.
+The meta range grows from three voters to five by plain promotions, so it has four for the length of one copy, whenever a cluster passes five nodes.
