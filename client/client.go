@@ -74,6 +74,7 @@ type Options struct {
 type Client struct {
 	rt        sched.Runtime
 	router    *route.Router
+	lines     *lines
 	endpoints []string
 	timeout   time.Duration
 	tag       string
@@ -115,7 +116,7 @@ func Open(opts Options) (*Client, error) {
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag}
-	c.close = func() {}
+	c.close, c.lines = func() {}, newLines(rt)
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}

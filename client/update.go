@@ -20,20 +20,23 @@ import (
 // returned only once what it saw is known to be current.
 //
 // Update is optimistic unless others want one of its keys. Then it queues for that key, oldest
-// first, so that no caller starves however hot it is.
+// first, so that no caller starves however hot it is. If the queue is too long for the time that
+// the caller has, Update fails with ErrOverloaded.
 func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
 	u := update{c: c, keys: keys, f: f}
-	at, err := u.attempt(ctx)
-	if at != 0 || err != nil {
-		return at, err
-	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	for at == 0 && err == nil {
-		u.lost++
-		at, err = u.attempt(ctx)
+	defer u.leave()
+	if key, contended := c.lines.longest(keys); contended {
+		if _, err := u.enter(ctx, key); err != nil {
+			return 0, err
+		}
 	}
-	return at, err
+	for ; ; u.lost++ {
+		if at, err := u.attempt(ctx); at != 0 || err != nil {
+			return at, err
+		}
+	}
 }
 
 // A key counts as busy if it was last written no longer ago than this many times an update's wait.
@@ -55,6 +58,19 @@ type update struct {
 	lost int
 	// claim keeps its age across attempts, and so its place in every queue.
 	claim *pb.Claim
+	// line is where the update has a place, if anywhere. It takes only one, so that no two wait for each other.
+	line *line
+}
+
+func (u *update) enter(ctx context.Context, key []byte) (waited bool, err error) {
+	u.line, waited, err = u.c.lines.enter(ctx, key)
+	return waited, err
+}
+
+func (u *update) leave() {
+	if u.line != nil {
+		u.c.lines.leave(u.line)
+	}
 }
 
 // attempt runs f once. It returns 0 if a key changed meanwhile.
@@ -90,10 +106,17 @@ func (u *update) read(ctx context.Context) error {
 	if busiest.Claims == 0 && u.lost == 0 {
 		return nil
 	}
+	u.busiest = slices.Index(u.seen, busiest)
+	if u.line == nil {
+		if waited, err := u.enter(ctx, u.keys[u.busiest]); err != nil {
+			return err
+		} else if waited {
+			return u.read(ctx)
+		}
+	}
 	if u.claim == nil {
 		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: first.At}
 	}
-	u.busiest = slices.Index(u.seen, busiest)
 	now, err := u.take(ctx, u.claim, []int{u.busiest})
 	if err != nil {
 		return err
