@@ -74,7 +74,7 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 		return o
 	}
 	for _, l := range r.locks {
-		if keys.Meet(l.Spans, q.keys()) {
+		if l.covers(q) {
 			if o.add(describe(l.Lock), l.Age, q); settled() {
 				return o
 			}
@@ -82,7 +82,7 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	}
 	if a.reads || r.lead.preparing > 0 {
 		for _, p := range r.lead.inflight {
-			if (a.reads || p.command.Lock != nil) && p.changes(q) {
+			if p.changes(q) && (a.reads || p.command.Lock != nil) {
 				if o.why = "a write in flight"; settled() {
 					return o
 				}
@@ -119,17 +119,19 @@ func writeAccess(t *pb.Txn, reads, holding bool) access {
 }
 
 // changes reports whether a command in flight writes or locks any of a request's keys, or leaves a receipt there.
-func (p proposal) changes(q *Request) bool {
-	c := p.command
-	if get := q.GetGet(); len(get.GetKeys()) == 1 && len(c.Writes) == 1 {
+func (p *proposal) changes(q *Request) bool {
+	if !p.changed.mayMeet(q.sketched()) {
+		return false
+	}
+	if get, c := q.GetGet(), p.command; len(get.GetKeys()) == 1 && len(c.Writes) == 1 {
 		return bytes.Equal(get.Keys[0], c.Writes[0].Key)
 	}
-	return (len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0) && p.request.meets(q)
+	return keys.Meet(p.request.keys(), q.keys())
 }
 
-// meets reports whether two requests share a key.
-func (q *Request) meets(other *Request) bool {
-	return q.sketched().mayMeet(other.sketched()) && keys.Meet(q.keys(), other.keys())
+// covers reports whether a lock is on any of a request's keys.
+func (l *lock) covers(q *Request) bool {
+	return l.mayMeet(q.sketched()) && keys.Meet(l.Spans, q.keys())
 }
 
 // sketch tells most sets of keys apart without a look at the keys.
@@ -143,12 +145,17 @@ func sketchOf(spans []*pb.Span) (k sketch) {
 		if !keys.IsPoint(s) {
 			return sketch{mask: math.MaxUint64}
 		}
-		hash := xxhash.Sum64(s.Start)
-		if k.mask |= 1 << (hash % 64); len(spans) == 1 {
-			k.only = hash
+		one := sketchOfKey(s.Start)
+		if k.mask |= one.mask; len(spans) == 1 {
+			return one
 		}
 	}
 	return k
+}
+
+func sketchOfKey(key []byte) sketch {
+	hash := xxhash.Sum64(key)
+	return sketch{mask: 1 << (hash % 64), only: hash}
 }
 
 func (k sketch) mayMeet(other sketch) bool {
@@ -157,9 +164,19 @@ func (k sketch) mayMeet(other sketch) bool {
 
 func (q *Request) sketched() sketch {
 	if q.outline.mask == 0 {
-		q.outline = sketchOf(q.keys())
+		q.draw()
 	}
 	return q.outline
+}
+
+func (q *Request) draw() {
+	if get := q.GetGet(); len(get.GetKeys()) == 1 {
+		q.outline = sketchOfKey(get.Keys[0])
+	} else if t := q.GetTxn(); t != nil && isBlind(t) && len(t.Then) == 1 {
+		q.outline = sketchOfKey(t.Then[0].Key)
+	} else {
+		q.outline = sketchOf(q.keys())
+	}
 }
 
 func (q *Request) isFence() bool { return q.GetPrepare().GetLock().GetFence() != nil }
@@ -167,7 +184,7 @@ func (q *Request) isFence() bool { return q.GetPrepare().GetLock().GetFence() !=
 // lockBelow returns a lock on a request's keys that may commit at or below at.
 func (r *Replica) lockBelow(q *Request, at int64) *lock {
 	for _, l := range r.locks {
-		if l.Stamp < at && keys.Meet(l.Spans, q.keys()) {
+		if l.covers(q) && l.Stamp < at {
 			return l
 		}
 	}

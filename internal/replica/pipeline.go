@@ -44,6 +44,8 @@ type proposal struct {
 	bytes    int
 	request  *Request // nil for the leader's own housekeeping
 	response *pb.Response
+	// changed sketches the request's keys if the command changes any. Every read looks through it.
+	changed sketch
 }
 
 func (p proposal) answer() {
@@ -63,7 +65,11 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)
 	}
-	p.inflight = append(p.inflight, proposal{c, size, q, response})
+	var changed sketch
+	if len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0 {
+		changed = q.sketched()
+	}
+	p.inflight = append(p.inflight, proposal{c, size, q, response, changed})
 	p.bytes += size
 	p.gathered += size
 	if c.Lock != nil {

@@ -21,7 +21,7 @@ const (
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	if l := r.lockBelow(q, math.MaxInt64); l != nil {
-		q.queued = true
+		q.queued, q.rest.lock = true, l
 		return q.wait(describe(l.Lock))
 	}
 	at, ok := r.readTime(q, safe)
@@ -43,11 +43,12 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 	if bound, _ := r.group.Lease(); bound < q.Clock || r.lead.changing {
 		return 0, false
 	}
-	for _, p := range r.lead.inflight {
-		if p.command.Stamp > q.Clock {
-			break
-		}
-		if p.changes(q) {
+	for i := range r.lead.inflight {
+		if p := &r.lead.inflight[i]; p.changes(q) {
+			if p.command.Stamp > q.Clock {
+				break
+			}
+			q.rest.stamp = p.command.Stamp
 			return 0, false
 		}
 	}

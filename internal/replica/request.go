@@ -35,6 +35,21 @@ type Request struct {
 	awaitsLeader bool
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
+	rest   rest
+}
+
+// rest names a lock that must go, or else the stamp of a command that must apply, before a request is
+// worth trying again.
+type rest struct {
+	lock  *lock
+	stamp int64
+}
+
+func (r *Replica) resting(on rest) bool {
+	if r.lead == nil {
+		return false
+	}
+	return on.lock != nil && !on.lock.dropped || len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
 }
 
 // waiter is a request in a range's queue. Every write looks through the queue, which at a hot key is
@@ -43,15 +58,15 @@ type waiter struct {
 	*Request
 	sketch
 	claims bool
-	// restUntil is the deadline of a request that is behind another, and otherwise 0.
+	// The waiter is left alone until restUntil, for as long as its rest lasts or, if it follows another,
+	// nobody with its keys leaves the queue.
 	restUntil time.Duration
+	rest      rest
+	follows   bool
 }
 
-func (q *Request) restUntil() time.Duration {
-	if q.behind == nil {
-		return 0
-	}
-	return q.Deadline
+func waiterOf(q *Request) waiter {
+	return waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, q.Deadline, q.rest, q.behind != nil}
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -158,7 +173,7 @@ func (r *Replica) Submit(q *Request) {
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
-	r.waiters = slices.Insert(r.waiters, at, waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, q.restUntil()})
+	r.waiters = slices.Insert(r.waiters, at, waiterOf(q))
 	r.env.Host.Wake(r)
 }
 
@@ -192,7 +207,7 @@ func (r *Replica) retryWaiters() {
 	var freed uint64
 	now := r.now()
 	for _, w := range waiting {
-		if now < w.restUntil && w.mask&freed == 0 {
+		if now < w.restUntil && (w.follows && w.mask&freed == 0 || r.resting(w.rest)) {
 			r.waiters = append(r.waiters, w)
 			continue
 		}
@@ -203,8 +218,7 @@ func (r *Replica) retryWaiters() {
 			q.queued, q.behind = false, nil
 			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
 		default:
-			w.restUntil = q.restUntil()
-			r.waiters = append(r.waiters, w)
+			r.waiters = append(r.waiters, waiterOf(q))
 		}
 		if !q.queued {
 			freed |= w.mask
@@ -215,7 +229,7 @@ func (r *Replica) retryWaiters() {
 
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
-	q.queued, q.behindClaim, q.awaitsLeader, q.behind = false, false, false, nil
+	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}

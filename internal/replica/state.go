@@ -38,6 +38,9 @@ func idOf(id *pb.LockID) lockID { return lockID{id.GetHigh(), id.GetLow()} }
 
 type lock struct {
 	*pb.Lock
+	sketch
+	// dropped tells the requests that wait for the lock that it has gone.
+	dropped bool
 	// chased is when this leader last set out to learn the outcome; chasing, whether it still is.
 	chased  time.Duration
 	chasing bool
@@ -117,7 +120,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 		case lockKey:
 			l := &pb.Lock{}
 			err = l.UnmarshalVT(rec.Value)
-			s.locks = append(s.locks, &lock{Lock: l})
+			s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
 		case decisionKey:
 			d := &pb.Decision{}
 			err = d.UnmarshalVT(rec.Value)
@@ -154,11 +157,12 @@ func (s *state) lock(id *pb.LockID) *lock {
 }
 
 func (s *state) addLock(b *mvcc.Batch, l *pb.Lock) {
-	s.locks = append(s.locks, &lock{Lock: l})
+	s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
 	b.SetRecord(s.desc.Id, keyOfLock(l), encode(l))
 }
 
 func (s *state) dropLock(b *mvcc.Batch, l *lock) {
+	l.dropped = true
 	s.locks = slices.DeleteFunc(s.locks, func(other *lock) bool { return other == l })
 	b.DeleteRecord(s.desc.Id, keyOfLock(l.Lock))
 }

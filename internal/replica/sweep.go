@@ -25,7 +25,7 @@ func (r *Replica) sweep() (awake bool) {
 		if l.chasing || r.now()-l.chased < chaseEvery {
 			continue
 		}
-		if overdue, patient := r.overdue(l.Lock); overdue {
+		if overdue, patient := r.overdue(l); overdue {
 			l.chasing, l.chased = true, r.now()
 			r.env.Host.Chase(l.Lock, patient, func() { l.chasing = false })
 		}
@@ -46,13 +46,12 @@ func (r *Replica) mayLog() bool {
 
 // overdue reports whether to stop waiting for a lock's coordinator. Asking early is always safe:
 // at worst it aborts an attempt that would have committed. Only a waiting fence leaves no room for patience.
-func (r *Replica) overdue(l *pb.Lock) (overdue, patient bool) {
+func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 	now := r.env.Clock.Now()
 	if l.Fence != nil {
 		return now >= l.Deadline, false
 	}
-	locked := sketchOf(l.Spans)
-	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(locked) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
 	return fenced || now >= min(l.Stamp+chaseAfter, l.Deadline), !fenced
 }
 
