@@ -57,6 +57,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
+// One in 16 brings back a disk from before its ranges moved.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -68,6 +69,10 @@ func Run(opts Options) Result {
 	if opts.Seed%8 == 4 {
 		s.nodes = pick(w, 2, 2, 3, 3, 4, 5)
 		return run(w, opts, s, func(c *cluster) { c.reshuffle(length, pick(w, gap, length)) })
+	}
+	if opts.Seed%16 == 10 {
+		s.nodes = pick(w, 6, 6, 7)
+		return run(w, opts, s, func(c *cluster) { c.restoreBackup(length, pick(w, gap, length)) })
 	}
 	return run(w, opts, s, func(c *cluster) {
 		for round := range rounds {
