@@ -79,6 +79,10 @@ func (p *peer) send(req *pb.Request, size int, bulk []byte, done func(*pb.Respon
 	if p.retired || p.down != nil {
 		return p.down, p.retired
 	}
+	// A node this silent is losing its ranges. The calls that it has may wait on; new ones go to look for its heirs.
+	if p.silence.overdue() && len(p.calls) > 0 && bulk == nil && seeksLeader(req) {
+		return p.pool.refusal(p.address, errSilent), false
+	}
 	if len(p.calls) >= maxCalls || p.bytes+size > maxCallBytes || len(p.batches)*batchBytes > maxCallBytes {
 		return pb.Errorf(pb.Code_OVERLOADED, "too many requests are waiting for %s", p.address), false
 	}
@@ -97,6 +101,11 @@ func (p *peer) send(req *pb.Request, size int, bulk []byte, done func(*pb.Respon
 		p.wake.notify()
 	}
 	return nil, false
+}
+
+// seeksLeader reports whether req is the first step of a read or a write, which its sender will try elsewhere.
+func seeksLeader(req *pb.Request) bool {
+	return req.GetGet() != nil || req.GetTxn() != nil || req.GetPrepare() != nil
 }
 
 func (p *peer) batchWithRoom(room int) *[]byte {

@@ -60,6 +60,9 @@ func (s *silence) tick(now time.Duration, reads uint64) verdict {
 	return alive
 }
 
+// overdue reports whether only the peer's past slowness is delaying the verdict on it.
+func (s *silence) overdue() bool { return s.quiet >= deadAfter+2*s.rtt }
+
 func (s *silence) noteLag(now, lag time.Duration) {
 	if lag > s.recentLag(now) {
 		s.lag, s.lagged = min(lag, maxLag), now

@@ -172,6 +172,31 @@ func TestSilenceAllowsForASlowPeer(t *testing.T) {
 	}
 }
 
+func TestAnOverduePeerKeepsItsCallsButGetsNoMoreReads(t *testing.T) {
+	p := newPeer(newPool(t), "slow")
+	p.dialled.Store(true)
+	p.silence.noteLag(now()+time.Hour, maxLag)
+	send := func(req *pb.Request) *pb.Error {
+		refusal, _ := p.send(req, req.SizeVT(), nil, func(resp *pb.Response) { t.Errorf("a call ended with %v", resp.Error) })
+		return refusal
+	}
+	for waited := time.Duration(0); waited < deadAfter; waited += tick {
+		if refusal := send(get([]byte("k"))); refusal != nil {
+			t.Fatalf("after %v: %v", waited, refusal)
+		}
+		p.tick()
+	}
+	wantCode(t, &pb.Response{Error: send(get([]byte("k")))}, pb.Code_UNREACHABLE)
+	if refusal := send(&pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}); refusal != nil {
+		t.Errorf("a request that has no other node to go to: %v", refusal)
+	}
+	// With no call waiting there are no ticks, so nothing else would end the refusals.
+	clear(p.calls)
+	if refusal := send(get([]byte("k"))); refusal != nil {
+		t.Errorf("once the calls had timed out: %v", refusal)
+	}
+}
+
 func TestRequestsPastTheBudgetAreRefused(t *testing.T) {
 	const memory = 2 << 20
 	release := make(chan struct{})
