@@ -58,6 +58,8 @@ type call struct {
 	// began is set while the router's own timeout applies and is not yet part of ctx.
 	began  time.Time
 	cancel context.CancelFunc
+	// age is the router's clock when the call began. It keeps the call's place in a throttle's queue from try to try.
+	age int64
 	// budget is the time that the call had at its start.
 	budget time.Duration
 	// extra is the time that a try needs for its size.
@@ -89,6 +91,7 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 }
 
 func (c *call) begin() {
+	c.age = c.r.clock.Now()
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
 	if c.txn != nil {
 		c.sequence = c.r.sequence.Add(1)

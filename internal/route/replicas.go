@@ -15,6 +15,10 @@ const (
 	// waits scoutShare for every one of them, which caps the router's polling.
 	scoutPause = 25 * time.Millisecond
 	scoutShare = 100 * time.Microsecond
+	// scoutSilence is how long a call relies on a scout that has not finished a round, before it tries the
+	// leader that it knows of. If that fails too, it relies on the scout for scoutPatience.
+	scoutSilence  = 2 * scoutPause
+	scoutPatience = 300 * time.Millisecond
 	// A failing route is looked up again after this many rounds: soon if no replica admits to holding
 	// the range, and otherwise only once the failure has outlasted an election.
 	homelessRounds   = 16
@@ -36,12 +40,18 @@ type search struct {
 	generation, term uint64
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
+	leaderless       bool // the last to be tried was lost, or does not lead
 
 	scouting *segment
 	parked   bool
+	// deputy lets the call make a round of its own beside a scout that has gone quiet.
+	deputy bool
 }
 
-func (s *search) newRound() { s.tried, s.housed = s.tried[:0], false }
+// explores reports whether other calls may be waiting for what this one finds.
+func (s *search) explores() bool { return s.scouting != nil || s.deputy }
+
+func (s *search) newRound() { s.tried, s.housed, s.leaderless = s.tried[:0], false, false }
 
 // next returns the node to try, or 0 at the end of a round.
 func (s *search) next(route *pb.Route, self uint32) uint32 {
@@ -130,7 +140,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			}
 			return nil, c.expire(describe(route.Range))
 		}
-		if seg.failures.Load() != 0 && c.followScout(s, seg, timeout) {
+		if c.followScout(s, seg, route, timeout) {
 			continue
 		}
 		node := s.next(route, c.r.cfg.Self)
@@ -139,7 +149,11 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			continue
 		}
 		s.load.add(node, 1)
-		resp := c.tryInTurn(node, timeout)
+		resp := c.tryInTurn(node, timeout, s.explores(), func() bool { return c.hasNews(s, seg, route) })
+		if resp == nil {
+			s.load.add(node, -1)
+			continue
+		}
 		if resp.Error == nil {
 			s.load.add(node, -1)
 			c.served(s, seg, route, node)
@@ -174,7 +188,7 @@ func describe(rg *pb.Range) string {
 }
 
 func (c *call) served(s *search, seg *segment, route *pb.Route, node uint32) {
-	if node == route.Leader && seg.failures.Load() == 0 && !s.parked {
+	if node == route.Leader && seg.failures.Load() == 0 && !seg.scouted.Load() && !s.parked {
 		return
 	}
 	leader := c.readAt() == 0
@@ -194,6 +208,7 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 		return false
 	case elsewhere:
 		s.tried = append(s.tried, node)
+		s.leaderless = e.Code != pb.Code_UNAVAILABLE
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
 		if misaddressed(e) {
 			c.r.surveySoon()
@@ -226,8 +241,7 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 	wake := c.r.rt.NewSignal()
 	s.parked = true
 	if seg.park(wake, c.r.rt.Mono()) {
-		s.scouting = seg
-		c.r.scouts.Add(1)
+		c.scout(s, seg)
 	}
 	if s.scouting == seg {
 		c.suspect(s, seg, int(seg.failures.Add(1)))
@@ -239,22 +253,53 @@ func (c *call) awaitLeader(s *search, seg *segment) {
 	}
 }
 
-// followScout waits in place of a round that would only repeat one that has just failed, and reports
-// whether it did. Without it, a dead leader's traffic would fall on each survivor in turn, to be refused.
-// A call that is short of time goes on, so that it can say why it failed.
-func (c *call) followScout(s *search, seg *segment, left time.Duration) bool {
-	if len(s.tried) > 0 || s.scouting != nil || s.replica > 0 || c.readAt() != 0 || left < 2*maxPause {
+// followScout waits in place of a round that another call is making, and reports whether it did. The first
+// call to miss the leader becomes that scout. Without it, a dead leader's traffic would fall on each
+// survivor in turn, to be refused. A call that is short of time goes on, so that it can say why it failed.
+func (c *call) followScout(s *search, seg *segment, route *pb.Route, left time.Duration) bool {
+	missed := s.leaderless && (route.Leader == 0 || slices.Contains(s.tried, route.Leader))
+	if !missed && !seg.scouted.Load() || !c.mayFollow(s, left) {
 		return false
+	}
+	now, trust := c.r.rt.Mono(), scoutSilence
+	if missed {
+		if seg.volunteer(now) {
+			c.scout(s, seg)
+			return false
+		}
+		trust = scoutPatience
 	}
 	wake := c.r.rt.NewSignal()
-	if !seg.join(wake, c.r.rt.Mono()-2*scoutPause) {
+	joined, first := seg.join(wake, now-trust)
+	if !joined {
 		return false
 	}
+	pause := sched.Jitter(c.r.rt, maxPause)
+	if first {
+		pause = scoutSilence
+	}
 	c.bound()
-	if s.parked = true; !wake.Wait(c.ctx, sched.Jitter(c.r.rt, maxPause)) {
+	s.newRound()
+	if s.parked = true; !wake.Wait(c.ctx, pause) {
 		seg.leave(wake)
+		// The scout may have found the leader, and be waiting there for a lock.
+		s.deputy = first && !seg.searching(c.r.rt.Mono()-scoutSilence)
 	}
 	return true
+}
+
+func (c *call) mayFollow(s *search, left time.Duration) bool {
+	return !s.explores() && s.replica == 0 && c.readAt() == 0 && left >= 2*maxPause
+}
+
+// hasNews reports whether a call that chose a replica by route, and has had to wait, should choose again.
+func (c *call) hasNews(s *search, seg *segment, route *pb.Route) bool {
+	return s.replica == 0 && (seg.route.Load().Leader != route.Leader || seg.searching(c.r.rt.Mono()-scoutSilence) && c.mayFollow(s, c.timeLeft()))
+}
+
+func (c *call) scout(s *search, seg *segment) {
+	s.scouting = seg
+	c.r.scouts.Add(1)
 }
 
 // suspect has a route that has failed for some rounds looked up again, in the background: the
@@ -270,6 +315,7 @@ func (c *call) suspect(s *search, seg *segment, rounds int) {
 }
 
 func (c *call) resign(s *search) {
+	s.deputy = false
 	if s.scouting != nil {
 		s.scouting.resign()
 		s.scouting = nil

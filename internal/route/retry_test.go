@@ -117,7 +117,7 @@ func TestFailoverIsPromptAndQuiet(t *testing.T) {
 			late, sent := f.w.Now()-elected, count(f, (*pb.Request).GetTxn)
 			f.Logf("all writes done %v after the election, with %d requests", late, sent)
 			f.require(late < 50*time.Millisecond, "writes resumed %v after the election", late)
-			f.require(sent < 10*callers, "%d requests", sent)
+			f.require(sent < callers+callers/4, "%d requests", sent)
 		})
 	}
 }
@@ -159,6 +159,25 @@ func TestAScoutThatLeavesIsReplaced(t *testing.T) {
 		f.rt.After(100*time.Millisecond, func() { f.elect(key(0), 2) })
 		f.succeeds(f.get(f.within(150*time.Millisecond), key(0)))
 		f.require(f.r.scouts.Load() == 0, "%d scouts are left", f.r.scouts.Load())
+	})
+}
+
+func TestAScoutThatWaitsForALockHoldsUpNobody(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		r := (&slowNode{fake: f}).newRouter()
+		_, err := r.Get(f.ctx, [][]byte{key(0)}, 0)
+		f.succeeds(err)
+		f.down[1] = true
+		f.elect(key(0), 2)
+		f.rt.Go(func() { _, _ = r.Get(f.ctx, [][]byte{stuckKey}, 0) })
+		f.rt.Sleep(5 * time.Millisecond)
+		f.require(r.scouts.Load() == 1, "the stuck call is not the scout")
+		began := f.w.Now()
+		sched.Parallel(f.rt, 10, 10, func(int) {
+			_, err := r.Get(f.ctx, [][]byte{key(0)}, 0)
+			f.succeeds(err)
+		})
+		f.require(f.w.Now()-began < 2*scoutSilence, "the others took %v", f.w.Now()-began)
 	})
 }
 

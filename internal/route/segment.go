@@ -26,10 +26,12 @@ type segment struct {
 	// explored is set once the ranges that replaced an outdated route have been asked for.
 	explored atomic.Bool
 
-	mu      sync.Mutex
-	scouted bool
-	// barren is when a round last found no leader, or 0 if there has been news since.
-	barren time.Duration
+	// mu is held to change the fields below, and to read parked.
+	mu sync.Mutex
+	// scouted says that some call is the scout.
+	scouted atomic.Bool
+	// barren is when the leader was last found missing, on the monotonic clock, or 0 if there has been news since.
+	barren atomic.Int64
 	parked []sched.Signal
 }
 
@@ -76,19 +78,35 @@ func (s *segment) park(wake sched.Signal, now time.Duration) (scout bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parked = append(s.parked, wake)
-	scout, s.scouted, s.barren = !s.scouted, true, now
+	s.barren.Store(int64(now))
+	return !s.scouted.Swap(true)
+}
+
+// volunteer makes the caller the scout, until it resigns, unless there is one.
+func (s *segment) volunteer(now time.Duration) (scout bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if scout = !s.scouted.Swap(true); scout {
+		s.barren.Store(int64(now))
+	}
 	return scout
 }
 
-// join adds a waiter that has not tried, if there is a scout and a round has failed since a moment.
-func (s *segment) join(wake sched.Signal, since time.Duration) bool {
+// searching reports whether there is a scout, and the leader has been found missing since a moment.
+func (s *segment) searching(since time.Duration) bool {
+	barren := time.Duration(s.barren.Load())
+	return s.scouted.Load() && barren != 0 && barren >= since
+}
+
+// join adds a waiter in place of a round, if searching(since). first says that nobody else is waiting.
+func (s *segment) join(wake sched.Signal, since time.Duration) (joined, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.scouted || s.barren == 0 || s.barren < since {
-		return false
+	if !s.searching(since) {
+		return false, false
 	}
 	s.parked = append(s.parked, wake)
-	return true
+	return true, len(s.parked) == 1
 }
 
 // leave removes a waiter that was not woken.
@@ -104,7 +122,7 @@ func (s *segment) leave(wake sched.Signal) {
 func (s *segment) resign() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.scouted = false
+	s.scouted.Store(false)
 	if last := len(s.parked) - 1; last >= 0 {
 		s.parked[last].Notify()
 		s.parked = s.parked[:last]
@@ -114,7 +132,8 @@ func (s *segment) resign() {
 func (s *segment) wakeAll() {
 	s.mu.Lock()
 	parked := s.parked
-	s.parked, s.barren = nil, 0
+	s.parked = nil
+	s.barren.Store(0)
 	s.mu.Unlock()
 	for _, wake := range parked {
 		wake.Notify()

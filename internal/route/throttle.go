@@ -3,8 +3,11 @@ package route
 import (
 	"context"
 	"math"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
+
+	"github.com/google/btree"
 
 	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sched"
@@ -26,127 +29,196 @@ const (
 )
 
 // throttle limits the requests in flight to one node.
+//
+// It has no lock. When a leader is lost, tens of thousands of calls leave one throttle and enter
+// another at once, and a line for a mutex that long takes hundreds of milliseconds to clear.
 type throttle struct {
 	rt sched.Runtime
 
-	mu    sync.Mutex
-	limit float64
-	// young and old count the requests in flight that were let through in this period and the last.
-	young, old int
-	period     uint32
+	limit  atomic.Uint64 // the bits of a float64
+	flight atomic.Uint64 // a flight
 	// cuts counts the times that the limit fell. Only a request sent since the last can say if that was enough.
-	cuts   uint32
-	queue  []*waiter // oldest first
-	ageing bool      // age is running
+	cuts atomic.Uint32
+
+	// waiting counts the waiters. Whoever raises it from 0 starts usher, which ends when it takes it back there.
+	waiting atomic.Int64
+	// arrivals lists the waiters that usher has not seen yet, newest first.
+	arrivals atomic.Pointer[waiter]
+	stirred  sched.Signal
+	// periodEnds belongs to usher.
+	periodEnds time.Duration
+}
+
+// flight counts the requests in flight that were let through in this period, and in the last.
+type flight uint64
+
+const (
+	oneYoung  flight = 1
+	oneOld    flight = 1 << 24
+	onePeriod flight = 1 << 48
+)
+
+func (f flight) young() flight  { return f % oneOld }
+func (f flight) count() float64 { return float64(f.young() + f%onePeriod/oneOld) }
+func (f flight) period() uint16 { return uint16(f / onePeriod) }
+func (f flight) aged() flight   { return f - f%onePeriod + onePeriod + f.young()*oneOld }
+
+// without takes out a request that was let through in a period, if it still counts.
+func (f flight) without(period uint16) flight {
+	switch f.period() - period {
+	case 0:
+		return f - oneYoung
+	case 1:
+		return f - oneOld
+	}
+	return f
 }
 
 // place is one request's share of the limit.
-type place struct{ period, cuts uint32 }
+type place struct {
+	period uint16
+	cuts   uint32
+}
 
 type waiter struct {
 	wake sched.Signal
 	place
-	placed, left bool
+	// settled is set by usher once place is valid, or else by the caller as it gives up.
+	settled atomic.Bool
+	age     int64
+	next    *waiter
 }
+
+// turn is a waiter's position: oldest call first. So a call that has waited out the loss of one
+// leader does not start again behind those that began after it.
+type turn struct {
+	age, number int64
+	waiter      *waiter
+}
+
+func (a turn) before(b turn) bool { return a.age < b.age || a.age == b.age && a.number < b.number }
 
 func (r *Router) throttle(node uint32) *throttle {
 	t, found := r.throttles.Load(node)
 	if !found {
-		t, _ = r.throttles.LoadOrStore(node, &throttle{rt: r.rt, limit: maxInFlight})
+		fresh := &throttle{rt: r.rt, stirred: r.rt.NewSignal()}
+		fresh.setLimit(maxInFlight)
+		t, _ = r.throttles.LoadOrStore(node, fresh)
 	}
 	return t.(*throttle)
 }
 
-func (t *throttle) full() bool { return float64(t.young+t.old) >= t.limit }
+func (t *throttle) setLimit(limit float64) { t.limit.Store(math.Float64bits(limit)) }
+
+// full may be outdated at once, which lets in one request too many for each processor at most.
+func (t *throttle) full() bool {
+	return flight(t.flight.Load()).count() >= math.Float64frombits(t.limit.Load())
+}
 
 func (t *throttle) take() place {
-	t.young++
-	return place{t.period, t.cuts}
+	return place{flight(t.flight.Add(uint64(oneYoung))).period(), t.cuts.Load()}
+}
+
+func (t *throttle) update(change func(flight) flight) {
+	for f := t.flight.Load(); !t.flight.CompareAndSwap(f, uint64(change(flight(f)))); f = t.flight.Load() {
+	}
 }
 
 // enter returns a place, or else a waiter to await.
-func (t *throttle) enter(urgent bool) (place, *waiter) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if urgent || !t.full() {
+func (t *throttle) enter(urgent bool, age int64) (place, *waiter) {
+	if urgent || t.waiting.Load() == 0 && !t.full() {
 		return t.take(), nil
 	}
-	if !t.ageing {
-		t.ageing = true
-		t.rt.Go(t.age)
+	w := &waiter{wake: t.rt.NewSignal(), age: age}
+	if t.waiting.Add(1) == 1 {
+		t.rt.Go(t.usher)
 	}
-	w := &waiter{wake: t.rt.NewSignal()}
-	t.queue = append(t.queue, w)
+	for w.next = t.arrivals.Load(); !t.arrivals.CompareAndSwap(w.next, w); w.next = t.arrivals.Load() {
+	}
+	t.stir()
 	return place{}, w
+}
+
+func (t *throttle) stir() {
+	if t.waiting.Load() > 0 && !t.full() {
+		t.stirred.Notify()
+	}
 }
 
 // await reports whether the waiter got a place before ctx ended.
 func (t *throttle) await(ctx context.Context, w *waiter) bool {
-	if w.wake.Wait(ctx, sched.Forever) {
-		return true
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	w.left = true
-	return w.placed
+	return w.wake.Wait(ctx, sched.Forever) || w.settled.Swap(true)
 }
 
 // leave gives a place back. resp is nil if the request was not sent.
 func (t *throttle) leave(p place, resp *pb.Response) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case resp == nil || p.cuts != t.cuts:
+	bits := t.limit.Load()
+	switch limit := math.Float64frombits(bits); {
+	case resp == nil || p.cuts != t.cuts.Load():
 	case resp.Busy:
-		t.limit = max(minInFlight, fallTo*min(t.limit, float64(t.young+t.old)))
-		t.cuts++
-	case resp.Error == nil:
-		t.limit = min(maxInFlight, t.limit+riseBy/math.Sqrt(t.limit))
-	}
-	switch t.period - p.period {
-	case 0:
-		t.young--
-	case 1:
-		t.old--
-	}
-	t.admit()
-}
-
-// admit fills the free places from the queue, so that nobody waits unless the throttle is full.
-func (t *throttle) admit() {
-	for len(t.queue) > 0 && !t.full() {
-		w := t.queue[0]
-		if t.queue[0], t.queue = nil, t.queue[1:]; !w.left {
-			w.place, w.placed = t.take(), true
-			w.wake.Notify()
+		if t.cuts.CompareAndSwap(p.cuts, p.cuts+1) {
+			t.setLimit(max(minInFlight, fallTo*min(limit, flight(t.flight.Load()).count())))
 		}
+	case resp.Error == nil && limit < maxInFlight:
+		// A rise that loses a race is dropped, so that it cannot undo a fall.
+		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+riseBy/math.Sqrt(limit))))
+	}
+	t.update(func(f flight) flight { return f.without(p.period) })
+	t.stir()
+}
+
+// usher fills free places from the queue, and ends periods, for as long as anyone waits.
+func (t *throttle) usher() {
+	queue, seen := btree.NewG(16, turn.before), int64(0)
+	for {
+		now := t.rt.Mono()
+		if now >= t.periodEnds {
+			t.update(flight.aged)
+			t.periodEnds = now + inFlightAge
+		}
+		for _, w := range slices.Backward(t.takeArrivals()) {
+			seen++
+			queue.ReplaceOrInsert(turn{w.age, seen, w})
+		}
+		for queue.Len() > 0 && !t.full() {
+			first, _ := queue.DeleteMin()
+			if t.admit(first.waiter); t.waiting.Add(-1) == 0 {
+				return
+			}
+		}
+		t.stirred.Wait(context.Background(), t.periodEnds-now)
 	}
 }
 
-// age ends periods for as long as anyone waits.
-func (t *throttle) age() {
-	for waiting := true; waiting; {
-		sched.Sleep(context.Background(), t.rt, inFlightAge)
-		t.mu.Lock()
-		t.period, t.old, t.young = t.period+1, t.young, 0
-		t.admit()
-		waiting = len(t.queue) > 0
-		t.ageing = waiting
-		t.mu.Unlock()
+func (t *throttle) takeArrivals() (arrived []*waiter) {
+	for w := t.arrivals.Swap(nil); w != nil; {
+		arrived = append(arrived, w)
+		w.next, w = nil, w.next
+	}
+	return arrived
+}
+
+func (t *throttle) admit(w *waiter) {
+	if w.place = t.take(); w.settled.Swap(true) {
+		t.leave(w.place, nil)
+	} else {
+		w.wake.Notify()
 	}
 }
 
 var errThrottled = pb.Errorf(pb.Code_OVERLOADED, "it is too busy, and earlier requests are still waiting to be sent to it")
 
 // tryInTurn is try for a request to a range. If that is a user's, it first waits for a place.
-func (c *call) tryInTurn(node uint32, timeout time.Duration) *pb.Response {
+// It returns nil, with nothing sent, if by then the choice of node is outdated.
+func (c *call) tryInTurn(node uint32, timeout time.Duration, scout bool, outdated func() bool) *pb.Response {
 	if c.req.Meta || c.txn == nil && c.req.GetGet() == nil && c.req.GetPage() == nil {
 		return c.try(target{node: node}, timeout)
 	}
 	// The later steps of an update have had their wait, and others may be queueing for their keys.
-	urgent := len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
+	// A range's other calls wait for its scout.
+	urgent := scout || len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
 	t := c.r.throttle(node)
-	p, w := t.enter(urgent)
+	p, w := t.enter(urgent, c.age)
 	if w != nil {
 		if c.bound(); !t.await(c.ctx, w) {
 			return &pb.Response{Error: errThrottled}
@@ -157,6 +229,10 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration) *pb.Response {
 			t.leave(p, nil)
 			sched.Sleep(c.ctx, c.r.rt, lastTry)
 			return &pb.Response{Error: errThrottled}
+		}
+		if outdated() {
+			t.leave(p, nil)
+			return nil
 		}
 	}
 	resp := c.try(target{node: node}, timeout)

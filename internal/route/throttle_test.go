@@ -2,7 +2,11 @@ package route
 
 import (
 	"bytes"
+	"context"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +32,8 @@ func (n *slowNode) Send(address string, req *pb.Request, done func(*pb.Response)
 	switch get := req.GetGet(); {
 	case get == nil && req.GetTxn() == nil:
 		n.fake.Send(address, req, done)
+	case n.down[req.Node]:
+		done(refuse(pb.Code_UNREACHABLE))
 	case get != nil && bytes.Equal(get.Keys[0], stuckKey):
 	default:
 		n.free = max(n.free, n.w.Now()) + serviceTime
@@ -85,7 +91,7 @@ func TestWritesThatOutstayTheQueueAreNeverSent(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		const writers = 3000
 		r, refused := (&slowNode{fake: f}).newRouter(), 0
-		r.throttle(1).limit = minInFlight
+		r.throttle(1).setLimit(minInFlight)
 		sched.Parallel(f.rt, writers, writers, func(i int) {
 			_, err := r.Txn(f.within(time.Second), &pb.Txn{Then: []*pb.Write{{Key: key(10 + i)}}})
 			if err != nil {
@@ -96,4 +102,66 @@ func TestWritesThatOutstayTheQueueAreNeverSent(t *testing.T) {
 		sent := count(f, (*pb.Request).GetTxn)
 		f.require(refused > writers/2 && sent == writers-refused && sent > 700, "%d were refused and %d sent", refused, sent)
 	})
+}
+
+// Calls queue for one node, which hands their range to another that has a queue of younger calls.
+func TestARedirectedCallKeepsItsAge(t *testing.T) {
+	run(t, 1, 2, func(f *fake) {
+		const each = 200
+		r := (&slowNode{fake: f}).newRouter()
+		get := func(k int) {
+			_, err := r.Get(f.ctx, [][]byte{key(k)}, 0)
+			f.succeeds(err)
+		}
+		get(0)
+		get(10)
+		r.throttle(1).setLimit(minInFlight)
+		r.throttle(2).setLimit(minInFlight)
+		f.elect(key(0), 2)
+		f.delivered = nil
+		var done []int
+		sched.Parallel(f.rt, 2*each, 2*each, func(i int) {
+			f.rt.Sleep(time.Duration(i/each) * 5 * time.Millisecond)
+			get(10 * (i / each))
+			done = append(done, i/each)
+		})
+		f.require(!slices.Contains(done[each+each/10:], 0), "older calls ended behind younger ones: %v", done)
+		f.require(len(f.delivered) < 2*each+each/10, "%d requests: those queued for the old leader were sent to it", len(f.delivered))
+	})
+}
+
+// The other tests run one task at a time, and so cannot race.
+func TestNoPlaceIsLostAmongGoroutinesThatGiveUp(t *testing.T) {
+	th := New(Config{Runtime: sched.Real}).throttle(1)
+	th.setLimit(minInFlight)
+	var callers sync.WaitGroup
+	var served atomic.Int64
+	for i := range 200 {
+		callers.Go(func() {
+			for n := range 50 {
+				patience := time.Hour
+				if i%2 == 0 {
+					patience = time.Duration(n) * 10 * time.Microsecond
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				if p, w := th.enter(false, int64(n)); w == nil {
+					runtime.Gosched()
+					th.leave(p, nil)
+					served.Add(int64(i % 2))
+				} else if th.await(ctx, w) {
+					runtime.Gosched()
+					th.leave(w.place, nil)
+					served.Add(int64(i % 2))
+				}
+				cancel()
+			}
+		})
+	}
+	callers.Wait()
+	for th.waiting.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if left := flight(th.flight.Load()).count(); left != 0 || served.Load() != 100*50 {
+		t.Errorf("%v places were not given back, and %d patient calls were served", left, served.Load())
+	}
 }
