@@ -65,14 +65,21 @@ func (e *Engine) checkFormat() error {
 }
 
 // Flush returns once every batch committed before the call is durable. Concurrent calls share the work.
-func (e *Engine) Flush() error {
+func (e *Engine) Flush() error { return e.flush(true) }
+
+// FlushSeldom is Flush for a caller too rare to crowd level 0, which therefore does not wait for compaction.
+func (e *Engine) FlushSeldom() error { return e.flush(false) }
+
+func (e *Engine) flush(frequent bool) error {
 	need := e.commits.Load()
 	e.flushMu.Lock()
 	defer e.flushMu.Unlock()
 	if e.flushed >= need {
 		return nil
 	}
-	e.upkeep.paceFlush()
+	e.upkeep.awaitingFlush.Store(true)
+	defer e.upkeep.awaitingFlush.Store(false)
+	e.upkeep.paceFlush(frequent)
 	covered := e.commits.Load()
 	if err := e.upkeep.flush(); err != nil {
 		return fmt.Errorf("flush storage: %w", err)

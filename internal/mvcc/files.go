@@ -14,6 +14,9 @@ import (
 // the kernel takes much less time over large aligned writes.
 const writeBytes = 256 << 10
 
+// flushCategory is how Pebble marks the files of a flush.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
 // IsDataFile reports whether a file is a table or a blob file. If writing one fails, the engine deletes it and tries again.
@@ -36,7 +39,19 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace()}, nil
+	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace(category == flushCategory)}, nil
+}
+
+// Remove is paced like writing. A compaction frees many tables at once, and each can hold up the disk for milliseconds.
+func (fs bufferedFS) Remove(name string) error {
+	if !IsDataFile(name) {
+		return fs.FS.Remove(name)
+	}
+	fs.upkeep.standBy()
+	began := time.Now()
+	err := fs.FS.Remove(name)
+	time.Sleep(fs.upkeep.restAfter(time.Since(began), false))
+	return err
 }
 
 // bufferedFile is written once, from start to end, and is not read until it has been closed.

@@ -77,10 +77,11 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		MemTableStopWritesThreshold: int(max(2*softMemtables, minBacklog/memtable)),
 		L0CompactionThreshold:       8, // Pebble counts each sublevel as two
 		L0StopWritesThreshold:       math.MaxInt32,
-		LBaseMaxBytes:               8 * memtable,
+		LBaseMaxBytes:               4 * memtable,
 		MaxOpenFiles:                10000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
+	p.Experimental.LevelMultiplier = 4
 	p.TargetFileSizes[0] = 8 << 20
 	p.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,

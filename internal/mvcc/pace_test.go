@@ -3,32 +3,69 @@ package mvcc
 import (
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
-func TestTableWritersYieldUnlessBehind(t *testing.T) {
-	const steps, blocks = 10, 8
+const testSteps = 10
+
+// paced is the state of an engine while it writes a table.
+type paced struct {
+	flush, serving bool
+	committed      uint64 // during each step
+	pressure       float64
+	sublevels      int32
+	before         func(*Engine)
+}
+
+// write takes a millisecond over each step, and returns how often it yielded and how long it rested.
+func (c paced) write() (yields int, rested time.Duration) {
+	const blocks = 8
+	e := &Engine{upkeep: newUpkeep(Options{Yield: func() { yields++ }})}
+	u := e.upkeep
+	u.written.Store(1 << 30)
+	u.pressureBits.Store(math.Float64bits(c.pressure))
+	u.sublevels.Store(c.sublevels)
+	if e.Serving(c.serving); c.before != nil {
+		c.before(e)
+	}
+	p, began := u.newPace(c.flush), time.Now()
+	for range testSteps * blocks {
+		time.Sleep(time.Millisecond / blocks)
+		u.written.Add(c.committed / blocks)
+		p.wrote(stepBytes / blocks)
+	}
+	return yields, time.Since(began) - testSteps*time.Millisecond
+}
+
+func TestTableWritersGiveWayUnlessBehind(t *testing.T) {
+	const full = testSteps * restPerWork * time.Millisecond
+	standBy := func(e *Engine) { e.StandBy(time.Second + time.Millisecond) }
+	awaitFlush := func(e *Engine) { e.upkeep.awaitingFlush.Store(true) }
 	for _, c := range []struct {
-		name      string
-		committed uint64 // during each step
-		pressure  float64
-		want      int
+		name string
+		paced
+		yields int
+		rest   time.Duration
 	}{
-		{"idle", 0, 0, steps},
-		{"well ahead of the commits", stepBytes / leadFactor, 0.5, steps},
-		{"not far enough ahead", stepBytes / 2, 0, 0},
-		{"near the limit", 0, hurryAt, 0},
+		{"no requests", paced{}, testSteps, 0},
+		{"a flush well ahead of the commits", paced{flush: true, serving: true, committed: stepBytes / leadFactor, pressure: 0.5}, testSteps, full},
+		{"a flush not far enough ahead", paced{flush: true, serving: true, committed: stepBytes / 2}, 0, 0},
+		{"a flush that is awaited", paced{flush: true, serving: true, before: awaitFlush}, testSteps, 0},
+		{"a compaction meanwhile", paced{serving: true, before: awaitFlush}, testSteps, full},
+		{"a compaction that is awaited", paced{serving: true, before: func(e *Engine) { e.upkeep.awaitingRoom.Store(true) }}, testSteps, 0},
+		{"a compaction during a burst", paced{serving: true, committed: stepBytes, sublevels: easySublevels}, testSteps, full},
+		{"a deeper level 0", paced{serving: true, sublevels: hardSublevels - 2}, testSteps, full * 2 / (hardSublevels - easySublevels)},
+		{"a deep level 0", paced{serving: true, sublevels: hardSublevels + 1}, testSteps, 0},
+		{"near the limit", paced{serving: true, pressure: hurryAt}, 0, 0},
+		{"closing", paced{serving: true, before: (*Engine).StopWaiting}, testSteps, 0},
+		{"standing by", paced{before: standBy}, testSteps, time.Second},
+		{"too far behind to stand by", paced{pressure: hurryAt, before: standBy}, 0, 0},
 	} {
-		yields := 0
-		u := newUpkeep(Options{Yield: func() { yields++ }})
-		u.written.Store(1 << 30)
-		u.pressureBits.Store(math.Float64bits(c.pressure))
-		p := u.newPace()
-		for range steps * blocks {
-			u.written.Add(c.committed / blocks)
-			p.wrote(stepBytes / blocks)
-		}
-		if yields != c.want {
-			t.Errorf("%s: %d yields, want %d", c.name, yields, c.want)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			if yields, rest := c.write(); yields != c.yields || (rest-c.rest).Abs() > time.Microsecond {
+				t.Errorf("%s: %d yields and %v of rest, want %d and %v", c.name, yields, rest, c.yields, c.rest)
+			}
+		})
 	}
 }

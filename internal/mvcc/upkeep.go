@@ -36,9 +36,16 @@ type upkeep struct {
 
 	written      atomic.Uint64 // bytes committed
 	pressureBits atomic.Uint64
+	sublevels    atomic.Int32
 	diskBytes    atomic.Uint64
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
+
+	// serving is set by Engine.Serving. A caller of Flush is awaiting one, and perhaps first room in level 0.
+	serving, awaitingFlush, awaitingRoom atomic.Bool
+	// resumeAt is when, counted from began, a standby ends.
+	resumeAt atomic.Int64
+	began    time.Time
 
 	// stuck is closed when Pebble first finds no room after impatient is set.
 	impatient atomic.Bool
@@ -49,7 +56,7 @@ type upkeep struct {
 }
 
 func newUpkeep(o Options) *upkeep {
-	return &upkeep{options: o, wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
+	return &upkeep{options: o, began: time.Now(), wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
 }
 
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
@@ -132,19 +139,21 @@ func (u *upkeep) flush() error {
 	}
 }
 
-func (u *upkeep) paceFlush() {
+// paceFlush waits for a good moment to flush. One begun during another would look like a backlog, and have writes refused.
+func (u *upkeep) paceFlush(frequent bool) {
 	if u.options.ManualFlush {
 		return
 	}
 	time.Sleep(flushGap - time.Since(u.lastFlush))
-	for began := time.Now(); u.crowded() && !u.impatient.Load() && time.Since(began) < flushPatience; {
-		time.Sleep(flushGap)
+	for began := time.Now(); !u.impatient.Load() && time.Since(began) < flushPatience; time.Sleep(flushGap) {
+		m := u.db.Metrics()
+		crowded := frequent && m.Levels[0].Sublevels >= crowdedSublevels
+		if u.awaitingRoom.Store(crowded); !crowded && m.Flush.NumInProgress == 0 {
+			break
+		}
 	}
+	u.awaitingRoom.Store(false)
 	u.lastFlush = time.Now()
-}
-
-func (u *upkeep) crowded() bool {
-	return u.db.Metrics().Levels[0].Sublevels >= crowdedSublevels
 }
 
 func (u *upkeep) pressure() float64 { return math.Float64frombits(u.pressureBits.Load()) }
@@ -169,5 +178,6 @@ func (u *upkeep) measure() {
 	waiting := max(float64(m.MemTable.Size)/float64(u.memtable)-1, 0)
 	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)
 	u.pressureBits.Store(math.Float64bits(pressure))
+	u.sublevels.Store(m.Levels[0].Sublevels)
 	u.diskBytes.Store(m.DiskSpaceUsage())
 }

@@ -48,6 +48,9 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.addDecision(b, c.Decision)
 	case c.Lock != nil:
 		r.addLock(b, c.Lock)
+		if c.Lock.Fence != nil {
+			r.env.Host.Rewinding()
+		}
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case len(c.Forget) > 0:
@@ -100,6 +103,7 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 		if r.lead != nil {
 			r.lead.cacheEpoch = r.env.newEpoch()
 		}
+		r.env.Host.Rewinding()
 		r.checkTidy()
 		return
 	}

@@ -75,8 +75,18 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if c.Lock != nil {
 		p.preparing++
 	}
-	p.urgent = p.urgent || q != nil && (q.hasTurn() || q.isFence() || c.Resolve != nil && len(r.waiters) > 0)
+	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)
 	r.env.Host.Wake(r)
+}
+
+// isUrgent reports whether more than its own request is likely to be waiting for a command.
+// The meta range has too few writes to gain by gathering them, and one of them decides a rewind.
+func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
+	if c.Resolve != nil {
+		l := r.lock(c.Resolve.Id)
+		return len(r.waiters) > 0 || l != nil && l.Fence != nil
+	}
+	return q.hasTurn() || q.isFence() || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.

@@ -92,6 +92,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if len(r.markers) >= maxMarkers {
 		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
 	}
+	r.env.Host.Rewinding()
 	if !r.env.Clock.Observe(p.Arm) {
 		return r.awaitClock(q, p.Arm)
 	}

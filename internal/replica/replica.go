@@ -73,6 +73,8 @@ type Host interface {
 	Finish(d *pb.Decision, done func())
 	// Tidy says that the replica has markers to settle or history to collect.
 	Tidy(*Replica)
+	// Rewinding says that a rewind has taken a step in some range, and that its next is expected.
+	Rewinding()
 	// Fatal stops the node.
 	Fatal(error)
 }

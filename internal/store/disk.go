@@ -179,7 +179,7 @@ func (s *Store) shortenLog() {
 	buried := s.disk.buried
 	s.disk.flushing, s.disk.buried = true, nil
 	s.tasks.Go(func() {
-		s.fail(s.engine.Flush())
+		s.fail(s.engine.FlushSeldom())
 		_ = s.onLoop(func() { // a store that has stopped needs no shorter log
 			s.disk.flushing = false
 			for _, m := range marks {

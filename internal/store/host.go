@@ -61,6 +61,8 @@ func (h host) Tidy(r *replica.Replica) {
 	h.tidier.work.Notify()
 }
 
+func (h host) Rewinding() { h.engine.StandBy(h.tidier.standby.extend(h.now())) }
+
 func (h host) Chase(lock *pb.Lock, patient bool, done func()) {
 	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) {
 		return h.coordinator.Decide(ctx, l, patient)

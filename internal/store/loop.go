@@ -97,6 +97,7 @@ func (s *Store) turn(m *mail) {
 		s.checkRoom()
 		s.heartbeat()
 		s.adjustBeat()
+		s.noteTraffic()
 	}
 
 	s.seal()

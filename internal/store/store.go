@@ -90,6 +90,7 @@ type Store struct {
 	ready, awake, changed worklist
 	timers                timers
 	beat                  beat
+	traffic               traffic
 	neighbours            neighbours
 	disk                  disk
 	snapshots             snapshots

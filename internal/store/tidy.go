@@ -10,67 +10,99 @@ import (
 const (
 	// restPerWork keeps settling and collection to about a fifth of one core.
 	restPerWork = 4
+	// Storing, flushing and compacting what settling writes costs several times as much again, and one
+	// marker costs a reader little. So on a node that is short of CPU, settling rests for longer.
+	busyRestPerWork = 24
+	// longestRest keeps a step that was held up from delaying the next for long.
+	longestRest = 100 * time.Millisecond
 	// longChain is the number of markers at which reads slow enough to settle without resting.
 	longChain = 4
-	// longBacklog is how long the queue may go without emptying before resting stops too.
-	longBacklog = time.Minute
+	// longBacklog is how long the queue may go without emptying before collection stops resting too,
+	// and longSettling the same for settling, which holds collection up.
+	longBacklog  = time.Minute
+	longSettling = 10 * time.Minute
 )
 
 // tidier is the queue of replicas with markers to settle or history to collect.
 type tidier struct {
 	untidy worklist
 	// urgent has those of them with a long chain, which would otherwise refuse rewinds until all ahead were done.
-	urgent worklist
-	work   sched.Signal
+	urgent  worklist
+	work    sched.Signal
+	standby standby
 }
 
 // tidy works through the queue in small steps, and rests between them so that traffic does not notice.
 func (s *Store) tidy() {
 	for s.tidier.work.Wait(s.ctx, sched.Forever) {
 		began := s.rt.Mono()
-		var chore *replica.Chore
-		var urgent bool
+		var step tidyStep
 		var owed time.Duration
 		next := func() {
-			if chore != nil {
-				chore.End()
+			if step.chore != nil {
+				step.chore.End()
 			}
-			chore, urgent = s.nextChore()
+			step = s.nextStep(s.now() - began)
 		}
-		for s.onLoop(next) == nil && chore != nil {
+		for s.onLoop(next) == nil && step != (tidyStep{}) {
+			if step.chore == nil {
+				sched.Sleep(s.ctx, s.rt, step.pause)
+				continue
+			}
 			start := s.rt.Mono()
-			if err := chore.Run(s.sizes.choreBudget); err != nil {
+			if err := step.chore.Run(s.sizes.choreBudget); err != nil {
 				s.fail(err)
 				return
 			}
-			if !urgent && start-began < longBacklog {
-				owed += restPerWork * (s.rt.Mono() - start)
-			}
+			owed += time.Duration(step.restPerWork) * (s.rt.Mono() - start)
 			if s.cfg.Simulated {
 				owed = tickEvery // work takes no simulated time, and faults must be able to land in it
 			}
 			if owed >= time.Millisecond {
-				sched.Sleep(s.ctx, s.rt, owed)
+				sched.Sleep(s.ctx, s.rt, min(owed, longestRest))
 				owed = 0
 			}
 		}
 	}
 }
 
-// nextChore takes a step of the first replica in the queue. Staying with one until it is done
-// keeps its blocks in the cache and frees its reads from markers soonest.
-func (s *Store) nextChore() (chore *replica.Chore, urgent bool) {
+// tidyStep is a chore and how to rest after it, or else a pause. It is zero if the queue is empty.
+type tidyStep struct {
+	chore       *replica.Chore
+	restPerWork int
+	pause       time.Duration
+}
+
+// nextStep takes a step of the first replica in the queue. Staying with one until it is done keeps its blocks in
+// the cache and frees its reads from markers soonest. A long chain ignores a standby: the rewind may be waiting for it.
+func (s *Store) nextStep(backlog time.Duration) (step tidyStep) {
 	r := s.tidier.urgent.first(hasLongChain)
-	if urgent = r != nil; !urgent {
+	if r == nil {
 		if r = s.tidier.untidy.first((*replica.Replica).Untidy); r == nil {
-			return nil, false
+			return tidyStep{}
 		}
+		if pause := s.tidier.standby.left(s.now()); pause > 0 {
+			return tidyStep{pause: pause}
+		}
+		step.restPerWork = restFor(r.Markers() > 0, s.beat.period > 0 && !s.env.DiskFull, backlog)
 	}
-	chore, err := r.BeginChore()
-	if s.fail(err); err != nil {
-		return nil, false
+	var err error
+	if step.chore, err = r.BeginChore(); err != nil {
+		s.fail(err)
+		return tidyStep{}
 	}
-	return chore, urgent
+	return step
+}
+
+// restFor returns the rest for each unit of work, once the queue has gone so long without emptying.
+func restFor(settling, busy bool, backlog time.Duration) int {
+	switch {
+	case backlog >= longSettling || backlog >= longBacklog && !settling:
+		return 0
+	case settling && busy:
+		return busyRestPerWork
+	}
+	return restPerWork
 }
 
 func hasLongChain(r *replica.Replica) bool { return r.Untidy() && r.Markers() >= longChain }
