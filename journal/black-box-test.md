@@ -68,6 +68,26 @@ One call in 25 was an `Update`, from teams of six, which is little of a queue. W
 | `Update` returns its function's error unconfirmed | Missed in two short rounds. [A scenario](bugs-found-by-review.md) catches it. |
 | A kept page is recycled; the wrong blocks are skipped; a scan loses keys where it is cut | `TestLargeScansUnderFaults`. It missed the last until its keys were numbered without gaps. |
 
+## Power loss on one machine
+
+**Problem.** The node makes its `fdatasync` calls through code of its own (`internal/blocking`), which the simulator replaces and SIGKILL never tests.
+The only run with real power loss was on five machines, before that code existed.
+
+| Option | Outcome |
+|---|---|
+| Trace the calls with `strace` | Done once. It shows that the log is synced before an answer, and nothing of what a restart finds. |
+| A file system of our own, by FUSE | Not built. It would test our idea of a file system again, as the simulator does. |
+| **Shut ext4 down without flushing** | Chosen. It is the real kernel, and the binary is the one that ships. |
+
+The process is killed first. One that outlives its file system sees I/O errors and exits, which no real power cut lets it do.
+A sync of an image in memory is over too soon to catch a node that answers before it, so some cuts follow a stall (`FIFREEZE`).
+
+I expected a build without `fdatasync` to lose a write at the first cut. It failed every run, but in three runs of five it left a range without a leader
+before any record could be checked, and a build whose every `fdatasync` did nothing would not even restart. So `test/planted` runs such a fault again until the checker itself
+reports a lost write. The other two runs had 268 and 985 violations.
+
+The recorded run writes a few megabytes, so no memtable fills. `TestPowerLossUnderHeavyWrites` is for the syncs of tables, blob files and snapshots.
+
 ## Where the test was wrong
 
 None was a wrong value. The first two showed as "expired time served".
