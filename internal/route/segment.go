@@ -82,11 +82,12 @@ func (s *segment) park(wake sched.Signal, now time.Duration) (scout bool) {
 	return !s.scouted.Swap(true)
 }
 
-// volunteer makes the caller the scout, until it resigns, unless there is one.
+// volunteer is for a call that has missed the leader, and so has shown any news of it to be false.
+// It makes the caller the scout, until it resigns, unless there is one.
 func (s *segment) volunteer(now time.Duration) (scout bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if scout = !s.scouted.Swap(true); scout {
+	if scout = !s.scouted.Swap(true); scout || s.barren.Load() == 0 {
 		s.barren.Store(int64(now))
 	}
 	return scout
