@@ -50,6 +50,11 @@ func (t *trial) incident(ctx context.Context) error {
 	}
 	t.system.lastPeak["incident"] = r.Peak
 	t.report("Incident: ops/s offered (half of peak)", r.Offered)
+	for _, p := range r.Phases {
+		if p.Name == report.Deploy { // a busy node slows batches down, which is part of the price of its p99
+			t.report("Incident: the bad deploy, keys/s", float64(r.Corrupt)/p.Seconds)
+		}
+	}
 	t.report("Incident: repair, s", r.RepairS)
 	t.report("Incident: as-of read, s", r.ScanS)
 	t.report("Incident: rewind, ms", 1000*r.RewindS)

@@ -40,6 +40,9 @@ func (s *Store) run() {
 	for _, q := range m.requests {
 		q.Done(s.notServing())
 	}
+	for _, q := range s.batches.held {
+		q.Done(s.notServing())
+	}
 	for _, call := range m.calls {
 		call()
 	}
@@ -69,6 +72,9 @@ func (s *Store) untilDue() time.Duration {
 	if len(s.beat.gathering.replicas) > 0 {
 		due = min(due, s.now()+s.untilBeat())
 	}
+	if len(s.batches.held) > 0 {
+		due = min(due, s.batches.due())
+	}
 	return max(0, due-s.now())
 }
 
@@ -84,8 +90,9 @@ func (s *Store) turn(m *mail) {
 	}
 	s.releaseSynced()
 	for _, q := range m.requests {
-		s.dispatch(q)
+		s.admit(q)
 	}
+	s.batches.release(s.now(), s.dispatch)
 	s.runTimers()
 	s.keepBeat()
 	s.advance()
@@ -97,7 +104,7 @@ func (s *Store) turn(m *mail) {
 		s.checkRoom()
 		s.heartbeat()
 		s.adjustBeat()
-		s.noteTraffic()
+		s.measureTraffic()
 	}
 
 	s.seal()

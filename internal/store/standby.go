@@ -28,24 +28,3 @@ func (b *standby) extend(now time.Duration) time.Duration {
 }
 
 func (b *standby) left(now time.Duration) time.Duration { return max(0, b.ends-now) }
-
-const (
-	trafficEvery = 300 * time.Millisecond
-	// lightTraffic is how many reads and syncs a second are too few to slow the engine's own work for.
-	lightTraffic = 100
-)
-
-// traffic is the count of reads and syncs when it was last taken.
-type traffic struct {
-	count uint64
-	at    time.Duration
-}
-
-// noteTraffic tells the engine whether anyone would notice its work. On a full disk, making room comes first.
-func (s *Store) noteTraffic() {
-	last, now := s.traffic, traffic{s.env.Reads + s.disk.syncs.Load(), s.now()}
-	if now.at-last.at >= trafficEvery {
-		s.traffic = now
-		s.engine.Serving(float64(now.count-last.count) > lightTraffic*(now.at-last.at).Seconds() && !s.env.DiskFull)
-	}
-}

@@ -91,6 +91,7 @@ type Store struct {
 	timers                timers
 	beat                  beat
 	traffic               traffic
+	batches               batches
 	neighbours            neighbours
 	disk                  disk
 	snapshots             snapshots
@@ -107,6 +108,8 @@ type sizes struct {
 	logCache                   int64
 	snapshotChunk, choreBudget int
 	getters, scanners          int
+	// batchWrites is how many writes make a transaction a batch.
+	batchWrites int
 }
 
 // Caches returns the parts of a node's memory that go to the storage engine and to the latest values.
@@ -122,14 +125,14 @@ func sizesFor(cfg Config) sizes {
 		return sizes{
 			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 16,
-			getters: 1, scanners: 1,
+			getters: 1, scanners: 1, batchWrites: 2,
 		}
 	}
 	engine, latest := Caches(cfg.Memory)
 	return sizes{
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
-		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8),
+		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 	}
 }
 
