@@ -22,3 +22,18 @@ again, and a first try reads nothing.
 
 **Past the evidence.** If the threshold has passed the request's start, or its receipt has expired, the answer is "outcome
 unknown", never a guess.
+
+## Changes to the cluster's records
+
+**What we got wrong.** We took pins, settings, users and node states for idempotent, and let the client simply ask another node. They are idempotent only while nothing else happens.
+One seed, on a branch, was refused a read under a pin: the try that the client had left committed after its retry, with an earlier expiry. By the same path a late `pin release` could drop the pin that
+replaced it, and a late `users add` could bring back a user who had been removed.
+
+| Option | Outcome |
+|---|---|
+| Make each commit depend on its own record | Not enough. It stops a late transaction, but a late *request* reads the record afresh. |
+| Give the node's transaction the client's id | Not built. That rule is for tries with the same conditions and the same anchor, and these differ from node to node. |
+| **A receipt in the same transaction** | Chosen (`meta/once.go`). These changes are rare, so two more reads and a record do not matter. |
+
+Receipts are dropped after a minute or two by a later change, which moves a floor in the same commit. A call from below the floor is refused, so no clock decides whether a receipt is still needed.
+A retry of a release that had succeeded now says so, where it used to end in "outcome unknown". The pins that scans take leave no receipt.

@@ -30,6 +30,7 @@ type Router interface {
 type DB struct {
 	rt     sched.Runtime
 	router Router
+	call   *pb.Call // see For
 }
 
 // New returns a DB over router.

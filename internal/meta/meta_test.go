@@ -213,3 +213,27 @@ func TestUsers(t *testing.T) {
 		t.Fatalf("dropping the last user sends %v", u)
 	}
 }
+
+func TestChangeIsMadeOnceForACall(t *testing.T) {
+	r, ctx := new(metatest.Range), t.Context()
+	db := r.Seeded(t)
+	newCall := func(sequence uint64) *meta.DB {
+		return db.For(&pb.Call{Client: 7, Sequence: sequence, Start: snapshot(t, db).Edition.At})
+	}
+	pin, first := &pb.Pin{Name: "p", Spans: prefix("a")}, newCall(1)
+	stored, err := first.PutPin(ctx, pin, time.Hour)
+	must(t, err)
+	must(t, newCall(2).DropPin(ctx, "p"))
+	again, err := first.PutPin(ctx, pin, time.Hour)
+	if must(t, err); again.At != stored.At || again.Expires != stored.Expires || len(snapshot(t, db).Policy.Pins) > 0 {
+		t.Fatalf("the first try gave %v, the late one %v, and the pins are %v", stored, again, snapshot(t, db).Policy.Pins)
+	}
+
+	r.Jump(time.Hour)
+	must(t, newCall(3).Configure(ctx, &pb.Settings{RangeBytes: 1 << 30}))
+	if receipts, err := db.List(ctx, "receipt/"); err != nil || len(receipts) != 1 {
+		t.Fatalf("an hour later the receipts are %v: %v", receipts, err)
+	}
+	_, err = first.PutPin(ctx, pin, time.Hour)
+	wantCode(t, err, pb.Code_STALE)
+}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,21 +39,21 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (store
 	if ttl < 0 || ttl > longestSetting {
 		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
 	}
-	err = db.Update(ctx, func(tx *Tx) error {
+	times := &pb.Pin{}
+	timed := func() *pb.Pin {
+		return &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: times.At, Owner: pin.Owner, Expires: times.Expires}
+	}
+	err = db.once(ctx, times, func(tx *Tx) error {
 		w, err := tx.peekWindow()
 		if err != nil {
 			return err
 		}
-		stored = &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner}
-		if stored.At == 0 {
-			stored.At = w.earliest()
+		if times.At = cmp.Or(pin.At, w.earliest()); ttl > 0 {
+			times.Expires = w.now + ttl.Microseconds()
 		}
-		if ttl > 0 {
-			stored.Expires = w.now + ttl.Microseconds()
-		}
-		return tx.putPin(w, stored)
+		return tx.putPin(w, timed())
 	})
-	return stored, err
+	return timed(), err
 }
 
 // DropPin removes a pin, or fails with NOT_FOUND.

@@ -158,6 +158,12 @@ func fingerprint(lists ...[]Entry) uint64 {
 // Integers are stored big-endian, so that a condition on the value compares them as numbers.
 func intValue(n int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
 
-func intOf(e Entry) int64 { return int64(binary.BigEndian.Uint64(e.Value)) }
+// intOf returns the number in a record, or 0 if it is absent.
+func intOf(e Entry) int64 {
+	if e.At == 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(e.Value))
+}
 
 func (tx *Tx) putInt(key string, n int64) { tx.Put(key, intValue(n)) }

@@ -37,7 +37,7 @@ func (db *DB) PutUser(ctx context.Context, user *pb.User) error {
 	if err := checkUser(user); err != nil {
 		return err
 	}
-	return db.Update(ctx, func(tx *Tx) error {
+	return db.once(ctx, nil, func(tx *Tx) error {
 		entries, err := tx.List(userPrefix)
 		if err != nil {
 			return err
@@ -69,7 +69,7 @@ func (db *DB) DropUser(ctx context.Context, name string) error {
 }
 
 func (db *DB) drop(ctx context.Context, prefix, kind, name string) error {
-	return db.Update(ctx, func(tx *Tx) error {
+	return db.once(ctx, nil, func(tx *Tx) error {
 		e, err := tx.Get(prefix + name)
 		if err == nil && e.At == 0 {
 			return pb.Errorf(pb.Code_NOT_FOUND, "there is no %s %q", kind, name)

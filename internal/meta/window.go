@@ -89,7 +89,7 @@ func (db *DB) Configure(ctx context.Context, change *pb.Settings) error {
 	if err := CheckSettings(change); err != nil {
 		return err
 	}
-	return db.Update(ctx, func(tx *Tx) error {
+	return db.once(ctx, nil, func(tx *Tx) error {
 		w, err := tx.window()
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ const maxPins = 1000
 
 // administer serves the requests that read or change the cluster's records.
 func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	records := m.records.For(req.Call)
 	switch op := req.Op.(type) {
 	case *pb.Request_GetStatus:
 		return m.clusterStatus(ctx)
@@ -26,21 +27,21 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 	case *pb.Request_GetPolicy:
 		return m.currentPolicy(ctx), nil
 	case *pb.Request_Configure:
-		if err := m.publish(ctx, m.records.Configure(ctx, op.Configure.GetSettings())); err != nil {
+		if err := m.publish(ctx, records.Configure(ctx, op.Configure.GetSettings())); err != nil {
 			return nil, err
 		}
 		return m.currentPolicy(ctx), nil
 	case *pb.Request_PutPin:
-		pin, err := m.putPin(ctx, op.PutPin, req.User)
+		pin, err := m.putPin(ctx, records, op.PutPin, req.User)
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
 	case *pb.Request_DropPin:
-		return &pb.Response{}, m.dropPin(ctx, op.DropPin)
+		return &pb.Response{}, m.dropPin(ctx, records, op.DropPin)
 	case *pb.Request_SetNode:
-		return &pb.Response{}, m.setNode(ctx, op.SetNode.GetNode(), op.SetNode.GetState())
+		return &pb.Response{}, m.setNode(ctx, records, op.SetNode.GetNode(), op.SetNode.GetState())
 	case *pb.Request_PutUser:
-		return &pb.Response{}, m.publish(ctx, m.records.PutUser(ctx, op.PutUser.GetUser()))
+		return &pb.Response{}, m.publish(ctx, records.PutUser(ctx, op.PutUser.GetUser()))
 	case *pb.Request_DropUser:
-		return &pb.Response{}, m.publish(ctx, m.records.DropUser(ctx, op.DropUser.GetName()))
+		return &pb.Response{}, m.publish(ctx, records.DropUser(ctx, op.DropUser.GetName()))
 	case *pb.Request_ListUsers:
 		users, err := m.records.Users(ctx)
 		return &pb.Response{Result: &pb.Response_Users{Users: &pb.UserList{Users: users}}}, err
@@ -90,7 +91,7 @@ func (m *member) currentPolicy(ctx context.Context) *pb.Response {
 	return &pb.Response{Result: &pb.Response_Policy{Policy: policy}}
 }
 
-func (m *member) putPin(ctx context.Context, put *pb.PutPin, user string) (*pb.Pin, error) {
+func (m *member) putPin(ctx context.Context, records *meta.DB, put *pb.PutPin, user string) (*pb.Pin, error) {
 	pin := &pb.Pin{Name: put.Pin.Name, Spans: put.Pin.Spans, At: put.Pin.At, Owner: cmp.Or(put.Pin.Owner, user)}
 	if err := checkPinName(pin.Name); err != nil {
 		return nil, err
@@ -100,18 +101,18 @@ func (m *member) putPin(ctx context.Context, put *pb.PutPin, user string) (*pb.P
 		return nil, pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d pins", maxPins)
 	}
 	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
-	stored, err := m.records.PutPin(ctx, pin, ttl)
+	stored, err := records.PutPin(ctx, pin, ttl)
 	if !put.NoWait {
 		err = m.publish(ctx, err)
 	}
 	return stored, err
 }
 
-func (m *member) dropPin(ctx context.Context, drop *pb.DropPin) error {
+func (m *member) dropPin(ctx context.Context, records *meta.DB, drop *pb.DropPin) error {
 	if err := checkPinName(drop.GetName()); err != nil {
 		return err
 	}
-	err := m.records.DropPin(ctx, drop.GetName())
+	err := records.DropPin(ctx, drop.GetName())
 	if !drop.GetNoWait() {
 		err = m.publish(ctx, err)
 	}
@@ -125,10 +126,10 @@ func checkPinName(name string) error {
 	return nil
 }
 
-func (m *member) setNode(ctx context.Context, id uint32, state pb.Node_State) error {
+func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state pb.Node_State) error {
 	switch state {
 	case pb.Node_ACTIVE, pb.Node_DRAINING, pb.Node_DECOMMISSIONING:
-		return m.publish(ctx, m.records.SetNodeState(ctx, id, state))
+		return m.publish(ctx, records.SetNodeState(ctx, id, state))
 	case pb.Node_LOST:
 		return m.declareLost(ctx, id)
 	}

@@ -67,6 +67,67 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
+// Call is the same in every try that may have had an effect. One whose start is over a minute ago is refused as STALE.
+type Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Start         int64                  `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"` // the highest timestamp that the client had seen
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Call) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Call) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Call) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 type Responses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -76,7 +137,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_service_proto_msgTypes[1]
+	mi := &file_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +149,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[1]
+	mi := &file_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +162,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{1}
+	return file_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -128,6 +189,8 @@ type Request struct {
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
 	// The signature of the Permit for the timestamp being read, if the sender has one. Set by the transport.
 	Permit uint64 `protobuf:"fixed64,9,opt,name=permit,proto3" json:"permit,omitempty"`
+	// Set on a change to pins, settings, users or nodes, which is then made at most once for all its tries.
+	Call *Call `protobuf:"bytes,100,opt,name=call,proto3" json:"call,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -174,7 +237,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_service_proto_msgTypes[2]
+	mi := &file_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +249,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[2]
+	mi := &file_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +262,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{2}
+	return file_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() uint64 {
@@ -263,6 +326,13 @@ func (x *Request) GetPermit() uint64 {
 		return x.Permit
 	}
 	return 0
+}
+
+func (x *Request) GetCall() *Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -869,7 +939,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_service_proto_msgTypes[3]
+	mi := &file_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +951,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[3]
+	mi := &file_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +964,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{3}
+	return file_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1242,9 +1312,13 @@ const file_service_proto_rawDesc = "" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\x11replication.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
 	"\bRequests\x12+\n" +
-	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\";\n" +
+	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
+	"\x04Call\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xfa\x0e\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x9c\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1255,7 +1329,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04meta\x18\x06 \x01(\bR\x04meta\x12\x16\n" +
 	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
 	"\x04user\x18\b \x01(\tR\x04user\x12\x16\n" +
-	"\x06permit\x18\t \x01(\x06R\x06permit\x12\x1f\n" +
+	"\x06permit\x18\t \x01(\x06R\x06permit\x12 \n" +
+	"\x04call\x18d \x01(\v2\f.ebb.v1.CallR\x04call\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -1346,144 +1421,146 @@ func file_service_proto_rawDescGZIP() []byte {
 	return file_service_proto_rawDescData
 }
 
-var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_service_proto_goTypes = []any{
 	(*Requests)(nil),      // 0: ebb.v1.Requests
-	(*Responses)(nil),     // 1: ebb.v1.Responses
-	(*Request)(nil),       // 2: ebb.v1.Request
-	(*Response)(nil),      // 3: ebb.v1.Response
-	(*Get)(nil),           // 4: ebb.v1.Get
-	(*Txn)(nil),           // 5: ebb.v1.Txn
-	(*Page)(nil),          // 6: ebb.v1.Page
-	(*Prepare)(nil),       // 7: ebb.v1.Prepare
-	(*Commit)(nil),        // 8: ebb.v1.Commit
-	(*Resolve)(nil),       // 9: ebb.v1.Resolve
-	(*Decide)(nil),        // 10: ebb.v1.Decide
-	(*Forget)(nil),        // 11: ebb.v1.Forget
-	(*Probe)(nil),         // 12: ebb.v1.Probe
-	(*Hold)(nil),          // 13: ebb.v1.Hold
-	(*Release)(nil),       // 14: ebb.v1.Release
-	(*Split)(nil),         // 15: ebb.v1.Split
-	(*SnapshotChunk)(nil), // 16: ebb.v1.SnapshotChunk
-	(*Instant)(nil),       // 17: ebb.v1.Instant
-	(*Hello)(nil),         // 18: ebb.v1.Hello
-	(*Init)(nil),          // 19: ebb.v1.Init
-	(*Lookup)(nil),        // 20: ebb.v1.Lookup
-	(*Now)(nil),           // 21: ebb.v1.Now
-	(*Configure)(nil),     // 22: ebb.v1.Configure
-	(*PutPin)(nil),        // 23: ebb.v1.PutPin
-	(*DropPin)(nil),       // 24: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 25: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 26: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 27: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil), // 28: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),    // 29: ebb.v1.ListRanges
-	(*Bootstrap)(nil),     // 30: ebb.v1.Bootstrap
-	(*Join)(nil),          // 31: ebb.v1.Join
-	(*Report)(nil),        // 32: ebb.v1.Report
-	(*Control)(nil),       // 33: ebb.v1.Control
-	(*StartRewind)(nil),   // 34: ebb.v1.StartRewind
-	(*GetRewind)(nil),     // 35: ebb.v1.GetRewind
-	(*CancelRewind)(nil),  // 36: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),   // 37: ebb.v1.ListRewinds
-	(*PutUser)(nil),       // 38: ebb.v1.PutUser
-	(*DropUser)(nil),      // 39: ebb.v1.DropUser
-	(*ListUsers)(nil),     // 40: ebb.v1.ListUsers
-	(*Error)(nil),         // 41: ebb.v1.Error
-	(*Permit)(nil),        // 42: ebb.v1.Permit
-	(*GetResult)(nil),     // 43: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 44: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 45: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 46: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 47: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 48: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 49: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 50: ebb.v1.LookupResult
-	(*Policy)(nil),        // 51: ebb.v1.Policy
-	(*Pin)(nil),           // 52: ebb.v1.Pin
-	(*Status)(nil),        // 53: ebb.v1.Status
-	(*NodeStatus)(nil),    // 54: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 55: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 56: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 57: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 58: ebb.v1.ControlResult
-	(*Job)(nil),           // 59: ebb.v1.Job
-	(*JobList)(nil),       // 60: ebb.v1.JobList
-	(*UserList)(nil),      // 61: ebb.v1.UserList
-	(*Packet)(nil),        // 62: ebb.v1.Packet
+	(*Call)(nil),          // 1: ebb.v1.Call
+	(*Responses)(nil),     // 2: ebb.v1.Responses
+	(*Request)(nil),       // 3: ebb.v1.Request
+	(*Response)(nil),      // 4: ebb.v1.Response
+	(*Get)(nil),           // 5: ebb.v1.Get
+	(*Txn)(nil),           // 6: ebb.v1.Txn
+	(*Page)(nil),          // 7: ebb.v1.Page
+	(*Prepare)(nil),       // 8: ebb.v1.Prepare
+	(*Commit)(nil),        // 9: ebb.v1.Commit
+	(*Resolve)(nil),       // 10: ebb.v1.Resolve
+	(*Decide)(nil),        // 11: ebb.v1.Decide
+	(*Forget)(nil),        // 12: ebb.v1.Forget
+	(*Probe)(nil),         // 13: ebb.v1.Probe
+	(*Hold)(nil),          // 14: ebb.v1.Hold
+	(*Release)(nil),       // 15: ebb.v1.Release
+	(*Split)(nil),         // 16: ebb.v1.Split
+	(*SnapshotChunk)(nil), // 17: ebb.v1.SnapshotChunk
+	(*Instant)(nil),       // 18: ebb.v1.Instant
+	(*Hello)(nil),         // 19: ebb.v1.Hello
+	(*Init)(nil),          // 20: ebb.v1.Init
+	(*Lookup)(nil),        // 21: ebb.v1.Lookup
+	(*Now)(nil),           // 22: ebb.v1.Now
+	(*Configure)(nil),     // 23: ebb.v1.Configure
+	(*PutPin)(nil),        // 24: ebb.v1.PutPin
+	(*DropPin)(nil),       // 25: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 26: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 27: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 28: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil), // 29: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),    // 30: ebb.v1.ListRanges
+	(*Bootstrap)(nil),     // 31: ebb.v1.Bootstrap
+	(*Join)(nil),          // 32: ebb.v1.Join
+	(*Report)(nil),        // 33: ebb.v1.Report
+	(*Control)(nil),       // 34: ebb.v1.Control
+	(*StartRewind)(nil),   // 35: ebb.v1.StartRewind
+	(*GetRewind)(nil),     // 36: ebb.v1.GetRewind
+	(*CancelRewind)(nil),  // 37: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),   // 38: ebb.v1.ListRewinds
+	(*PutUser)(nil),       // 39: ebb.v1.PutUser
+	(*DropUser)(nil),      // 40: ebb.v1.DropUser
+	(*ListUsers)(nil),     // 41: ebb.v1.ListUsers
+	(*Error)(nil),         // 42: ebb.v1.Error
+	(*Permit)(nil),        // 43: ebb.v1.Permit
+	(*GetResult)(nil),     // 44: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 45: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 46: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 47: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 48: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 49: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 50: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 51: ebb.v1.LookupResult
+	(*Policy)(nil),        // 52: ebb.v1.Policy
+	(*Pin)(nil),           // 53: ebb.v1.Pin
+	(*Status)(nil),        // 54: ebb.v1.Status
+	(*NodeStatus)(nil),    // 55: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 56: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 57: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 58: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 59: ebb.v1.ControlResult
+	(*Job)(nil),           // 60: ebb.v1.Job
+	(*JobList)(nil),       // 61: ebb.v1.JobList
+	(*UserList)(nil),      // 62: ebb.v1.UserList
+	(*Packet)(nil),        // 63: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
-	3,  // 1: ebb.v1.Responses.responses:type_name -> ebb.v1.Response
-	4,  // 2: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	5,  // 3: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	6,  // 4: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	7,  // 5: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	8,  // 6: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	9,  // 7: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	10, // 8: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	11, // 9: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	12, // 10: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	13, // 11: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	14, // 12: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	15, // 13: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	16, // 14: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	17, // 15: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	18, // 16: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	19, // 17: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	20, // 18: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	21, // 19: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	22, // 20: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	23, // 21: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	24, // 22: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	25, // 23: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	26, // 24: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	27, // 25: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	28, // 26: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	29, // 27: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	30, // 28: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	31, // 29: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	32, // 30: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	33, // 31: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	34, // 32: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	35, // 33: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	36, // 34: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	37, // 35: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	38, // 36: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	39, // 37: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	40, // 38: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	41, // 39: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	42, // 40: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	43, // 41: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	44, // 42: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	45, // 43: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	46, // 44: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	47, // 45: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	48, // 46: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	49, // 47: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	50, // 48: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	51, // 49: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	52, // 50: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	53, // 51: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	54, // 52: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	55, // 53: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	56, // 54: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	57, // 55: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	58, // 56: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	59, // 57: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	60, // 58: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	61, // 59: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	0,  // 60: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	2,  // 61: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	62, // 62: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	1,  // 63: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	3,  // 64: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	1,  // 65: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	63, // [63:66] is the sub-list for method output_type
-	60, // [60:63] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
+	4,  // 1: ebb.v1.Responses.responses:type_name -> ebb.v1.Response
+	1,  // 2: ebb.v1.Request.call:type_name -> ebb.v1.Call
+	5,  // 3: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	6,  // 4: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	7,  // 5: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	8,  // 6: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	9,  // 7: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	10, // 8: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	11, // 9: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	12, // 10: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	13, // 11: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	14, // 12: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	15, // 13: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	16, // 14: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	17, // 15: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	18, // 16: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	19, // 17: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	20, // 18: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	21, // 19: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	22, // 20: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	23, // 21: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	24, // 22: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	25, // 23: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	26, // 24: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	27, // 25: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	28, // 26: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	29, // 27: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	30, // 28: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	31, // 29: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	32, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	33, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	34, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	35, // 33: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	36, // 34: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	37, // 35: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	38, // 36: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	39, // 37: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	40, // 38: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	41, // 39: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	42, // 40: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	43, // 41: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	44, // 42: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	45, // 43: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	46, // 44: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	47, // 45: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	48, // 46: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	49, // 47: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	50, // 48: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	51, // 49: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	52, // 50: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	53, // 51: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	54, // 52: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	55, // 53: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	56, // 54: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	57, // 55: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	58, // 56: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	59, // 57: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	60, // 58: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	61, // 59: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	62, // 60: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	0,  // 61: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 62: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	63, // 63: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 64: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 65: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 66: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	64, // [64:67] is the sub-list for method output_type
+	61, // [61:64] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1498,7 +1575,7 @@ func file_service_proto_init() {
 	file_replication_proto_init()
 	file_rewind_proto_init()
 	file_users_proto_init()
-	file_service_proto_msgTypes[2].OneofWrappers = []any{
+	file_service_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Get)(nil),
 		(*Request_Txn)(nil),
 		(*Request_Page)(nil),
@@ -1537,7 +1614,7 @@ func file_service_proto_init() {
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
 	}
-	file_service_proto_msgTypes[3].OneofWrappers = []any{
+	file_service_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Get)(nil),
 		(*Response_Txn)(nil),
 		(*Response_Page)(nil),
@@ -1564,7 +1641,7 @@ func file_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_service_proto_rawDesc), len(file_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

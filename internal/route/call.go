@@ -65,7 +65,7 @@ type call struct {
 	// extra is the time that a try needs for its size.
 	extra time.Duration
 
-	// sequence and start identify a transaction across its tries.
+	// sequence and start identify a transaction, or a change to the cluster's records, across its tries.
 	sequence uint64
 	start    int64
 	// doubts counts the tries that may have had an effect, and doubt is the latest.
@@ -93,7 +93,7 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 func (c *call) begin() {
 	c.age = c.r.clock.Now()
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
-	if c.txn != nil {
+	if c.txn != nil || c.needsReceipt() {
 		c.sequence = c.r.sequence.Add(1)
 	}
 	if _, has := c.ctx.Deadline(); !has && c.r.cfg.Timeout > 0 && c.r.rt.Remaining(c.ctx) == sched.Forever {
@@ -158,10 +158,10 @@ func (c *call) tryLimit() time.Duration {
 func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	now := c.r.clock.Now()
 	var req *pb.Request
+	if c.doubts == 0 {
+		c.start = now
+	}
 	if t := c.txn; t != nil {
-		if c.doubts == 0 {
-			c.start = now
-		}
 		m := &struct {
 			req pb.Request
 			op  pb.Request_Txn
@@ -173,6 +173,9 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 		m.op.Txn, m.req.Op, req = &m.txn, &m.op, &m.req
 	} else {
 		req = &pb.Request{Op: c.req.Op}
+		if c.sequence != 0 {
+			req.Call = &pb.Call{Client: c.r.client, Sequence: c.sequence, Start: c.start}
+		}
 	}
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
@@ -260,6 +263,9 @@ func (c *call) judge(from target, e *pb.Error) step {
 		}
 		return elsewhere
 	case pb.Code_STALE:
+		if c.doubts > 0 && c.needsReceipt() {
+			return stop // its start can no longer move
+		}
 		if c.stales++; c.stales <= 3 {
 			return again
 		}
@@ -287,6 +293,20 @@ func (c *call) hasEffect() bool {
 		return true
 	}
 	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
+}
+
+// needsReceipt reports whether a late try could undo what a later call has done to the cluster's records.
+// The pins that readers hold have names that are used once, and expire.
+func (c *call) needsReceipt() bool {
+	switch op := c.req.Op.(type) {
+	case *pb.Request_PutPin:
+		return !op.PutPin.GetNoWait()
+	case *pb.Request_DropPin:
+		return !op.DropPin.GetNoWait()
+	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
+		return true
+	}
+	return false
 }
 
 func (c *call) note(from target, e *pb.Error) {

@@ -16,7 +16,7 @@ const (
 )
 
 // Any sends a request that every node serves, trying others until one does or ctx ends.
-// The request must be idempotent.
+// The request must be idempotent, or one that leaves a receipt.
 func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var c call
 	c.init(ctx, r, req)

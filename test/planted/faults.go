@@ -44,6 +44,11 @@ var faults = []fault{
 		{"consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
 	}},
 
+	// The cluster's records.
+	{name: "carrying out a late try of a change to the records", scenario: "TestLateReleaseLeavesANewPin", edits: []edit{
+		{"meta/once.go", "if call == nil {", "if true {"},
+	}},
+
 	// Snapshots.
 	{name: "sending more snapshots than the log outlasts", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
 		{"store/snapshot_send.go", "queued = queued || bytes > room", ""},
