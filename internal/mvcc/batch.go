@@ -11,11 +11,12 @@ import (
 
 // Batch is a set of changes that take effect, and survive a crash, together. It is for one goroutine.
 type Batch struct {
-	engine  *Engine
-	batch   *pebble.Batch
-	dead    []deadSpan
-	scratch []byte
-	err     error // reported by Commit
+	engine    *Engine
+	batch     *pebble.Batch
+	dead      []deadSpan
+	scratch   []byte
+	committed int64 // bytes
+	err       error // reported by Commit
 }
 
 // NewBatch returns an empty batch.
@@ -93,6 +94,9 @@ func (b *Batch) Apply(edits *Edits) {
 // Empty reports whether Commit has nothing to do.
 func (b *Batch) Empty() bool { return b.batch.Empty() && b.err == nil }
 
+// Written returns the size of all the changes that the batch has been given, committed or not.
+func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
+
 // Commit makes the changes visible to new readers, and empties the batch. They are durable after
 // the next flush.
 func (b *Batch) Commit() error {
@@ -100,6 +104,7 @@ func (b *Batch) Commit() error {
 	if err == nil && !b.batch.Empty() {
 		size := uint64(b.batch.Len())
 		err = b.batch.Commit(pebble.NoSync)
+		b.committed += int64(size)
 		b.engine.commits.Add(1)
 		b.engine.upkeep.committed(size, b.dead)
 	}

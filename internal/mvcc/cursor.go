@@ -74,7 +74,7 @@ const yieldWork = 512
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
 // (in reverse, at or above it). A key for which visit returned false is not covered.
 func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err error) {
-	it, err := r.it.Clone(pebble.CloneOptions{})
+	it, err := r.clone(nil, nil)
 	if err != nil {
 		return nil, err
 	}

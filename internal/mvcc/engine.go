@@ -26,7 +26,8 @@ type Engine struct {
 	upkeep  *upkeep
 	tables  atomic.Uint64 // names the tables of incoming snapshots
 
-	commits atomic.Uint64
+	moments moments
+	commits atomic.Uint64 // batches and ingestions, each counted once it is visible
 	flushMu sync.Mutex
 	flushed uint64 // the commits that are durable; under flushMu
 }

@@ -221,6 +221,7 @@ func (in *Incoming) commitTables(lower, upper []byte) error {
 	_, err := in.engine.db.IngestAndExcise(context.Background(), in.paths, nil, nil, pebble.KeyRange{Start: lower, End: upper})
 	if err == nil {
 		in.paths = nil
+		in.engine.commits.Add(1)
 	}
 	return err
 }

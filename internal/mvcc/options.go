@@ -64,6 +64,7 @@ func (o Options) withDefaults() Options {
 // than "newest", so that upgrading the library does not change what is on disk.
 func (o Options) pebble(u *upkeep) *pebble.Options {
 	memtable := min(o.Memory/8, 64<<20)
+	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(o.Memory>>25), 4))
 	p := &pebble.Options{
 		FS:                          bufferedFS{o.FS, u},
 		Logger:                      logger{o.Logger, o.Fatal},
@@ -79,10 +80,15 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               4 * memtable,
 		MaxOpenFiles:                10000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, compactions },
+	}
+	// A table's writer keeps every old version's value until the table ends, in buffers of twice the size.
+	// So the tables of the compactions and of one flush take at most about half as much again as Memory.
+	largest := max(4<<20, o.Memory/4/int64(compactions+1))
+	for level := range p.TargetFileSizes {
+		p.TargetFileSizes[level] = min(8<<20<<level, largest)
 	}
 	p.Experimental.LevelMultiplier = 4
-	p.TargetFileSizes[0] = 8 << 20
 	p.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,
 		IndexBlockSize: 64 << 10,

@@ -24,8 +24,11 @@ type View struct {
 // Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.
 type Reader struct {
 	view View
-	it   *pebble.Iterator
-	key  History // for point reads, on it
+	// Until its first read a reader has only a share of a moment. Then it has an iterator, or an error in key.
+	moments *moments
+	moment  *moment
+	it      *pebble.Iterator
+	key     History // for point reads, on it
 	// ration is the work left; see Ration.
 	ration int
 	// yield is called between the steps of a long pass.
@@ -37,18 +40,41 @@ const bytesPerStep = 1 << 10
 
 // NewReader returns a reader of every batch committed so far. It must be closed.
 func (e *Engine) NewReader(view View) (*Reader, error) {
-	it, err := e.db.NewIter(nil)
+	m, err := e.now()
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, it: it, ration: math.MaxInt, yield: e.options.Yield}
-	r.key.init(it, &r.view)
+	r := &Reader{view: view, moments: &e.moments, moment: m, ration: math.MaxInt, yield: e.options.Yield}
+	r.key.init(nil, &r.view)
 	r.key.point = true
 	return r, nil
 }
 
+// begin reports whether the reader has an iterator, and gets it one on the first call.
+func (r *Reader) begin() bool {
+	if r.moment != nil {
+		r.it, r.key.err = r.moments.take(r.moment)
+		r.key.it, r.moment = r.it, nil
+	}
+	return r.it != nil
+}
+
+// clone returns another iterator over the same state of the engine. A nil bound is none.
+func (r *Reader) clone(lower, upper []byte) (*pebble.Iterator, error) {
+	if !r.begin() {
+		return nil, r.key.err
+	}
+	return r.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: lower, UpperBound: upper}})
+}
+
 // Close releases the reader. It does not repeat an error that a read has returned.
 func (r *Reader) Close() error {
+	switch {
+	case r.moment != nil:
+		return r.moments.leave(r.moment)
+	case r.it == nil:
+		return nil
+	}
 	if err := r.it.Close(); r.key.err == nil {
 		return err
 	}
@@ -82,6 +108,9 @@ func (r *Reader) Readable(ts int64) error {
 // Visit calls f with the history of one key.
 func (r *Reader) Visit(key []byte, f func(*History)) error {
 	h := &r.key
+	if !r.begin() {
+		return h.err
+	}
 	if size := len(key) + keyOverhead; cap(h.seekKey) < size {
 		buf := make([]byte, 2*size)
 		h.prefix, h.seekKey = buf[:0:size], buf[size:]
@@ -155,9 +184,4 @@ func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
 		return nil, pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
 	}
 	return live, nil
-}
-
-// cloneWithin returns another iterator over the same state of the engine as it.
-func cloneWithin(it *pebble.Iterator, lower, upper []byte) (*pebble.Iterator, error) {
-	return it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: lower, UpperBound: upper}})
 }

@@ -27,7 +27,7 @@ type cut struct {
 // other side will then not grow, so it gets up to full bytes, or a multiple of that. A full of 0 always halves.
 func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err error) {
 	lower, upper := r.view.Space.bounds(r.view.Span)
-	it, err := cloneWithin(r.it, lower, upper)
+	it, err := r.clone(lower, upper)
 	if err != nil {
 		return nil, 0, 0, err
 	}
