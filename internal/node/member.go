@@ -157,10 +157,9 @@ func (m *member) send(p *pb.Packet) {
 	}
 }
 
-func (m *member) deliver(p *pb.Packet) {
-	if p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil {
-		m.store.Deliver(p)
-	}
+// accepts reports whether the store may be given a packet.
+func (m *member) accepts(p *pb.Packet) bool {
+	return p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil
 }
 
 func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {

@@ -102,8 +102,15 @@ func Start(cfg Config) (*Node, error) {
 
 // Deliver takes a packet from a neighbour. It never blocks.
 func (n *Node) Deliver(p *pb.Packet) {
-	if m := n.member.Load(); m != nil {
-		m.deliver(p)
+	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.store.Deliver(p)
+	}
+}
+
+// DeliverLarge takes a large packet, and returns when it has been stored or dropped.
+func (n *Node) DeliverLarge(ctx context.Context, p *pb.Packet) {
+	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.store.DeliverLarge(ctx, p)
 	}
 }
 

@@ -69,7 +69,7 @@ func Open(opts Options) (*Log, error) {
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", opts.Dir, err), dir.close())
 	}
-	l.writer.durable, l.writer.sealed.start = l.end(), l.end()
+	l.writer.durable, l.writer.writing.start, l.writer.sealed.start = l.end(), l.end(), l.end()
 	return l, nil
 }
 
@@ -157,6 +157,16 @@ func (l *Log) Close() error {
 		_, err = l.Sync()
 	}
 	return errors.Join(err, l.writer.folder.close())
+}
+
+// Appended returns the bytes that the log has ever been given.
+func (l *Log) Appended() int64 { return int64(l.end()) }
+
+// Unsynced returns how many of them are not yet durable.
+func (l *Log) Unsynced() int64 {
+	l.writer.mu.Lock()
+	defer l.writer.mu.Unlock()
+	return int64(l.end() - l.writer.writing.start)
 }
 
 // end is the position of the next byte.

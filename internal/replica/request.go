@@ -280,8 +280,9 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	if r.lead.bytes >= bulkInFlight && q.GetCommit() == nil && q.isBulk() {
 		return q.wait("earlier large writes to replicate")
 	}
-	// Even a member that the quorum can do without would have to keep the write in memory.
-	if (r.env.Overloaded || r.group.AnyBehind()) && q.isBulk() && !r.env.DiskFull {
+	// Even a member that the quorum can do without would have to keep the write in memory. And this
+	// node's next promise is logged behind the large writes of all its ranges.
+	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced() >= 2*bulkInFlight) && q.isBulk() && !r.env.DiskFull {
 		return q.wait("earlier writes to be stored")
 	}
 	switch op := q.Op.(type) {

@@ -23,6 +23,7 @@ import (
 type backend interface {
 	Handle(req *pb.Request, done func(*pb.Response))
 	Deliver(*pb.Packet)
+	DeliverLarge(context.Context, *pb.Packet)
 	Router() *route.Router
 	Ready() bool
 	Users() []*pb.User

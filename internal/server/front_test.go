@@ -52,6 +52,8 @@ func (stubNode) Handle(req *pb.Request, done func(*pb.Response)) {
 	done(resp)
 }
 
+func (stubNode) DeliverLarge(context.Context, *pb.Packet) {}
+
 func (stubNode) Deliver(*pb.Packet)    {}
 func (stubNode) Router() *route.Router { return nil }
 func (stubNode) Ready() bool           { return true }

@@ -90,7 +90,7 @@ func (f *front) newRPCServer() *grpc.Server {
 		session := auth.SessionOf(ctx)
 		caller := transport.Caller{Handle: session.Restrict(f.node.Handle)}
 		if session.IsNode() {
-			caller.Deliver = f.node.Deliver
+			caller.Deliver, caller.DeliverLarge = f.node.Deliver, f.node.DeliverLarge
 		}
 		return caller, nil
 	})

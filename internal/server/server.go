@@ -54,7 +54,7 @@ func Start(config Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	peers := transport.Config{Node: true}
+	peers := transport.Config{Node: true, LargePackets: requestMemory(config.Memory) / 2}
 	if !address.IP.IsUnspecified() {
 		peers.Source = address.IP
 	}

@@ -112,7 +112,7 @@ func (s *Store) Deliver(p *pb.Packet) {
 	in := &s.inbox
 	in.mu.Lock()
 	if in.open && len(in.packets) < maxQueuedPackets {
-		in.packets = append(in.packets, p)
+		in.packets = append(in.packets, s.admitEntries(p))
 	}
 	in.mu.Unlock()
 	in.arrived.Notify()

@@ -108,9 +108,18 @@ func (w *worklist) add(r *replica.Replica) {
 
 // each takes every replica off the list and visits it. Those for which visit returns true go back on.
 func (w *worklist) each(visit func(*replica.Replica) bool) {
+	w.eachWhile(func() bool { return true }, visit)
+}
+
+// eachWhile is each, but stops when more returns false. Those that it did not reach are then first on the list.
+func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool) {
 	taken := w.replicas
 	w.replicas = w.spare[:0]
-	for _, r := range taken {
+	for i, r := range taken {
+		if !more() {
+			w.replicas = slices.Insert(w.replicas, 0, taken[i:]...)
+			break
+		}
 		r.Marks &^= w.mark
 		if visit(r) {
 			w.add(r)

@@ -82,9 +82,7 @@ func (s *Store) untilDue() time.Duration {
 // held after every request in the mail was sent, however long the turn then takes.
 func (s *Store) turn(m *mail) {
 	s.env.Leases.Advance(s.cfg.Clock.Tick())
-	for _, p := range m.packets {
-		s.receive(p)
-	}
+	s.receiveAll(m.packets)
 	for _, call := range m.calls {
 		call()
 	}
@@ -129,9 +127,13 @@ func (s *Store) runTimers() {
 	}
 }
 
+// advance does the turn's Raft work. It leaves the rest for the next turn once it has copied many bytes, or
+// large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
 func (s *Store) advance() {
+	copied := func() int64 { return s.log.Appended() + s.env.Batch.Written() }
+	limit := copied() + s.sizes.turn
 	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
-		s.ready.each(func(r *replica.Replica) bool { return r.Advance() })
+		s.ready.eachWhile(func() bool { return copied() < limit }, (*replica.Replica).Advance)
 	}
 }
 

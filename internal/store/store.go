@@ -34,6 +34,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replica"
 	"github.com/ebbkv/ebb/internal/route"
 	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/turn"
 	"github.com/ebbkv/ebb/internal/txn"
 )
 
@@ -79,6 +80,7 @@ type Store struct {
 	tasks  *sched.Group
 
 	inbox        inbox
+	intake       intake
 	gets, scans  *lane
 	coordinator  *txn.Coordinator
 	coordinating atomic.Int64
@@ -105,7 +107,9 @@ type sizes struct {
 	engine, cache              int64
 	segment, logLimit, logKeep int64
 	// logCache has room for the largest entry, which would otherwise be read back once for each use.
-	logCache                   int64
+	logCache int64
+	// intake bounds the neighbours' entries that wait for the disk, and turn the bytes that one turn logs and applies.
+	intake, turn               int64
 	snapshotChunk, choreBudget int
 	getters, scanners          int
 	// batchWrites is how many writes make a transaction a batch.
@@ -126,6 +130,7 @@ func sizesFor(cfg Config) sizes {
 			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2,
+			intake: 8 << 10, turn: 2 << 10,
 		}
 	}
 	engine, latest := Caches(cfg.Memory)
@@ -133,6 +138,7 @@ func sizesFor(cfg Config) sizes {
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
+		intake: cfg.Memory / 16, turn: 4 << 20,
 	}
 }
 
@@ -146,6 +152,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
+	s.intake.large = turn.New(rt)
 	s.glance.Store(&glance{})
 	s.snapshots.sending = map[transfer]int64{}
 	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)

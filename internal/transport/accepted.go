@@ -25,6 +25,7 @@ type acceptedConn struct {
 	// may take longer to arrive than its sender would wait.
 	ackDue  signal
 	acked   time.Duration
+	reads   atomic.Uint64
 	backlog atomic.Int64 // bytes of Calls' responses not yet sent
 }
 
@@ -45,6 +46,7 @@ func (c *acceptedConn) RemoteAddr() net.Addr { return acceptedAddr{c.Conn.Remote
 
 func (c *acceptedConn) Read(buf []byte) (int, error) {
 	n, err := c.Conn.Read(buf)
+	c.reads.Add(1)
 	if at := now(); at-c.acked >= ackEvery {
 		c.acked = at
 		c.ackDue.notify()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +132,13 @@ func (l *link) newClient(address string, dialer func(context.Context, string) (n
 		context.AfterFunc(l.ctx, func() { _ = client.Close() })
 	}
 	return client, err
+}
+
+// secondClient returns a link's other connection, which is for long messages and is made on first use.
+func (p *Pool) secondClient(l *link, address string) func() (*grpc.ClientConn, error) {
+	return sync.OnceValues(func() (*grpc.ClientConn, error) {
+		return l.newClient(address, func(context.Context, string) (net.Conn, error) { return p.dial(l, address) })
+	})
 }
 
 // dial makes a connection that counts towards the link's reads and ends with it.

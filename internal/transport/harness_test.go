@@ -84,10 +84,10 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // wire is a network that can be slow, or lose for good the connections that meet a cut.
 type wire struct {
-	address     string
-	cut         atomic.Bool
-	bytesPerSec int
-	dials       atomic.Int64
+	address          string
+	cut, keepsFarEnd atomic.Bool
+	bytesPerSec      int
+	dials            atomic.Int64
 }
 
 func newWire(t *testing.T, to string, bytesPerSec int) *wire {
@@ -105,7 +105,11 @@ func newWire(t *testing.T, to string, bytesPerSec int) *wire {
 				near.Close()
 				continue
 			}
-			end := sync.OnceFunc(func() { near.Close(); far.Close() })
+			end := sync.OnceFunc(func() {
+				if near.Close(); !w.keepsFarEnd.Load() {
+					far.Close()
+				}
+			})
 			var lost atomic.Bool
 			go w.carry(near, far, &lost, end)
 			go w.carry(far, near, &lost, end)

@@ -24,6 +24,7 @@ const (
 
 // SendPacket queues a packet for an address. It never blocks. Packets are dropped when the queue is
 // full or the address is unreachable, and keep their order except when a connection is replaced.
+// A range's messages may fall behind the rest of their packet: see detours.
 func (p *Pool) SendPacket(address string, packet *pb.Packet) {
 	if size := packet.SizeVT(); size <= MaxRequest && p.ctx.Err() == nil {
 		entry(&p.neighbours, address, p, newNeighbour).send(packet, size)
@@ -39,11 +40,16 @@ type neighbour struct {
 
 	mu    sync.Mutex
 	link  *link // nil while connecting
-	queue []*pb.Packet
+	queue []sized
 	bytes int
 	used  time.Duration // when the last packet was offered
 	heard time.Duration // when the last answer came
 	owed  time.Duration // how long an answer has been due
+}
+
+type sized struct {
+	packet *pb.Packet
+	size   int
 }
 
 func newNeighbour(pool *Pool, address string) *neighbour {
@@ -60,8 +66,14 @@ func (n *neighbour) send(packet *pb.Packet, size int) {
 		}
 	}
 	n.used = at
-	if len(n.queue) == 0 || len(n.queue) < maxPackets && n.bytes+size <= maxPacketBytes {
-		n.queue = append(n.queue, packet)
+	if len(n.queue) > 0 && n.bytes+size > maxPacketBytes {
+		if packet.Heartbeat == nil {
+			return
+		}
+		packet, size = packet.With(nil), 0 // a full queue is no reason to lose a lease
+	}
+	if len(n.queue) < maxPackets {
+		n.queue = append(n.queue, sized{packet, size})
 		n.bytes += size
 		n.wake.notify()
 	}
@@ -94,7 +106,8 @@ func (n *neighbour) serve(l *link) {
 
 	idle := time.NewTicker(idleAfter)
 	defer idle.Stop()
-	var packets []*pb.Packet
+	out := n.pool.newDetours(l, n.address)
+	var packets []sized
 	for sent := false; ; {
 		select {
 		case <-l.ctx.Done():
@@ -108,8 +121,8 @@ func (n *neighbour) serve(l *link) {
 			n.mu.Lock()
 			packets, n.queue, n.bytes = n.queue, packets[:0], 0
 			n.mu.Unlock()
-			for _, packet := range packets {
-				_ = l.stream.SendMsg(packet) // readAcks ends the link if the stream has failed
+			for _, p := range packets {
+				out.send(p.packet, p.size)
 			}
 			clear(packets)
 			sent = true

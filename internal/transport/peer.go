@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	"github.com/ebbkv/ebb/internal/pb"
@@ -215,9 +213,7 @@ func (p *peer) serve(l *link) {
 
 // write sends whatever is queued, until the link ends.
 func (p *peer) write(l *link) {
-	bulkClient := sync.OnceValues(func() (*grpc.ClientConn, error) {
-		return l.newClient(p.address, func(context.Context, string) (net.Conn, error) { return p.pool.dial(l, p.address) })
-	})
+	bulkClient := p.pool.secondClient(l, p.address)
 	var batches []*[]byte
 	for crowded := false; l.ctx.Err() == nil; <-p.wake {
 		if crowded {

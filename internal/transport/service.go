@@ -22,6 +22,8 @@ type Caller struct {
 	Handle func(req *pb.Request, done func(*pb.Response))
 	// Deliver takes a packet, and never blocks. It is nil unless the caller may send them.
 	Deliver func(*pb.Packet)
+	// DeliverLarge goes with Deliver. It returns when the packet no longer takes up memory.
+	DeliverLarge func(context.Context, *pb.Packet)
 
 	node bool
 }
@@ -33,22 +35,22 @@ type Service struct {
 	// They are apart so that callers who do not read cannot stop the others from writing.
 	requests, responses budget
 	// Large requests have memory of their own, so that none shuts out the small ones.
-	clientGate, nodeGate *gate
-	refused              atomic.Uint64
+	clientGate, nodeGate, packetGate *gate
+	refused                          atomic.Uint64
 }
 
 // NewService returns a service that holds at most about memory bytes for small requests and for
-// responses, and three quarters as much again for large requests. It calls
+// responses, three quarters as much again for large requests, and half as much for large packets. It calls
 // accept for each stream before reading from it; an error, which should be a gRPC status, ends the stream.
 func NewService(memory int64, accept func(context.Context) (Caller, error)) *Service {
-	s := &Service{accept: accept, clientGate: newGate(memory / 2), nodeGate: newGate(memory / 4)}
+	s := &Service{accept: accept, clientGate: newGate(memory / 2), nodeGate: newGate(memory / 4), packetGate: newGate(memory / 2)}
 	s.requests.limit, s.responses.limit = memory/2, memory/2
 	return s
 }
 
-// Held returns the bytes now held for callers.
+// Held returns the bytes now held for callers and for large packets.
 func (s *Service) Held() int64 {
-	return s.requests.used.Load() + s.responses.used.Load() + s.clientGate.held.Load() + s.nodeGate.held.Load()
+	return s.requests.used.Load() + s.responses.used.Load() + s.clientGate.held.Load() + s.nodeGate.held.Load() + s.packetGate.held.Load()
 }
 
 // Refused returns how many requests have been refused for want of memory.
@@ -77,7 +79,7 @@ func (s *Service) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		Streams: []grpc.StreamDesc{
 			{StreamName: "Pipe", Handler: s.handler(s.pipe), ClientStreams: true, ServerStreams: true},
 			{StreamName: "Call", Handler: s.handler(s.call), ServerStreams: true},
-			{StreamName: "Packets", Handler: s.handler(packets), ClientStreams: true, ServerStreams: true},
+			{StreamName: "Packets", Handler: s.handler(s.packets), ClientStreams: true, ServerStreams: true},
 		},
 	}, nil)
 	return server
@@ -113,9 +115,12 @@ func (s *Service) hold(resp *pb.Response, reading bool) (*pb.Response, int64) {
 	return s.hold(&pb.Response{Id: resp.Id, Clock: resp.Clock, Error: errOverloaded}, reading)
 }
 
-func packets(stream grpc.ServerStream, caller Caller) error {
+func (s *Service) packets(stream grpc.ServerStream, caller Caller) error {
 	if caller.Deliver == nil {
 		return status.Error(codes.PermissionDenied, "only nodes may send packets")
+	}
+	if size, ok := numberIn(stream.Context(), sizeHeader); ok {
+		return s.largePacket(stream, caller, size)
 	}
 	ended := make(chan error, 1)
 	go func() {

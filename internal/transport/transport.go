@@ -45,6 +45,8 @@ type Config struct {
 	Source net.IP
 	// Node says that the pool is a node's. It proves nothing: the certificate in TLS does that.
 	Node bool
+	// LargePackets is how many bytes of large messages may wait for one neighbour, if that is over 32 MiB.
+	LargePackets int64
 }
 
 // Pool sends to any number of addresses, connecting on first use. It is safe for concurrent use.

@@ -96,6 +96,37 @@ func TestLargestRequests(t *testing.T) {
 	}
 }
 
+// Each leader keeps to its own limits, but their followers get the writes of several.
+func TestLargeWritesFromManyNeighbours(t *testing.T) {
+	const memory, nodes, ranges = 256 * mib, 9, 27
+	options := devcluster.Options{
+		Nodes: nodes, NodeArgs: withMemory(memory), Settings: &pb.Settings{RangeBytes: 1 << 40, Retention: (5 * time.Second).Microseconds()},
+	}
+	name := func(worker, i int) string { return fmt.Sprintf("r%02d/%d", worker, i) }
+	for worker := range ranges {
+		options.SplitKeys = append(options.SplitKeys, []byte(name(worker, 0)))
+	}
+	l := newRig(t, options).newLedger()
+	stop := l.repeat(ranges, func(worker, _ int) error {
+		err := l.write(keys.MaxTxnBytes/4-kib, name(worker, 0), name(worker, 1), name(worker, 2), name(worker, 3))
+		if errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
+			return nil
+		}
+		return err
+	})
+	// What is sent to a node while it stalls then arrives all at once.
+	for i := range nodes {
+		time.Sleep(2 * time.Second)
+		l.Pause(i)
+		time.Sleep(300 * time.Millisecond)
+		l.Resume(i)
+	}
+	t.Log("large writes:", describe(stop()))
+	l.checkMemory(memory)
+	l.eventually(time.Minute, l.healthy)
+	l.audit()
+}
+
 func TestSnapshotOfAFullRange(t *testing.T) {
 	const memory = 256 * mib
 	l := newRig(t, devcluster.Options{NodeArgs: withMemory(memory)}).newLedger()
