@@ -29,6 +29,8 @@ type follower struct {
 	match uint64 // the highest index that it has acknowledged
 	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
 	owed uint64
+	// answered is the turn in which it last answered a heartbeat.
+	answered time.Duration
 }
 
 // tenure is the state of one term as leader.

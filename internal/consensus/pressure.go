@@ -1,5 +1,7 @@
 package consensus
 
+import "go.etcd.io/raft/v3"
+
 // Pressed returns a live member for whose sake the leader must refuse users' writes, or 0.
 //
 // A voter that is merely overloaded, as after a restart or a snapshot, holds nobody up while the
@@ -37,4 +39,12 @@ func (g *Group) AnyBehind() bool {
 		}
 	}
 	return false
+}
+
+// CanPutOff reports whether this replica has more than so many bytes of committed entries to apply, and
+// could wait with them. One that is standing for election, or has yet to get its lease, cannot.
+func (g *Group) CanPutOff(bytes int64) bool {
+	_, leased := g.Lease()
+	return g.raw != nil && (leased || g.state == raft.StateFollower) &&
+		g.log.Exceeds(g.applied, max(g.committed.index, g.raw.BasicStatus().GetCommit()), bytes)
 }

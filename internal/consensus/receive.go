@@ -142,6 +142,12 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		// It is late, or from an old disk, which the next heartbeat will show. Raft would answer with the same append, without end.
 		return
 	}
+	if heartbeat {
+		if f.answered == g.now() {
+			return // answers come in a burst after a delay, and for each Raft would read and send the same entries
+		}
+		f.answered = g.now()
+	}
 	if heartbeat || m.Reject {
 		g.probing = true
 	} else {

@@ -114,6 +114,13 @@ func (e *Engine) Close() error {
 // Pressure says how far flushes and compactions are behind. From 1 up, writes should be refused.
 func (e *Engine) Pressure() float64 { return e.upkeep.pressure() }
 
+// Flooded reports whether so much awaits a flush that no large batch should be added: it would take memory,
+// and soon Pebble would block its Commit. Unlike Pressure, it counts a batch as soon as that is committed.
+func (e *Engine) Flooded() bool {
+	u := e.upkeep
+	return int64(u.written.Load())-u.flushed.Load() >= (softMemtables+1)*int64(u.memtable)
+}
+
 // DiskBytes returns the size of the engine's files.
 func (e *Engine) DiskBytes() uint64 {
 	if e.options.ManualFlush {

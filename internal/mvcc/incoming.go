@@ -16,12 +16,9 @@ import (
 	"github.com/ebbkv/ebb/internal/rows"
 )
 
-const (
-	// A snapshot up to smallSnapshot is applied as a batch, and shares a flush with its contemporaries.
-	// A larger one is written to tables of its own as it arrives.
-	smallSnapshot = 2 << 20
-	tableBytes    = 64 << 20
-)
+// A snapshot up to smallSnapshot is applied as a batch, and shares a flush with its contemporaries.
+// A larger one is written to tables of its own as it arrives.
+const smallSnapshot = 2 << 20
 
 var errSnapshotEnded = errors.New("the snapshot has already ended")
 
@@ -110,7 +107,8 @@ func (in *Incoming) spill() error {
 }
 
 func (in *Incoming) addToTable(key, value []byte) error {
-	if in.table == nil || in.table.Raw().EstimatedSize() >= tableBytes {
+	sizes := in.engine.pebble.TargetFileSizes
+	if in.table == nil || in.table.Raw().EstimatedSize() >= uint64(min(sizes[len(sizes)-1], 64<<20)) {
 		if err := in.nextTable(); err != nil {
 			return err
 		}

@@ -38,6 +38,7 @@ type upkeep struct {
 	pressureBits atomic.Uint64
 	sublevels    atomic.Int32
 	diskBytes    atomic.Uint64
+	flushed      atomic.Int64 // written, less the size of the memtables, as last measured
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
 
@@ -173,7 +174,9 @@ func (u *upkeep) watch(ctx context.Context) {
 }
 
 func (u *upkeep) measure() {
+	written := u.written.Load()
 	m := u.db.Metrics()
+	u.flushed.Store(int64(written) - int64(m.MemTable.Size))
 	// One memtable takes writes; only those that wait for a flush are a backlog.
 	waiting := max(float64(m.MemTable.Size)/float64(u.memtable)-1, 0)
 	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)

@@ -1045,13 +1045,15 @@ func (x *Applied) GetFirstWrite() int64 {
 
 // SnapshotChunk is one piece of a replica on its way to another node.
 type SnapshotChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Range         *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stream   uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Sequence uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Range    *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	Index    uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Data     []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Last     bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	// The offer says that the replica has many pieces, and so will hold more of the receiver's memory.
+	Large         bool `protobuf:"varint,7,opt,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *SnapshotChunk) GetData() []byte {
 func (x *SnapshotChunk) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetLarge() bool {
+	if x != nil {
+		return x.Large
 	}
 	return false
 }
@@ -1237,14 +1246,15 @@ const file_replication_proto_rawDesc = "" +
 	"last_write\x18\x06 \x01(\x03R\tlastWrite\x12\x1c\n" +
 	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1f\n" +
 	"\vfirst_write\x18\b \x01(\x03R\n" +
-	"firstWrite\"\xa6\x01\n" +
+	"firstWrite\"\xbc\x01\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
 	"\x05range\x18\x03 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04lastB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
+	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
+	"\x05large\x18\a \x01(\bR\x05largeB\"Z github.com/ebbkv/ebb/internal/pbb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once

@@ -138,6 +138,14 @@ func (g *Group) fit(lo, hi, maxSize uint64) uint64 {
 	return hi - lo
 }
 
+// Exceeds reports whether the entries that the log has in (after, upTo] are more than so many bytes.
+func (g *Group) Exceeds(after, upTo uint64, bytes int64) bool {
+	for index := max(after, g.base.index) + 1; index <= min(upTo, g.last()) && bytes >= 0; index++ {
+		bytes -= int64(g.slot(index).size)
+	}
+	return bytes < 0
+}
+
 func (g *Group) load(index uint64) (*raftpb.Entry, error) {
 	s := g.slot(index)
 	stored := make([]byte, s.size)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/replica"
 	"github.com/ebbkv/ebb/internal/sched"
 	"github.com/ebbkv/ebb/internal/turn"
 )
@@ -17,6 +18,8 @@ type intake struct {
 	bytes atomic.Int64
 	// large is held by the one large packet that is on its way to disk.
 	large turn.Turn
+	// postponed are the replicas that have much to apply, and wait for a flush.
+	postponed worklist
 }
 
 func entryBytes(p *pb.Packet) (bytes int64) {
@@ -50,13 +53,33 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 	}
 }
 
+// advanceOne is Advance, unless the replica would pour much more into a flooded engine. The entries of several
+// leaders can commit at once, however slowly they came. A full disk may never flush, so then nobody waits.
+func (s *Store) advanceOne(r *replica.Replica) (more bool) {
+	if s.engine.Flooded() && !s.env.DiskFull && r.Group().CanPutOff(s.sizes.turn/2) {
+		s.intake.postponed.add(r)
+		return false
+	}
+	return r.Advance()
+}
+
+// resumePostponed gives the postponed replicas another try, in their order.
+func (s *Store) resumePostponed() {
+	if !s.engine.Flooded() || s.env.DiskFull {
+		s.intake.postponed.each(func(r *replica.Replica) bool {
+			host{s}.Wake(r)
+			return false
+		})
+	}
+}
+
 // DeliverLarge takes a large packet, and returns when it is on disk. It drops the packet if ctx ends while it waits.
 //
 // Such packets go one at a time, for the next promise to a neighbour is logged behind them. They also wait
-// for a swamped engine, which would otherwise block the loop.
+// while the engine is flooded, since they will soon be applied.
 func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
 	_, _ = turn.Take(ctx, s.intake.large, func() (stored bool, _ error) {
-		for s.engine.Pressure() >= swampedAt {
+		for s.engine.Flooded() {
 			if !sched.Sleep(ctx, s.rt, tickEvery) {
 				return false, nil
 			}

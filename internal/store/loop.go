@@ -132,8 +132,9 @@ func (s *Store) runTimers() {
 func (s *Store) advance() {
 	copied := func() int64 { return s.log.Appended() + s.env.Batch.Written() }
 	limit := copied() + s.sizes.turn
+	s.resumePostponed()
 	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
-		s.ready.eachWhile(func() bool { return copied() < limit }, (*replica.Replica).Advance)
+		s.ready.eachWhile(func() bool { return copied() < limit }, s.advanceOne)
 	}
 }
 

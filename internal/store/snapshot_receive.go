@@ -38,6 +38,15 @@ func (n *snapshots) installing(rangeID uint64) bool {
 	return slices.ContainsFunc(n.incoming, func(in *incoming) bool { return in.clearing != nil && in.offer.Range.Id == rangeID })
 }
 
+func (n *snapshots) largeIncoming() (count int) {
+	for _, in := range n.incoming {
+		if in.offer.Large {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	var in *incoming
 	if stopped := s.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
@@ -78,7 +87,8 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	if err := s.checkOffer(chunk); err != nil {
 		return nil, err
 	}
-	if s.env.DiskFull && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
+	full := s.env.DiskFull || chunk.Large && n.largeIncoming() >= s.sizes.largeSnapshots
+	if full && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
 		return nil, s.noRoom()
 	}
 	data, err := s.engine.NewIncoming(desc.Id, replica.Space(desc.Id), desc.Span)

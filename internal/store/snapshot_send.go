@@ -58,9 +58,14 @@ func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
 // Small ones may overtake. They can take only a quarter of the room, and none counts for more than the rest, so each gets its turn.
 func (s *Store) startSnapshots() {
 	n, budget := &s.snapshots, snapshotLogFactor*s.sizes.logKeep
-	room, queued := budget, false
+	room, queued, places := budget, false, s.sizes.largeSnapshots
+	take := func(bytes int64) {
+		if room -= bytes; s.isLarge(bytes) {
+			places--
+		}
+	}
 	for _, bytes := range n.sending {
-		room -= bytes
+		take(bytes)
 	}
 	n.waiting = slices.DeleteFunc(n.waiting, func(t transfer) bool {
 		bytes := min(int64(t.replica.Bytes()), budget-budget/4)
@@ -68,11 +73,19 @@ func (s *Store) startSnapshots() {
 		if small := bytes <= budget/(4*maxSending); queued && !small || len(n.sending) >= maxSending || s.ctx.Err() != nil {
 			return false
 		}
-		n.sending[t], room = bytes, room-bytes
+		if s.isLarge(bytes) && places <= 0 {
+			return false
+		}
+		n.sending[t] = bytes
+		take(bytes)
 		s.tasks.Go(func() { s.runTransfer(t) })
 		return true
 	})
 }
+
+// isLarge reports whether a snapshot is of the kind that a node takes part in only a few of at once. Its
+// sender keeps memtables and blocks alive throughout, and its receiver builds tables.
+func (s *Store) isLarge(bytes int64) bool { return bytes > 2*int64(s.sizes.snapshotChunk) }
 
 func (s *Store) runTransfer(t transfer) {
 	index, err := s.sendSnapshot(t)
@@ -99,7 +112,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 			err = r.NotLeader()
 		} else {
 			s.commit()
-			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index()}
+			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Large: s.isLarge(int64(r.Bytes()))}
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
 	})

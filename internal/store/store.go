@@ -114,6 +114,8 @@ type sizes struct {
 	getters, scanners          int
 	// batchWrites is how many writes make a transaction a batch.
 	batchWrites int
+	// largeSnapshots is how many may be on their way out, and as many in.
+	largeSnapshots int
 }
 
 // Caches returns the parts of a node's memory that go to the storage engine and to the latest values.
@@ -130,7 +132,7 @@ func sizesFor(cfg Config) sizes {
 			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, choreBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2,
-			intake: 8 << 10, turn: 2 << 10,
+			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending,
 		}
 	}
 	engine, latest := Caches(cfg.Memory)
@@ -138,7 +140,7 @@ func sizesFor(cfg Config) sizes {
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, choreBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
-		intake: cfg.Memory / 16, turn: 4 << 20,
+		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 	}
 }
 
@@ -152,7 +154,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
-	s.intake.large = turn.New(rt)
+	s.intake.large, s.intake.postponed = turn.New(rt), worklist{mark: 64}
 	s.glance.Store(&glance{})
 	s.snapshots.sending = map[transfer]int64{}
 	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)

@@ -68,6 +68,7 @@ func (g *gate) enter(ctx context.Context, cost int64) bool {
 			return false
 		}
 	}
+	awaitHeap(ctx, cost)
 	g.held.Add(cost)
 	return true
 }

@@ -34,8 +34,9 @@ import (
 const (
 	// detourSilence is how many acks in a row may be missed, or be sent while no bytes come.
 	detourSilence = 4
-	// lostPause holds a range's messages back after a large one is lost. They would only make Raft read and send it again.
-	lostPause = 500 * time.Millisecond
+	// lostPause is the longest that a range's messages are held back after a large one is dropped or refused.
+	// They would only make Raft read it and send it again.
+	lostPause = time.Second
 	// maxHeldBytes bounds the small messages that wait behind large ones.
 	maxHeldBytes = 4 << 20
 )
@@ -67,7 +68,7 @@ func (d detour) isLarge() bool { return d.bytes > largeMessage }
 func (p *Pool) newDetours(l *link, address string) *detours {
 	return &detours{
 		link: l, client: p.secondClient(l, address), byRange: map[uint64][]detour{},
-		large: budget{limit: max(maxPacketBytes, p.config.LargePackets)}, small: budget{limit: maxHeldBytes},
+		large: budget{limit: p.config.LargePackets}, small: budget{limit: maxHeldBytes},
 	}
 }
 
@@ -124,9 +125,17 @@ func (ds *detours) drain(rangeID uint64) {
 		large := batch[len(batch)-1].packet
 		arrived := large != nil && ds.sendLarge(large.With(messages)) == nil
 		ds.release(batch)
-		if !arrived && ds.link.ctx.Err() == nil {
-			time.Sleep(lostPause)
+		if large == nil {
+			ds.pause(func() bool { return ds.large.used.Load() > ds.large.limit/2 })
+		} else if !arrived {
+			ds.pause(func() bool { return true })
 		}
+	}
+}
+
+func (ds *detours) pause(while func() bool) {
+	for end := now() + lostPause; while() && now() < end && ds.link.ctx.Err() == nil; {
+		time.Sleep(tick)
 	}
 }
 

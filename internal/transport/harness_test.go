@@ -42,7 +42,7 @@ func serve(t testing.TB, memory int64, caller Caller) (*Service, string) {
 }
 
 func newPool(t testing.TB) *Pool {
-	pool := NewPool(Config{})
+	pool := NewPool(Config{LargePackets: plenty})
 	t.Cleanup(pool.Close)
 	return pool
 }
@@ -101,6 +101,9 @@ func newWire(t *testing.T, to string, bytesPerSec int) *wire {
 			}
 			w.dials.Add(1)
 			far, err := net.Dial("tcp", to)
+			if err == nil {
+				context.AfterFunc(t.Context(), func() { far.Close() }) // or the server would wait for its handshake
+			}
 			if err != nil || w.cut.Load() {
 				near.Close()
 				continue

@@ -45,7 +45,7 @@ type Config struct {
 	Source net.IP
 	// Node says that the pool is a node's. It proves nothing: the certificate in TLS does that.
 	Node bool
-	// LargePackets is how many bytes of large messages may wait for one neighbour, if that is over 32 MiB.
+	// LargePackets is how many bytes of large messages may wait for one neighbour. One of any size always may.
 	LargePackets int64
 }
 
