@@ -63,6 +63,20 @@ func (t *trial) startEtcd(ctx context.Context, dir string) (_ cluster, err error
 	return c, nil
 }
 
+// withSecondChances tries a rate up to three times if only its tail was late. etcd's p99 is near the limit
+// at half of its peak too, and it stalls once as it deletes the log of the load, so two unlucky steps
+// in a row would end its ladder far too low. Ebb gets one try at each rate.
+func withSecondChances(try func(rate float64) (traffic.Step, error)) func(float64) (traffic.Step, error) {
+	return func(rate float64) (step traffic.Step, err error) {
+		for range 3 {
+			if step, err = try(rate); err != nil || step.Good() || step.P50 > 1000*traffic.LatencyLimit.Seconds() {
+				break
+			}
+		}
+		return step, err
+	}
+}
+
 func freeAddresses(n int) (addresses []string, err error) {
 	for range n {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -170,7 +170,7 @@ func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix t
 		defer store.close()
 		c = &traffic.Client{Store: store, Data: c.Data, Record: c.Record}
 	}
-	_, peak, err := traffic.Climb(max(t.from, 0.8*t.system.lastPeak[name]), func(rate float64) (traffic.Step, error) {
+	try := func(rate float64) (traffic.Step, error) {
 		run := c.Start(ctx, offered(mix, rate), "warmup")
 		_ = traffic.Sleep(ctx, t.step/4)
 		run.SetPhase("measured")
@@ -184,7 +184,11 @@ func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix t
 			err = t.quiet(ctx)
 		}
 		return step, err
-	})
+	}
+	if !t.system.isEbb {
+		try = withSecondChances(try)
+	}
+	_, peak, err := traffic.Climb(max(t.from, 0.8*t.system.lastPeak[name]), try)
 	if err == nil && peak.Offered == 0 {
 		err = errors.New("no rate was served within the limit")
 	}
