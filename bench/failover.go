@@ -127,6 +127,7 @@ func (t *trial) elections(ctx context.Context) error {
 	if err := errors.Join(beforeErr, rangesErr, sleepErr, afterErr, grownErr); err != nil {
 		return err
 	}
+	t.report(t.soak.String()+" at peak: offered ops/s", peak.Offered)
 	t.report(t.soak.String()+" at peak: elections", float64(after-before))
 	t.report(t.soak.String()+" at peak: new ranges, which need one each", float64(grown-ranges))
 	t.report(t.soak.String()+" at peak: p99, ms", stats.All().Millis(99))
