@@ -36,4 +36,5 @@ replaced it, and a late `users add` could bring back a user who had been removed
 | **A receipt in the same transaction** | Chosen (`meta/once.go`). These changes are rare, so two more reads and a record do not matter. |
 
 Receipts are dropped after a minute or two by a later change, which moves a floor in the same commit. A call from below the floor is refused, so no clock decides whether a receipt is still needed.
+Our first version let an idle client start with an old clock, and if its first try went unanswered every retry was refused; it now asks the time first.
 A retry of a release that had succeeded now says so, where it used to end in "outcome unknown". The pins that scans take leave no receipt.

@@ -85,17 +85,19 @@ func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) 
 	r.noteWrite(at)
 }
 
+// commitsBy is false for an abort, and for a late copy of a prepare whose first lock has been resolved.
+func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.Stamp }
+
 func (r *Replica) applyResolve(res *pb.Resolve) {
 	l := r.lock(res.Id)
 	if l == nil {
 		return
 	}
 	r.dropLock(r.env.Batch, l)
-	at := res.Outcome.GetAt()
-	if at <= l.Stamp {
-		// Aborted, or else this is a late copy of a prepare whose first lock has been resolved.
+	if !l.commitsBy(res.Outcome) {
 		return
 	}
+	at := res.Outcome.At
 	if f := l.Fence; f != nil {
 		marker := &pb.Marker{Spans: l.Spans, At: at, To: f.To, OnlyTag: f.OnlyTag, Job: f.Job}
 		r.addMarker(r.env.Batch, marker.CloneVT())

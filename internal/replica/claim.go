@@ -65,7 +65,7 @@ func (r *Replica) foresee(q *Request) (next *pb.Version) {
 		switch c := p.command; {
 		case l != nil:
 			if c.Resolve != nil && idOf(c.Resolve.Id) == idOf(l.Id) {
-				if outcome := c.Resolve.Outcome; outcome.GetAt() > l.Stamp && l.Fence == nil {
+				if outcome := c.Resolve.Outcome; l.commitsBy(outcome) && l.Fence == nil {
 					return put(branch(l.Txn, outcome.Succeeded), outcome.At, l.Txn.Tag, false)
 				}
 				return nil

@@ -21,6 +21,13 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	var c call
 	c.init(ctx, r, req)
 	defer c.end()
+	if c.needsReceipt() {
+		// The first unanswered try fixes the call's start, so a clock that has been idle must catch up before it.
+		c.bound()
+		if _, err := r.Any(c.ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}); err != nil {
+			return nil, err
+		}
+	}
 	for c.timeLeft() > 0 {
 		if resp, err := c.round(false); resp != nil || err != nil {
 			return resp, err

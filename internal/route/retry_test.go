@@ -293,7 +293,17 @@ func TestAnyTriesOtherNodes(t *testing.T) {
 		f.lose = func(*pb.Request, *pb.Response) bool { return true }
 		_, err = f.r.Instant(f.ctx, span(0, 1), false)
 		f.fails(err, pb.Code_UNAVAILABLE)
-		_, err = f.r.Any(f.ctx, &pb.Request{Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: "p"}}})
+
+		// A change is sent only once some node has told the time.
+		release := &pb.Request{Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: "p"}}}
+		f.lose = func(req *pb.Request, _ *pb.Response) bool {
+			f.require(req.GetDropPin() == nil, "the change was sent")
+			return true
+		}
+		_, err = f.r.Any(f.ctx, release)
+		f.fails(err, pb.Code_UNAVAILABLE)
+		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.GetDropPin() != nil }
+		_, err = f.r.Any(f.ctx, release)
 		f.fails(err, pb.Code_UNKNOWN_OUTCOME)
 	})
 }

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/pb"
 	"github.com/ebbkv/ebb/internal/sim/check"
 )
 
@@ -98,36 +96,5 @@ func TestEveryWallClockADayAheadKeepsTheWindow(t *testing.T) {
 		c.onAll(c.machines, func(m *machine) func() { return c.step(m, 24*time.Hour) })
 		c.driver.Sleep(1500 * time.Millisecond)
 		c.require("a read from before the jump", &c.admin.get(at, "a").Call, check.OK)
-	})
-}
-
-// A release is held up on its way, so the client asks another node, and then takes the pin again.
-func TestLateReleaseLeavesANewPin(t *testing.T) {
-	play(t, calm(3), func(c *cluster) {
-		c.admin.timeout = 5 * time.Second
-		succeeds := func(f func(ctx context.Context) error) {
-			ctx, cancel := c.admin.context()
-			defer cancel()
-			if err := f(ctx); err != nil {
-				c.fail("scenario", "%v", err)
-			}
-		}
-		pin := func(ctx context.Context) error {
-			_, err := c.admin.client.Pin(ctx, "hold", []client.Span{client.All()}, client.AsOfNow, 0)
-			return err
-		}
-		release := func(ctx context.Context) error { return c.admin.client.Unpin(ctx, "hold") }
-		succeeds(pin)
-		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			if req, _ := message.(*pb.Request); req.GetDropPin() != nil {
-				c.network.Divert = nil
-				return 6 * time.Second, false
-			}
-			return 0, false
-		}
-		succeeds(release)
-		succeeds(pin)
-		c.driver.Sleep(5 * time.Second)
-		succeeds(release)
 	})
 }

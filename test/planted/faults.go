@@ -169,7 +169,7 @@ var faults = []fault{
 		{"replica/write.go", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
 	}},
 	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
-		{"replica/apply.go", "if at <= l.Stamp {", "if at == 0 {"},
+		{"replica/apply.go", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
 	}},
 	{name: "a split leaves locks with the left half", edits: []edit{
 		{"replica/split.go", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
