@@ -12,9 +12,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
-	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 
 // bulkyValue is the value of an item. One in 16 is large, and some of those are kept in blob files.
@@ -31,7 +28,7 @@ func bulkyValue(item int) []byte {
 // compact, shorten their logs and install snapshots. No key is written twice, so none hides a loss.
 func TestPowerLossUnderHeavyWrites(t *testing.T) {
 	const shelves, writers, cuts, itemsBetween = 10, 8, 16, 2000
-	s := siteOnVolumes(t, shelves)
+	s := newSmallSite(t, shelves, true)
 	var mu sync.Mutex
 	acknowledged := map[int]client.Timestamp{}
 	write := func(ctx context.Context, from, to int) {
@@ -91,23 +88,4 @@ func (s *site) wantItems(replica int, items map[int]client.Timestamp) {
 	if found != len(items) {
 		s.t.Errorf("replica %d has lost %d of %d acknowledged values", replica, len(items)-found, len(items))
 	}
-}
-
-func siteOnVolumes(t *testing.T, shelves int) *site {
-	options := devcluster.Options{
-		Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: 5, SplitKeys: shelfStarts(shelves),
-		NodeArgs: func(int) []string { return []string{"--memory", "256MiB"} },
-	}
-	volumes, err := faults.NewVolumes(options.Dir, options.Nodes)
-	if err != nil {
-		t.Skip(err)
-	}
-	s := &site{t: t, ctx: t.Context()}
-	t.Cleanup(func() { s.must(volumes.Unmount()) })
-	s.Cluster, err = faults.StartOn(s.ctx, options, volumes)
-	s.must(err)
-	t.Cleanup(s.Stop)
-	s.must(s.Admin.Close())
-	s.connect()
-	return s
 }
