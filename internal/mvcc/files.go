@@ -14,8 +14,11 @@ import (
 // the kernel takes much less time over large aligned writes.
 const writeBytes = 256 << 10
 
-// flushCategory is how Pebble marks the files of a flush.
-const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+// How Pebble marks the files that it writes.
+const (
+	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
@@ -39,7 +42,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace(category == flushCategory)}, nil
+	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace(category)}, nil
 }
 
 // Remove is paced like writing. A compaction frees many tables at once, and each can hold up the disk for milliseconds.

@@ -38,7 +38,7 @@ const (
 	// Writers are held back at the soft limits. Pebble itself, which would block the caller of
 	// Batch.Commit, stops only at twice the memtables and never for level 0.
 	softMemtables = 3
-	softSublevels = 20
+	softSublevels = 24
 	// minBacklog keeps a few of the largest transactions from stopping an engine whose memtables are small.
 	minBacklog = 80 << 20
 )
@@ -63,7 +63,8 @@ func (o Options) withDefaults() Options {
 // pebble returns the settings that journal/storage-tuning.md measures. The format is named rather
 // than "newest", so that upgrading the library does not change what is on disk.
 func (o Options) pebble(u *upkeep) *pebble.Options {
-	memtable := min(o.Memory/8, 64<<20)
+	// Large memtables make a level 0 that holds more for its depth, but the smallest nodes have no room for them.
+	memtable := min(max(o.Memory/8, o.Memory/4-8<<20), 64<<20)
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(o.Memory>>25), 4))
 	p := &pebble.Options{
 		FS:                          bufferedFS{o.FS, u},

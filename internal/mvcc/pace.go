@@ -1,6 +1,10 @@
 package mvcc
 
-import "time"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // Yielding is not enough. A compaction that takes every idle moment is in the way of each of a write's
 // many steps, on the cores and on the disk, and doubles its latency. So while there are requests to serve,
@@ -29,7 +33,8 @@ const (
 // can afford to. Pebble has no hook for this, but holds none of its locks while it writes a table.
 type pace struct {
 	upkeep *upkeep
-	flush  bool
+	// A writer that is neither is receiving a snapshot.
+	flush, compaction bool
 	// committed is what the engine had taken when the table was begun.
 	committed uint64
 	written   uint64
@@ -38,8 +43,8 @@ type pace struct {
 	owed    time.Duration
 }
 
-func (u *upkeep) newPace(flush bool) pace {
-	return pace{upkeep: u, flush: flush, committed: u.written.Load(), resumed: time.Now()}
+func (u *upkeep) newPace(category vfs.DiskWriteCategory) pace {
+	return pace{upkeep: u, flush: category == flushCategory, compaction: category == compactionCategory, committed: u.written.Load(), resumed: time.Now()}
 }
 
 func (p *pace) wrote(bytes int) {
@@ -48,6 +53,9 @@ func (p *pace) wrote(bytes int) {
 		return
 	}
 	work := time.Since(p.resumed)
+	if p.compaction {
+		u.sitOutOverload()
+	}
 	u.standBy()
 	if behind := p.flush && p.written < leadFactor*(u.written.Load()-p.committed); !behind && u.pressure() < hurryAt {
 		if p.owed += u.restAfter(work, p.flush); p.owed >= shortestRest {
@@ -62,9 +70,14 @@ func (p *pace) wrote(bytes int) {
 // Serving says whether the node has requests that flushes and compactions should rest for.
 func (e *Engine) Serving(serving bool) { e.upkeep.serving.Store(serving) }
 
-// restAfter returns how long to rest after some work. There is no rest from work that a caller waits for.
+// mayRest is false for work that a caller waits for.
+func (u *upkeep) mayRest(flush bool) bool {
+	return u.serving.Load() && !u.impatient.Load() && !u.awaitingRoom.Load() && (!flush || !u.awaitingFlush.Load())
+}
+
+// restAfter returns how long to rest after some work.
 func (u *upkeep) restAfter(work time.Duration, flush bool) time.Duration {
-	if !u.serving.Load() || u.impatient.Load() || u.awaitingRoom.Load() || flush && u.awaitingFlush.Load() {
+	if !u.mayRest(flush) {
 		return 0
 	}
 	rest := restPerWork * work

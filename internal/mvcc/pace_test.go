@@ -29,7 +29,11 @@ func (c paced) write() (yields int, rested time.Duration) {
 	if e.Serving(c.serving); c.before != nil {
 		c.before(e)
 	}
-	p, began := u.newPace(c.flush), time.Now()
+	category := compactionCategory
+	if c.flush {
+		category = flushCategory
+	}
+	p, began := u.newPace(category), time.Now()
 	for range testSteps * blocks {
 		time.Sleep(time.Millisecond / blocks)
 		u.written.Add(c.committed / blocks)
@@ -41,6 +45,11 @@ func (c paced) write() (yields int, rested time.Duration) {
 func TestTableWritersGiveWayUnlessBehind(t *testing.T) {
 	const full = testSteps * restPerWork * time.Millisecond
 	standBy := func(e *Engine) { e.StandBy(time.Second + time.Millisecond) }
+	overload := func(e *Engine) {
+		e.Overloaded()
+		time.Sleep(overloadTakes)
+		e.Overloaded()
+	}
 	awaitFlush := func(e *Engine) { e.upkeep.awaitingFlush.Store(true) }
 	for _, c := range []struct {
 		name string
@@ -59,6 +68,10 @@ func TestTableWritersGiveWayUnlessBehind(t *testing.T) {
 		{"a deep level 0", paced{serving: true, sublevels: hardSublevels + 1}, testSteps, 0},
 		{"near the limit", paced{serving: true, pressure: hurryAt}, 0, 0},
 		{"closing", paced{serving: true, before: (*Engine).StopWaiting}, testSteps, 0},
+		{"an overload", paced{serving: true, sublevels: deepestRespite - 1, before: overload}, testSteps, overloadLasts},
+		{"one stall", paced{serving: true, before: (*Engine).Overloaded}, testSteps, full},
+		{"a flush in an overload", paced{flush: true, serving: true, before: overload}, testSteps, full},
+		{"an overload with level 0 full", paced{serving: true, sublevels: deepestRespite, before: overload}, testSteps, 0},
 		{"standing by", paced{before: standBy}, testSteps, time.Second},
 		{"too far behind to stand by", paced{pressure: hurryAt, before: standBy}, 0, 0},
 	} {
@@ -68,4 +81,27 @@ func TestTableWritersGiveWayUnlessBehind(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOverloadGetsOneRespite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{upkeep: newUpkeep(Options{})}
+		// stopped goes on with an overload, and returns for how much of it compactions stood still.
+		stopped := func(d time.Duration, sublevels int32) (total time.Duration) {
+			for range d / time.Second {
+				if e.Overloaded(); e.upkeep.respite.lasts(sublevels) {
+					total += time.Second
+				}
+				time.Sleep(time.Second)
+			}
+			return total
+		}
+		if got := stopped(3*longestRespite, 1); got != longestRespite {
+			t.Errorf("a long overload stopped them for %v", got)
+		}
+		time.Sleep(overloadLasts)
+		if got := stopped(5*time.Second, 1) + stopped(time.Second, deepestRespite) + stopped(10*time.Second, 1); got != 4*time.Second {
+			t.Errorf("the next, which filled level 0 after 5 s, stopped them for %v", got)
+		}
+	})
 }

@@ -53,7 +53,8 @@ type upkeep struct {
 	stuck     chan struct{}
 	giveUp    sync.Once
 
-	dead deadSpans
+	dead    deadSpans
+	respite respite
 }
 
 func newUpkeep(o Options) *upkeep {

@@ -64,6 +64,10 @@ func (s *Store) noteBacklog(m *mail) {
 	busy := len(m.requests)+s.gets.waiting() >= limit
 	if s.inbox.busy.Store(busy); busy {
 		s.inbox.busyTurns++
+		// A loop can be behind while other cores are free for compactions.
+		if s.beat.period == longestBeat {
+			s.engine.Overloaded()
+		}
 	}
 }
 
