@@ -222,6 +222,25 @@ func TestReclaimWaitsForFlushed(t *testing.T) {
 	}
 }
 
+// What was written during a slow flush stays where it is, but a stalled group's entries are moved.
+func TestReclaimCopiesLittle(t *testing.T) {
+	l := must(Open(Options{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 1000}))
+	stalled, busy := l.Group(1, 1, 0, 0), l.Group(2, 1, 0, 0)
+	stalled.Append(nil, []*raftpb.Entry{entry(1, 1, make([]byte, 1000))})
+	for index := uint64(1); index <= 40; index++ {
+		l.Seal()
+		busy.Append(nil, []*raftpb.Entry{entry(index, 1, make([]byte, 1000))})
+	}
+	busy.Flushed(30)
+	end := l.end()
+	for range 2 {
+		check(t, l.Reclaim(5000))
+	}
+	if first, copied := must(busy.FirstIndex()), l.end()-end; first != 31 || copied > 1500 {
+		t.Errorf("the busy log starts at %d, after %d bytes were copied", first, copied)
+	}
+}
+
 // FuzzOpen gives Open a frame of any records under a good checksum, followed by any bytes.
 func FuzzOpen(f *testing.F) {
 	group := append(appendFields(nil, uint64(groupRecord), 1, 1, 2, 0, 0, 0, 0, 1, 2, 2), 0, 'x')

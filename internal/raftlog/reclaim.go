@@ -17,16 +17,13 @@ func (l *Log) Bytes() int64 {
 // Reclaim drops the oldest segments until keepBytes or only the newest is left, and buffers a copy of whatever
 // in them is still needed. Their files go once that copy is synced.
 //
-// It stops early rather than copy more than half of what it frees. So a log that stays long is waiting for Flushed.
+// It stops early rather than copy much. So a log that stays long is waiting for Flushed.
 func (l *Log) Reclaim(keepBytes int64) error {
 	n := 0
 	for n < len(l.segments)-1 && int64(l.end()-l.segments[n].start) > keepBytes {
 		n++
 	}
-	for n > 0 && !l.worthCutting(l.segments[n].start) {
-		n--
-	}
-	if n == 0 {
+	if n = l.chooseCut(n); n == 0 {
 		return nil
 	}
 	floor := l.segments[n].start
@@ -42,8 +39,25 @@ func (l *Log) Reclaim(keepBytes int64) error {
 	return nil
 }
 
-func (l *Log) worthCutting(floor uint64) bool {
-	budget := int64(floor-l.segments[0].start) / 2
+// chooseCut returns how many segments to drop, up to most. The copy holds up the loop and then the next
+// sync, so it takes the deepest cut that copies under half a segment. If there is none, a stalled group
+// is in the way and has to be moved some time: it takes the first cut that frees twice what it copies.
+func (l *Log) chooseCut(most int) int {
+	for n := most; n > 0; n-- {
+		if l.worthCutting(l.segments[n].start, l.opts.SegmentBytes/2) {
+			return n
+		}
+	}
+	for n := 1; n <= most; n++ {
+		if l.worthCutting(l.segments[n].start, math.MaxInt64) {
+			return n
+		}
+	}
+	return 0
+}
+
+func (l *Log) worthCutting(floor uint64, copyLimit int64) bool {
+	budget := min(copyLimit, int64(floor-l.segments[0].start)/2)
 	for _, g := range l.groups {
 		if g.lastBefore(floor) <= g.flushed {
 			continue
