@@ -118,7 +118,8 @@ func (e *Engine) Pressure() float64 { return e.upkeep.pressure() }
 // and soon Pebble would block its Commit. Unlike Pressure, it counts a batch as soon as that is committed.
 func (e *Engine) Flooded() bool {
 	u := e.upkeep
-	return int64(u.written.Load())-u.flushed.Load() >= (softMemtables+1)*int64(u.memtable)
+	memtable := int64(u.memtable)
+	return int64(u.written.Load())-u.flushed.Load() >= memtable+min(softMemtables*memtable, e.options.Memory/3)
 }
 
 // DiskBytes returns the size of the engine's files.

@@ -70,6 +70,7 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 		changed = q.sketched()
 	}
 	p.inflight = append(p.inflight, proposal{c, size, q, response, changed})
+	r.env.Stamped += int64(size)
 	p.bytes += size
 	p.gathered += size
 	if c.Lock != nil {

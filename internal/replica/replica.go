@@ -39,6 +39,8 @@ type Env struct {
 	Gather bool
 	// DiskFull and Overloaded make leaders refuse users' writes.
 	DiskFull, Overloaded bool
+	// Stamped is the size of the commands that leaders have made since the store last advanced them.
+	Stamped int64
 	// Reads, Writes, Refused and Collected (bytes) are counters.
 	Reads, Writes, Refused, Collected uint64
 

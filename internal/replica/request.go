@@ -282,7 +282,7 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	}
 	// Even a member that the quorum can do without would have to keep the write in memory. And this
 	// node's next promise is logged behind the large writes of all its ranges.
-	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced() >= 2*bulkInFlight) && q.isBulk() && !r.env.DiskFull {
+	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && q.isBulk() && !r.env.DiskFull {
 		return q.wait("earlier writes to be stored")
 	}
 	switch op := q.Op.(type) {

@@ -136,6 +136,7 @@ func (s *Store) advance() {
 	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
 		s.ready.eachWhile(func() bool { return copied() < limit }, s.advanceOne)
 	}
+	s.env.Stamped = 0
 }
 
 // commit makes what has been applied visible to readers.
