@@ -122,6 +122,9 @@ func (e *Engine) Flooded() bool {
 	return int64(u.written.Load())-u.flushed.Load() >= memtable+min(softMemtables*memtable, e.options.Memory/3)
 }
 
+// Behind reports whether level 0 is deep enough to slow reads, so that writes which can wait should.
+func (e *Engine) Behind() bool { return e.upkeep.sublevels.Load() >= easySublevels }
+
 // DiskBytes returns the size of the engine's files.
 func (e *Engine) DiskBytes() uint64 {
 	if e.options.ManualFlush {

@@ -11,16 +11,18 @@ const (
 	// restPerWork keeps settling and collection to about a fifth of one core.
 	restPerWork = 4
 	// Storing, flushing and compacting what settling writes costs several times as much again, and one
-	// marker costs a reader little. So on a node that is short of CPU, settling rests for longer.
-	busyRestPerWork = 24
+	// marker costs a reader little. So on a node that is short of CPU, settling rests for longer, and
+	// all but stops until compaction has caught up with the damage.
+	busyRestPerWork   = 24
+	behindRestPerWork = 120
 	// longestRest keeps a step that was held up from delaying the next for long.
-	longestRest = 100 * time.Millisecond
+	longestRest = 250 * time.Millisecond
 	// longChain is the number of markers at which reads slow enough to settle without resting.
 	longChain = 4
-	// longBacklog is how long the queue may go without emptying before collection stops resting too,
-	// and longSettling the same for settling, which holds collection up.
+	// longBacklog is how long the queue may go without emptying before collection stops resting too.
+	// Settling holds collection up, so it gives up its longer rests after longSettling, and all after as long again.
 	longBacklog  = time.Minute
-	longSettling = 10 * time.Minute
+	longSettling = 5 * time.Minute
 )
 
 // tidier is the queue of replicas with markers to settle or history to collect.
@@ -84,7 +86,8 @@ func (s *Store) nextStep(backlog time.Duration) (step tidyStep) {
 		if pause := s.tidier.standby.left(s.now()); pause > 0 {
 			return tidyStep{pause: pause}
 		}
-		step.restPerWork = restFor(r.Markers() > 0, s.beat.period > 0 && !s.env.DiskFull, backlog)
+		busy := s.beat.period > 0 && !s.env.DiskFull
+		step.restPerWork = restFor(r.Markers() > 0, busy, s.engine.Behind(), backlog)
 	}
 	var err error
 	if step.chore, err = r.BeginChore(); err != nil {
@@ -95,14 +98,16 @@ func (s *Store) nextStep(backlog time.Duration) (step tidyStep) {
 }
 
 // restFor returns the rest for each unit of work, once the queue has gone so long without emptying.
-func restFor(settling, busy bool, backlog time.Duration) int {
+func restFor(settling, busy, behind bool, backlog time.Duration) int {
 	switch {
-	case backlog >= longSettling || backlog >= longBacklog && !settling:
+	case backlog >= 2*longSettling || backlog >= longBacklog && !settling:
 		return 0
-	case settling && busy:
-		return busyRestPerWork
+	case backlog >= longSettling || !settling || !busy:
+		return restPerWork
+	case behind:
+		return behindRestPerWork
 	}
-	return restPerWork
+	return busyRestPerWork
 }
 
 func hasLongChain(r *replica.Replica) bool { return r.Untidy() && r.Markers() >= longChain }
