@@ -60,12 +60,49 @@ The load was 57,000 to 139,000 a second, and no request failed.
 | Cut off from everyone | 0.74, 0.65, 0.71; 0.80 | not run |
 | Cut off from the other nodes | 1.14, 0.89, 0.79; **2.33** | not run |
 
-That 2.33 s misses the target of 2, and we have no trace of it. Of 36 traced cuts of that kind on overloaded one-core nodes, one took 4.2 s and the rest 1.1 s at most.
-In that one the survivors' heartbeats came late though neither node had stalled, and they lost their leases to each other. The proxies run in the generator's process,
-which had tens of thousands of calls to wake, so the benchmark may have caused it. That is a guess.
+That 2.33 s missed the target of 2. On `eee943c`, at about 130,000 a second, the cut from everyone missed its median too: 0.75, 1.18 and 1.45 s.
 
-This cut is the slowest because the old leader gives back all that it holds at the very moment of the election. `64d0b0b` had one of those calls look for the successor while the others waited.
-Refusals fell by a sixth, but the medians of two runs were 0.85 and 0.78 s against 0.86 and 0.79, so it was removed.
+## The client's backlog
+
+We suspected the benchmark's proxies. But a pause, which has none, was as slow once the load was as high. Both were traced again, mostly on one-core nodes, which leave the generator
+five cores and so let it overload them as the larger machine does. Four slow faults, in ms:
+
+| Fault, at ops/s | Promises lapse | First range has a new leader | Client gives up on the old one | Client's first and last probe is written | Cause |
+|---|---|---|---|---|---|
+| Pause, 116,000 | 557 | 567 | 441 | 859, 1,099 | 1, 2 |
+| Pause, 116,000 | 554 | 595 | 917 | 953, 1,101 | 3 |
+| Cut from everyone, 94,500, two-core generator | 532 | 544 | 1,372 | 1,781, 2,720 | 3, then 1 |
+| The same | 563 | 982 | 453 | 1,344, 1,685 | 4 |
+
+So the election was seldom the trouble. By then 30,000 to 65,000 calls were waiting in the client.
+
+| | Cause | Change |
+|---|---|---|
+| 1 | Each waiting call tried the survivors for itself. It queued at one's throttle, was refused, and started again at the back of the other's. The scout queued behind them all. | The first call to miss the leader scouts, without queueing, and the rest park. A queue goes by the age of its calls. A waiter whose route has changed is not sent. |
+| 2 | All those goroutines stood in line for the throttles' mutexes: 12.8 hours of waiting in five pauses, by the mutex profile, once the first change was in. Our own tracer waited 400 ms for one. | The throttle is atomics, and one task owns its queue. All waiting for mutexes fell to 144 s. |
+| 3 | A connection made during one fault is slow to open, which counts as [lag](silent-peers.md). If that node was lost again within 8 s, the verdict took up to 1.4 s. | After 400 ms new reads and writes go elsewhere. Only those in flight wait for the verdict. |
+| 4 | The proxies run in the generator's process. When it was starved, heartbeats between the two survivors came up to 500 ms late. | None; see below. |
+
+Before and after, in turn, on one-core nodes at a fixed 101,500 a second. Each cell is the median and the worst of ten faults, then the slowest request of any kind, in seconds.
+The last column wakes a range's parked calls 128 at first and then three for each that ends, to keep the client's run queue short. It gained nothing, and was dropped.
+
+| Fault | Before | After | With paced waking |
+|---|---|---|---|
+| Kill | 1.03, 1.74; 2.26 | 0.95, 1.15; 1.16 | 0.97, 1.25; 1.37 |
+| Cut off from everyone | 1.01, 1.21; 1.79 | 0.88, 1.11; 1.16 | 0.95, 0.99; 1.28 |
+| Cut off from the other nodes | 0.89, 1.16; 1.38 | 0.86, 1.20; 1.22 | 0.86, 1.16; 1.25 |
+
+Serving the oldest first favours the benchmark's first probe, which is as old as the fault. That is why the slowest request is beside it: it fell further than the probe did.
+In virtual time, 2,000 writers whose leader is down for a second now send 2,080 requests, where they sent 12,061.
+
+`64d0b0b` had tried the first change alone, at a lower load. It cut refusals by a sixth and no time, and was removed. This time too it did little until the mutex had gone.
+
+**The proxies stay.** We moved them to a process of their own. With two cores for the generator, new leaders then came on time, but the generator was too starved for writes to resume any sooner.
+With five, the cut from everyone took 0.83 s against 0.86, over ten faults each. That did not justify changing the benchmark.
+
+**What is left** after an election at about 0.6 s is mostly the survivors' CPU. A new leader's cache of latest values is empty, so in the next 450 ms a third of its time goes to reads from Pebble,
+and another 7% to looking for the earlier tries of retried writes. Followers could keep that cache warm, at a cost to every write. The balancer also hands over a few ranges between the survivors meanwhile,
+and in several traces one of those was the last to take a write. A write that was already in flight to a node that was lately slow can still wait 2.4 s for the verdict.
 
 ## A lapse need not cost an election
 

@@ -25,10 +25,11 @@ callers pile up during the outage, and their polls land on the two nodes that ar
 | 2,000 writers, leader down for 1 s (virtual) | Requests | All done after the election |
 |---|---|---|
 | Every caller polls | 161,016 | 3.2 ms |
-| One polls; the others park until anyone finds a leader | 12,061 | 4.0 ms |
+| Each makes one round; then one polls, and the others park until anyone finds a leader | 12,061 | 4.0 ms |
+| The first to miss the leader polls, and the others park at once (built) | 2,080 | 5 to 34 ms |
 
 Parked callers still try about twice a second, since the scout may be failing for a reason of its own, unless a round has
-[only just failed](failover.md). When many ranges
+[only just failed](failover.md). A scout may also have found the leader and be waiting there for a lock, so after 50 ms without word one parked call goes to look. When many ranges
 are down together, each scout slows by 100 µs for every one of them.
 
 Hints are never followed blindly. A round tries each replica once, and starts afresh only for a higher term or generation.

@@ -27,6 +27,9 @@ from misfiring:
 - **Silence is counted in ticks, not elapsed time.** A process that was itself paused for a minute has counted one tick.
 - **The limit grows** by twice the link's quickest round trip or twice the peer's slowest recent answer to a ping.
 
+The allowance for slowness once held up a [failover](failover.md#the-clients-backlog) by a second. So it now covers only the calls in flight, which are costly to
+give up on. New reads and writes are refused unsent at 400 ms, and go to ask the other replicas.
+
 The count of silence first went back to zero whenever no call was waiting. A caller with timeouts under 400 ms would
 then never have found a dead connection. Now only arriving bytes reset it.
 
