@@ -112,8 +112,20 @@ func (t *trial) writeToEveryRange(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// highestPeak climbs three times. One hiccup can halve a ladder's peak, and with it the soak's load.
+func (t *trial) highestPeak(ctx context.Context) (traffic.Step, error) {
+	highest, err := t.plainPeak(ctx)
+	for climbs := 1; climbs < 3 && err == nil; climbs++ {
+		var peak traffic.Step
+		if peak, err = t.climb(ctx, "plain", t.checked, traffic.Plain); peak.Offered > highest.Offered {
+			highest = peak
+		}
+	}
+	return highest, err
+}
+
 func (t *trial) elections(ctx context.Context) error {
-	peak, err := t.plainPeak(ctx)
+	peak, err := t.highestPeak(ctx)
 	if err != nil {
 		return err
 	}
