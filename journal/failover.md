@@ -81,7 +81,7 @@ So the election was seldom the trouble. By then 30,000 to 65,000 calls were wait
 | 1 | Each waiting call tried the survivors for itself. It queued at one's throttle, was refused, and started again at the back of the other's. The scout queued behind them all. | The first call to miss the leader scouts, without queueing, and the rest park. A queue goes by the age of its calls. A waiter whose route has changed is not sent. |
 | 2 | All those goroutines stood in line for the throttles' mutexes: 12.8 hours of waiting in five pauses, by the mutex profile, once the first change was in. Our own tracer waited 400 ms for one. | The throttle is atomics, and one task owns its queue. All waiting for mutexes fell to 144 s. |
 | 3 | A connection made during one fault is slow to open, which counts as [lag](silent-peers.md). If that node was lost again within 8 s, the verdict took up to 1.4 s. | After 400 ms new reads and writes go elsewhere. Only those in flight wait for the verdict. |
-| 4 | The proxies run in the generator's process. When it was starved, heartbeats between the two survivors came up to 500 ms late. | None; see below. |
+| 4 | The proxies run in the generator's process. When it was starved, heartbeats between the two survivors came up to 560 ms apart. | None; see below. |
 
 Before and after, in turn, on one-core nodes at a fixed 101,500 a second. Each cell is the median and the worst of ten faults, then the slowest request of any kind, in seconds.
 The last column wakes a range's parked calls 128 at first and then three for each that ends, to keep the client's run queue short. It gained nothing, and was dropped.

@@ -15,7 +15,7 @@ We held etcd at 9,000 a second, about half of its peak, for 24 steps of two seco
 
 - Its p99 was 10 to 30 ms, and over the limit of 20 in 9 steps. At 16,900 it had been 15 ms. So below saturation the rate says little about whether a step passes.
 - About 30 s after it starts, etcd deletes its old log files, which after our load are hundreds of megabytes. Requests stalled for over 300 ms, and that step's p99 was 231 ms.
-  When `plain` follows `scan`, as it does in a full run, this falls in the first steps of the ladder. `billing` loads a fresh cluster once, and so starts its ladder sooner.
+  When `plain` followed `scan`, as it does in a full run, this fell in the first steps of the ladder.
 
 The ladder looks one step past a bad rate. Two bad steps in a row end the climb, and it then searches only below them.
 

@@ -75,4 +75,4 @@ wait that did no good. Refusing a claim that cannot get a turn in time, for good
 Memtables twice as large cut compaction from 10.2% to 7.2% of CPU and raised inserts from 11.4% to 12.7%, and we left them as they were.
 
 etcd's clients have no such limit of their own. The node that takes their calls holds them back in its router, and refuses them when its memory for requests is used up.
-What the limit costs a client that is never held back, two short locks for each request, was not measured by itself.
+What the limit costs a client that is never held back, a few atomic operations for each request, was not measured by itself.
