@@ -18,6 +18,9 @@ import (
 // steadyRate is the billing traffic of the scenarios that must load every build alike, whatever its peak.
 const steadyRate = 20_000
 
+// longestSettling allows for a busy node, which settles slowly for its first minutes.
+const longestSettling = 12 * time.Minute
+
 func (t *trial) ebb() *ebbCluster { return t.cluster.(*ebbCluster) }
 
 // damage starts a cluster and has a bad deploy write every invoice. It returns the plan that repairs them.
@@ -107,7 +110,7 @@ func (t *trial) rewindAndSettle(ctx context.Context, run *traffic.Run, plan clie
 	settling.Go(func() error {
 		start := time.Now().Add(-took)
 		defer func() { settled = time.Since(start) }()
-		return await(ctx, t.ebb().settled)
+		return awaitWithin(ctx, longestSettling, t.ebb().settled)
 	})
 	t.report("Aftermath: the rewind, ms", 1000*took.Seconds())
 	if err := t.reportDisk(ctx, "just after"); err != nil {

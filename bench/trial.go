@@ -206,7 +206,11 @@ func (t *trial) plainPeak(ctx context.Context) (_ traffic.Step, err error) {
 
 // await calls check until it succeeds, for a minute at most.
 func await(ctx context.Context, check func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	return awaitWithin(ctx, time.Minute, check)
+}
+
+func awaitWithin(ctx context.Context, limit time.Duration, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for {
 		if err := check(ctx); err == nil || traffic.Sleep(ctx, 100*time.Millisecond) != nil {

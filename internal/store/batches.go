@@ -22,10 +22,8 @@ const (
 	leastPace = 2 << 20
 	// writeWeight is what a write costs besides its bytes.
 	writeWeight = 100
-	// A batch waits for at most longestHold, or a quarter of its time. maxHeldBytes may wait, since they
-	// count against the memory for all requests.
-	longestHold  = 500 * time.Millisecond
-	maxHeldBytes = 4 << 20
+	// A batch waits for at most longestHold, or a quarter of its time.
+	longestHold = 500 * time.Millisecond
 	// catchUp is how much of a pause in the stream may be made up for.
 	catchUp = 5 * time.Millisecond
 )
@@ -33,10 +31,11 @@ const (
 // batches is the queue of those that wait.
 type batches struct {
 	// pace is in bytes a second, or 0 for no limit. next is when it allows another batch.
-	pace  float64
-	next  time.Duration
-	held  []heldBatch
-	bytes int
+	pace float64
+	next time.Duration
+	held []heldBatch
+	// Past room bytes none waits, since they count against the memory for all requests.
+	bytes, room int
 }
 
 type heldBatch struct {
@@ -81,7 +80,7 @@ func (b *batches) add(q *replica.Request, now time.Duration) {
 
 // due returns when the first batch may go. There must be one.
 func (b *batches) due() time.Duration {
-	if b.pace == 0 || b.bytes > maxHeldBytes {
+	if b.pace == 0 || b.bytes > b.room {
 		return 0
 	}
 	return min(b.next, b.held[0].until)
@@ -98,7 +97,7 @@ func (b *batches) release(now time.Duration, dispatch func(*replica.Request)) {
 		}
 		if waited := uint32((now - h.arrived).Milliseconds()); waited > 0 && h.TimeoutMs > 0 {
 			left := h.TimeoutMs - min(waited, h.TimeoutMs-1)
-			h.Request.Request = &pb.Request{Clock: h.Clock, TimeoutMs: left, Op: h.Op}
+			h.Request.Request = &pb.Request{Clock: h.Clock, TimeoutMs: left, Pinned: h.Pinned, User: h.User, Op: h.Op}
 		}
 		dispatch(h.Request)
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/ebbkv/ebb/internal/replica"
 )
 
-const testEpoch = time.Hour
+const (
+	testEpoch = time.Hour
+	testRoom  = 1 << 20
+)
 
 func batchOf(id int64, bytes int, timeoutMs uint32) *replica.Request {
 	t := &pb.Txn{Then: []*pb.Write{{Key: []byte("k"), Value: make([]byte, bytes)}}}
@@ -20,7 +23,7 @@ func batchOf(id int64, bytes int, timeoutMs uint32) *replica.Request {
 // departures queues batches at once, and returns the millisecond in which each goes.
 func departures(t *testing.T, pace float64, queue ...*replica.Request) (at []int) {
 	t.Helper()
-	b := batches{pace: pace}
+	b := batches{pace: pace, room: testRoom}
 	var sent []*pb.Request
 	for _, q := range queue {
 		sent = append(sent, q.Request)
@@ -64,7 +67,7 @@ func TestBatchesGoInOrderAtThePace(t *testing.T) {
 		{"eight a second", float64(8 * one), three(long), []int{0, 120, 245}},
 		{"a pace too slow to wait for", 1, three(long), []int{0, 500, 500}},
 		{"one with little time", 1, three(100), []int{0, 20, 20}},
-		{"too much to hold", 1, []*replica.Request{batchOf(1, size, long), batchOf(2, maxHeldBytes, long), batchOf(3, size, long)}, []int{0, 0, 500}},
+		{"too much to hold", 1, []*replica.Request{batchOf(1, size, long), batchOf(2, testRoom, long), batchOf(3, size, long)}, []int{0, 0, 500}},
 	} {
 		if got := departures(t, c.pace, c.queue...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: they went at %v ms, want %v", c.name, got, c.want)

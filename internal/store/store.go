@@ -156,6 +156,7 @@ func Open(cfg Config) (*Store, error) {
 	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
 	s.intake.large, s.intake.postponed = turn.New(rt), worklist{mark: 64}
 	s.glance.Store(&glance{})
+	s.batches.room = max(int(cfg.Memory/128), 1<<20)
 	s.snapshots.sending = map[transfer]int64{}
 	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
 

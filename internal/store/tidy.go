@@ -86,7 +86,7 @@ func (s *Store) nextStep(backlog time.Duration) (step tidyStep) {
 		if pause := s.tidier.standby.left(s.now()); pause > 0 {
 			return tidyStep{pause: pause}
 		}
-		busy := s.beat.period > 0 && !s.env.DiskFull
+		busy := s.beat.period > 0 && s.traffic.serving
 		step.restPerWork = restFor(r.Markers() > 0, busy, s.engine.Behind(), backlog)
 	}
 	var err error

@@ -17,6 +17,8 @@ type traffic struct {
 	// work was then the count of reads and syncs.
 	work     uint64
 	measured time.Duration
+	// serving says that there was more than light traffic before that.
+	serving bool
 }
 
 // measureTraffic sets the pace of batches, and tells the engine whether anyone would notice its work.
@@ -27,7 +29,8 @@ func (s *Store) measureTraffic() {
 		return
 	}
 	s.traffic = traffic{work: s.env.Reads + s.disk.syncs.Load(), measured: s.now()}
-	s.engine.Serving(float64(s.traffic.work-last.work) > lightTraffic*seconds && !s.env.DiskFull)
+	s.traffic.serving = float64(s.traffic.work-last.work) > lightTraffic*seconds && !s.env.DiskFull
+	s.engine.Serving(s.traffic.serving)
 	switch {
 	case s.beat.period == 0:
 		s.batches.pace = 0
