@@ -22,3 +22,13 @@ no check of answers would have found: they show only because each run ends by he
 For the removed member's vote, two other fixes were considered. Syncing the commit index at each change of members leaves
 the case where the leader's own disk is the one lost. Letting a removed member vote for anyone is safe going from four
 voters to three, but not from three to two, where one real vote would then elect.
+
+## Fresh seeds, and a new kind
+
+| Bug | Seen in | Cause | Fix |
+|---|---|---|---|
+| **A new node crashed as it joined.** | 1 of the first 6,000 seeds above a million (1005695 at `944b4a8`) | The meta range left its leader, which was being decommissioned, between the registration and the answer. The answer had no route to that range, and the node saved it so. | Such a join is refused, and asked again (`b717a22`). |
+| **A client could change no setting while one node was cut off.** | 5 of the first 600 seeds that bring back a disk from before a move | It asked first whichever node had last answered. That node used up each call's second waiting for the meta range, and so was never replaced. | A node that does not answer in time stops being the favourite (`2842050`). |
+
+The new kind (`sim/backup.go`) was written because no random seed had a disk old enough to name replicas that had left. With the [canvass](changing-members.md) taken out, 20 of its first 67 seeds fail.
+The second bug had nothing to do with old disks. It showed because this kind keeps a node cut off for as long as the operator needs, where a storm's faults end within 3 s.
