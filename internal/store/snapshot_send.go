@@ -23,6 +23,8 @@ const (
 	chunkTries = 8
 	// snapshotRetry is the pause after a failure, such as an offer made before a split had applied.
 	snapshotRetry = 100 * time.Millisecond
+	// floodPatience is the longest that a snapshot waits for a flush before it begins.
+	floodPatience = 2 * time.Second
 )
 
 type snapshots struct {
@@ -104,6 +106,10 @@ func (s *Store) runTransfer(t transfer) {
 
 // sendSnapshot copies the replica as it is now, and returns the index that it has applied.
 func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
+	// The copy keeps in memory whatever awaits a flush as it begins, until it ends.
+	for end := s.rt.Mono() + floodPatience; s.engine.Flooded() && s.rt.Mono() < end && s.ctx.Err() == nil; {
+		sched.Sleep(s.ctx, s.rt, time.Millisecond)
+	}
 	var out *mvcc.Outgoing
 	var offer *pb.SnapshotChunk
 	stopped := s.onLoop(func() {
