@@ -161,10 +161,10 @@ func TestDamagedTableStopsTheNode(t *testing.T) {
 // A leader reads its log back only for a follower that has fallen behind.
 func TestLogDamagedWhileRunning(t *testing.T) {
 	l := newRig(t, devcluster.Options{}).newLedger()
-	leader := int(l.ranges()[0].Leader) - 1
-	behind := (leader + 1) % 3
+	behind := int(l.ranges()[0].Leader) % 3
 	l.Terminate(behind)
 	l.load(4000, kib, numbered("a"))
+	leader := int(l.ranges()[0].Leader) - 1 // only now, since the cluster may have evened out its leaders
 	paths, err := filepath.Glob(filepath.Join(l.DataDir(leader), "store/raft/*.log"))
 	l.must(err)
 	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)

@@ -89,6 +89,7 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	}
 	cluster, err := devcluster.Start(context.Background(), options)
 	if err != nil {
+		showLogs(t, options.Dir)
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -96,13 +97,17 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 		for len(cluster.Crashes()) > 0 {
 			t.Error(<-cluster.Crashes())
 		}
-		if !t.Failed() {
-			return
-		}
-		for i := range cluster.Endpoints() {
-			log, _ := os.ReadFile(cluster.LogFile(i))
-			t.Logf("the end of node %d's log:\n%s", i, log[max(0, len(log)-6000):])
+		if t.Failed() {
+			showLogs(t, options.Dir)
 		}
 	})
 	return cluster
+}
+
+func showLogs(t testing.TB, dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+	for _, path := range paths {
+		log, _ := os.ReadFile(path)
+		t.Logf("the end of %s:\n%s", filepath.Base(path), log[max(0, len(log)-6000):])
+	}
 }
