@@ -54,7 +54,7 @@ segment, with one rule: if the previous entry is unknown, restart there. That ru
 segment rewrites only the groups with no later record, and entries that are not yet flushed.
 
 `Reclaim` refuses to copy more than half of what it frees. Without that, a node that is slow to flush would copy its whole
-log onto its own end at each call.
+log onto its own end at each call. Half was still enough to [cost an election](large-entries.md#did-large-writes-cause-elections), so it first looks for a cut that copies under half a segment.
 
 ## How it is checked
 

@@ -65,4 +65,4 @@ Without cgo, on a crowded machine, the highest at 256 MiB was 229. Small writes 
 
 A client that does not use Ebb's transport can send up to 60 MiB on a stream before it is counted. It must log in first.
 Connections are limited in number, to 8,192, and not by memory.
-Each leader limits only its own large writes, so many neighbours could together send a small node more than it can hold. We measured three nodes.
+What neighbours send is in [large-entries.md](large-entries.md).
