@@ -80,6 +80,29 @@ On real processes, 32 callers on one account went from 446 transfers a second (3
 The cost is that `Update`'s function can be shown a write that never commits. It could already be shown versions that never coexisted, and as then, nothing
 comes of that run. The first version of this crashed on a rewind's lock, which has no writes to show. The simulator found it within 100 seeds.
 
+## Queue in the client
+
+Under overload some fifty accounts are offered more turns than they can give. Each had hundreds of claimants at its node, which every write to the range looked through, and most
+of them waited ten seconds to fail. Thirty seconds of that brought 83,000 refusals, each a round trip.
+
+A key needs only a few claimants at its node to stay busy. So a client runs eight updates of a contended key at a time, and the rest wait in it, before their first read. There they cost the cluster nothing, and
+the client can see how fast the line moves. It refuses a newcomer at once if the line is longer than the key serves in the time that the newcomer has. It judges only after watching for more than half of that time,
+so that a failover is not taken for a slow key. Between clients the turns now go round, where they used to go by age alone, so one client's flood no longer makes another's update wait for all of it.
+
+`BenchmarkContention`, with eight clients, as above. A waiter gave up with a quarter of its time left in these runs. That caused the failures in the third column, and it is now an eighth.
+
+| Running at a time | 4,000/s | 5 ms a sync, 500/s | Six accounts | 2 ms, 750/s |
+|---|---|---|---|---|
+| No limit | 0; 221 | 4.7%; 2,634 | 0; 1,644 | 8.2%; 2,685 |
+| 16 | 0; 229 | 4.8%; 2,302 | 0; 1,630 | 8.2%; 2,333 |
+| **8** | 0; 252 | 4.9%; 2,162 | 0.3%; 1,890 | 7.8%; 1,772 |
+| 4 | 0; 260 | 5.0%; 1,772 | 0.2%; 1,776 | 8.0%; 871 |
+
+The rows for 16 and 4 also counted the client's own line when choosing the busiest key, which changed next to nothing at 8 and was dropped. The six accounts looked much worse than the 1,007 above,
+until the run with no limit showed that the seed had changed, not the client.
+
+The same share fails, only sooner: this gives a key no more turns. On real processes, 32 callers on one account made 526 to 568 transfers a second before and 496 to 580 after, in four runs each on a crowded machine.
+
 ## What is left
 
 A turn is still two round trips and a round of Raft. With 5 ms round trips that allows some 60 transfers a second by my sum, and the billing mix offers its hottest account twice
