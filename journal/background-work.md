@@ -76,13 +76,7 @@ step. The drill's own ladder does not, so it may understate its peak.
 Spinning before parking on the client's two locks gave peaks of 105,000 and 149,000, against 157,000 twice, and was dropped. Holding a batch back until the last was answered showed nothing in three noisy runs.
 At 200,000 a second the backlog grows while the nodes serve 46,000 to 78,000 operations a CPU-second, so we think that the one client process is the limit. On a node, the largest single cost is the memtable's skip list, at 12 to 22%.
 
-## What is left
+## Yielding was not enough
 
-The shortened incident under the billing mix has a p99 of 1.9 and 2.1 times the calm's, so the target is **still missed**. Settling is at 1.3 to 1.4 and the deploy at 2.0 to 2.4. The ratio flatters us twice. The calm includes
-the write beat (`write-beat.md`). And the runs were at 30,000 a second, while half of a higher peak leaves less room.
-
-- **The disk.** During the deploy, syncs of the log that take over 2 ms fill 13 to 28% of the time. Three nodes share one disk, and write the deploy again in each flush and compaction.
-  Compacting less during a burst, and reusing tables' files instead of deleting them, are untried.
-- **The hottest account** falls behind once writes slow by half. Its transfers then use up a good part of the slowest hundredth, whatever the others do.
-- **The loop** applies the deploy itself, in turns of up to 6 to 8 ms. Keeping large commands out of the cache of latest values would save about an eighth of its time, but a freshly loaded cluster would then start cold. Not built.
-- **A node's own garbage collection** marks for 30 to 50 ms every few seconds, and does not yield.
+With all of this, the shortened incident under the billing mix at 30,000 a second had a p99 of 1.9 and 2.1 times the calm's, and the full one 3.8. `giving-way.md` has what came next, which also
+changed the steps and the limits given here.

@@ -29,7 +29,7 @@ Copying stalls the spans about forty times as long. That grows with the keys tha
 Requests outside the spans suffer too, since they share the node with the copy; we did not look for other causes.
 
 We expected copying to win on reads afterwards, and it did not. Its followers are still copying at full speed, and the engine is compacting, when the spans reopen. What it does win is
-being finished: in 3 to 5 s, against 13 or more for settling at its gentle pace. The disk ends the same.
+being finished: in 3 to 5 s, against 13 or more for settling at its gentle pace, and about a minute since that has become gentler (`giving-way.md`). The disk ends the same.
 
 ## In the engine alone
 
