@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -45,7 +44,7 @@ func (c *Cluster) planAddresses() (err error) {
 		return fmt.Errorf("the cluster in %s starts at %s, and cannot move to port %d", c.options.Dir, c.addresses[0], c.options.Port)
 	}
 	for _, address := range c.addresses {
-		if err := checkFree(address); err != nil {
+		if err := c.reserve(address); err != nil {
 			return fmt.Errorf("%w; is the cluster in %s already running?", err, c.options.Dir)
 		}
 	}
@@ -63,7 +62,7 @@ func (c *Cluster) addAddress() (err error) {
 		if c.options.Port != 0 {
 			address = loopback(c.options.Port + len(c.addresses))
 		}
-		if err = checkFree(address); err == nil && !slices.Contains(c.addresses, address) {
+		if err = c.reserve(address); err == nil {
 			c.addresses = append(c.addresses, address)
 			return nil
 		}
@@ -73,11 +72,18 @@ func (c *Cluster) addAddress() (err error) {
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-func checkFree(address string) error {
-	l, err := net.Listen("tcp", address)
+// reserve checks that an address is free, and keeps other clusters off it until Stop. A node holds
+// its port only while it runs, so the claim is the UDP port of the same number.
+func (c *Cluster) reserve(address string) error {
+	claim, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return err
 	}
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, claim.Close())
+	}
+	c.claims = append(c.claims, claim)
 	return l.Close()
 }
 

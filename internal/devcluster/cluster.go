@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -55,6 +56,7 @@ type Cluster struct {
 
 	mu        sync.Mutex
 	addresses []string
+	claims    []io.Closer // see reserve
 	processes []*process
 	stopped   bool
 }
@@ -276,7 +278,8 @@ func (c *Cluster) Add() (int, error) {
 func (c *Cluster) Stop() {
 	c.mu.Lock()
 	c.stopped = true
-	processes := slices.Clone(c.processes)
+	processes, claims := slices.Clone(c.processes), c.claims
+	c.claims = nil
 	c.mu.Unlock()
 	var stopping sync.WaitGroup
 	for _, p := range processes {
@@ -285,4 +288,7 @@ func (c *Cluster) Stop() {
 		}
 	}
 	stopping.Wait()
+	for _, claim := range claims {
+		_ = claim.Close() // nothing was sent on it
+	}
 }
