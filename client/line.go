@@ -36,6 +36,8 @@ type line struct {
 	// Some have been waiting without a break from since, and in that time passed have been let through.
 	since  time.Duration
 	passed int
+	// failing says that in that time one has waited in vain.
+	failing bool
 }
 
 type ticket struct {
@@ -66,7 +68,7 @@ func (ls *lines) enter(ctx context.Context, key []byte) (l *line, waited bool, e
 	if t == nil {
 		return l, false, err
 	}
-	if t.wake.Wait(ctx, patience) || !ls.withdraw(l, t) {
+	if t.wake.Wait(ctx, patience) || !ls.withdraw(l, t, ctx.Err() == nil) {
 		return l, true, nil
 	}
 	late := errorf(ErrOverloaded, "the update of %q was not sent: earlier updates of that key are still waiting for their turns", key)
@@ -97,25 +99,26 @@ func (ls *lines) join(key []byte, patience time.Duration) (*line, *ticket, error
 }
 
 // judge returns the updates let through a second, and whether at that pace a newcomer would wait in vain.
-// It takes most of the newcomer's patience to tell, so that a failover is not mistaken for a slow key.
+// A key that is slow only for a while must cost no failure, so nobody is refused until a waiter has given up,
+// nor before the pace has been watched for most of the newcomer's patience.
 func (l *line) judge(now, patience time.Duration) (pace float64, hopeless bool) {
 	if len(l.waiting) == 0 {
-		l.since, l.passed = now, 0
+		l.since, l.passed, l.failing = now, 0, false
 		return 0, false
 	}
 	for now-l.since > paceMemory {
 		l.since, l.passed = now-(now-l.since)/2, l.passed/2
 	}
 	measured := now - l.since
-	if l.passed == 0 || measured <= patience/3*2 {
+	if !l.failing || l.passed == 0 || measured <= patience/3*2 {
 		return 0, false
 	}
 	pace = float64(l.passed) / measured.Seconds()
 	return pace, len(l.waiting) >= lineWidth && float64(len(l.waiting)) > pace*patience.Seconds()
 }
 
-// withdraw takes a ticket out of its line, unless it has just been let through.
-func (ls *lines) withdraw(l *line, t *ticket) bool {
+// withdraw takes a ticket out of its line, unless it has just been let through. expired is false if its caller cancelled.
+func (ls *lines) withdraw(l *line, t *ticket, expired bool) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	switch i := slices.Index(l.waiting, t); {
@@ -124,6 +127,7 @@ func (ls *lines) withdraw(l *line, t *ticket) bool {
 	case i > 0:
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 	}
+	l.failing = l.failing || expired && !t.passed
 	return !t.passed
 }
 

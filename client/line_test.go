@@ -79,17 +79,30 @@ func TestALineRefusesAtOnceWhatItCannotServe(t *testing.T) {
 	}
 }
 
+func noneFailed(t *testing.T, arrivals []arrival) {
+	t.Helper()
+	if i := slices.IndexFunc(arrivals, func(a arrival) bool { return a.err != nil }); i >= 0 {
+		t.Errorf("the update that came at %v failed: %v", arrivals[i].came, arrivals[i].err)
+	}
+}
+
 func TestALineWaitsOutAFailover(t *testing.T) {
 	const stallAt = time.Second
 	stalled := false
-	arrivals := offer(t, 3000, 2*time.Millisecond, func(now time.Duration) time.Duration {
+	noneFailed(t, offer(t, 3000, 2*time.Millisecond, func(now time.Duration) time.Duration {
 		if !stalled && now >= stallAt {
 			stalled = true
 			return 4 * time.Second
 		}
 		return time.Millisecond
-	})
-	if i := slices.IndexFunc(arrivals, func(a arrival) bool { return a.err != nil }); i >= 0 {
-		t.Errorf("the update that came at %v failed: %v", arrivals[i].came, arrivals[i].err)
-	}
+	}))
+}
+
+func TestALineWaitsOutASlowSpell(t *testing.T) {
+	noneFailed(t, offer(t, 1000, 30*time.Millisecond, func(now time.Duration) time.Duration {
+		if now < 9*time.Second {
+			return 100 * time.Millisecond
+		}
+		return 5 * time.Millisecond
+	}))
 }

@@ -89,6 +89,9 @@ A key needs only a few claimants at its node to stay busy. So a client runs eigh
 the client can see how fast the line moves. It refuses a newcomer at once if the line is longer than the key serves in the time that the newcomer has. It judges only after watching for more than half of that time,
 so that a failover is not taken for a slow key. Between clients the turns now go round, where they used to go by age alone, so one client's flood no longer makes another's update wait for all of it.
 
+That was not careful enough. On a machine with four times more work than cores, `TestGrowAndShrink` had nine transfers refused while their account served ten a second. A key that is slow for some seconds
+and then recovers would have served them all, as a test in virtual time then showed. Now nobody is refused until a waiter in that line has given up, so a guess never causes the first failure.
+
 `BenchmarkContention`, with eight clients, as above. A waiter gave up with a quarter of its time left in these runs. That caused the failures in the third column, and it is now an eighth.
 
 | Running at a time | 4,000/s | 5 ms a sync, 500/s | Six accounts | 2 ms, 750/s |
