@@ -42,7 +42,7 @@ func (s *Service) Receive(ctx context.Context, m proto.Message, loggedIn bool) (
 	}
 	var prefix [5]byte
 	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
-		return l, unreadable(err)
+		return l, unreceived(err)
 	}
 	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
 	switch {
@@ -58,22 +58,23 @@ func (s *Service) Receive(ctx context.Context, m proto.Message, loggedIn bool) (
 	}
 	data, err := stream.Read(size)
 	if err != nil {
-		return l, unreadable(err)
+		return l, unreceived(err)
 	}
 	defer data.Free()
 	return l, decode(data, func(data []byte) error {
 		if hasTooManyParts(data, m) {
 			return errTooManyParts
 		}
-		return unreadable(proto.Unmarshal(data, m))
+		if err := proto.Unmarshal(data, m); err != nil {
+			return pb.Errorf(pb.Code_INVALID, "the request cannot be read: %v", err)
+		}
+		return nil
 	})
 }
 
-func unreadable(err error) error {
-	if err == nil {
-		return nil
-	}
-	return pb.Errorf(pb.Code_INVALID, "the request cannot be read: %v", err)
+// unreceived is for a request whose bytes stopped coming. That says nothing against the request, so it may be sent again.
+func unreceived(err error) error {
+	return pb.Errorf(pb.Code_UNAVAILABLE, "the request did not arrive in full: %v", err)
 }
 
 // Grow reserves memory for an answer that is being put together.
