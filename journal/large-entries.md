@@ -34,6 +34,7 @@ We expected the gate to be the fix. It was about half of it. Each row adds to th
 | The log's copies, below | | 254; 234 |
 | A snapshot begins when no large batch awaits a flush | Six batches in memory while at most three were queued, each time with a snapshot going out | 239; not run |
 
+The final code peaked at 250. One run shortly before the last row, at a load average of 60, reached 290.
 The runs differ by more than some of these steps, so the profiles are better evidence than the peaks. There is no proof of a bound: the parts' limits add up to more than 256 MiB, and the wait for the heap is what keeps them from coinciding.
 
 ## Did large writes cause elections?

@@ -23,10 +23,6 @@ Timing both on nodes that have gone quiet would test it. If it holds, settling c
 The medians of three runs were 0.75, 1.18 and 1.45 s at about 130,000 a second, against a target of 1. On `4830939` they were 0.65 to 0.74. We have no trace of the slow ones, and do not know whether the
 difference is in the commits or the load. A pause, which the other nodes cannot tell from this fault, took 0.75 to 0.79 s without the benchmark's proxies, so those are the first suspect (`failover.md`).
 
-## Memory, with five times as much data
-
-Nodes capped at 256 MiB peaked at 319, 388 and 390 MiB on a very busy machine. One other run of the same scenario peaked at 208. We have no heap profile of the high ones.
-
 ## Was etcd treated fairly?
 
 Our first runs had etcd at 3,700 to 9,800 operations a second. Three clusters were sharing one disk. Alone it reached 14,000 to 18,000, so every row that compares the two runs one cluster at a time.

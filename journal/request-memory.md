@@ -61,6 +61,28 @@ We considered a lower limit on transactions for small nodes. It would make a clu
 
 Without cgo, on a crowded machine, the highest at 256 MiB was 229. Small writes pay: at 256 MiB their median is 32 ms and their p99 0.5 s meanwhile, since each large write puts the engine behind.
 
+## Five times as much data as memory
+
+In the benchmark's `memory` scenario, nodes of 256 MiB had peaked at 319 to 390 on a busy machine. We expected a slow disk to have piled up memtables and log buffers.
+We ran the same drill on shared cores, with and without a simulated slow disk, and took a heap profile at each new peak. Memtables and log buffers were small in all of them.
+
+Little is outside Go's heap: 28 MiB of the program's own pages, and the runtime's. But the live heap reached the limit of 170 MiB, and the limit is soft. Two things took it there.
+
+| What | Most seen | Change |
+|---|---|---|
+| Reads waiting for a worker. Each had a Pebble iterator of over 10 KiB, and 8,192 may wait. | 84 MiB | Readers of one state share an iterator until they begin (`mvcc/moment.go`). The last takes it over, so a reader alone pays nothing. |
+| Compactions. Pebble keeps the values of a table's old versions until the table ends, each block of 16 KiB in a buffer of 32, and tables doubled in size with each level. | 55 MiB | The size of tables and the number of compactions follow the memory: 5 MiB and one, on the smallest node. |
+
+A shorter queue of reads would have been one line, but refuses reads that the node can serve. Keeping old values beside their keys needs no buffers, but [slowed reads](storage-tuning.md). We built neither.
+
+| Highest node of each run, MiB | Before (`944b4a8`) | After |
+|---|---|---|
+| The benchmark, on a shared disk, taking turns | 443, 266, 356 | 194, 195, 194 |
+| The drill on six shared cores, with disks of 150 MB/s that stall for up to 1.5 s | 254, 202, 226 | 194, 213, 202 |
+
+In the second row the last two runs of each build ran side by side. Three of those four stopped early, on a request that timed out: both before, and one after.
+That rig never passed the cap, so the profiles are of peaks of up to 250 MiB, and not of the highest. The first row's later build also has other changes to compaction.
+
 ## Not covered
 
 A client that does not use Ebb's transport can send up to 60 MiB on a stream before it is counted. It must log in first.

@@ -45,9 +45,8 @@ compiler is installed, `go build` turns cgo on, and Pebble then takes its cache 
 The cells come from successive builds, one run each. With cgo, Pebble now gets 60% of its share and the heap's limit is lower. A range replicates one
 large write at a time, which took the median of small writes beside them from 390 to about 250 ms.
 
-**Not solved.** A 16 MiB transaction is copied about ten times between the socket and a table, and a small node has no room for that.
-`TestLargestRequests` fails below the default memory. Three of its runs also saw an election or two, two of them before large writes took turns. The cause is not known: heartbeats
-share a stream with entries, and all three nodes shared one disk.
+That left a 16 MiB transaction copied about ten times between the socket and a table, so `TestLargestRequests` failed below the default memory. Three of its runs also saw an election or two.
+[request-memory.md](request-memory.md) and [large-entries.md](large-entries.md) take both up.
 
 With ordinary values 256 MiB holds, after those changes: a drill of a million invoices peaked at 238 MiB (262 with the limits a little higher), and rebuilding a range of 497 MiB at 239
 (288 before). That rebuild took 8.3 s, and the median of a write and a read went from 4.0 to 5.3 ms meanwhile, and their p99 from 10 to 18 ms.
