@@ -32,6 +32,9 @@ The three earlier rules, their record in the meta range and their gossip are del
 A range with a lost voter and a restarted one now waits for any node in the cluster that is down, until it returns or is declared lost. Status names it. That takes three faults at once, and costs only time.
 A replica asks 64 nodes every 200 ms, and not again those that knew nothing. In the simulator the range took a write 1.0 s after the restart with 7 nodes, 1.9 s with 300 and 6.2 s with 1,000 (one run each, of one range, in virtual time). A restart with no lost voter asks nobody new.
 
+It also brought a stall of its own (seed 38238 at `d61503e`). A node was removed, and only it had heard so when the meta range lost one disk and restarted another. It serves nothing, so the canvass waited for it for ever.
+A silent node is greeted anyway, and its answer that it is gone is now believed. A removal is also published at once. If such a node has been switched off before anyone heard, it must be declared lost.
+
 ## What no rule can do
 
 Take three nodes. D joins while B is down, C's replica moves to D, C is lost, and A returns with a disk from before D. If D cannot reach A or B, they see exactly what a cluster of three sees

@@ -187,8 +187,7 @@ func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, em
 					return err
 				}
 				l.Logger.Info("a node has left every range", "removed", n.Id, "address", n.Address)
-				_, err := l.refresh(ctx)
-				return err
+				return l.publish(ctx)
 			})
 		}
 	}

@@ -178,8 +178,12 @@ func (m *member) watchNeighbours() {
 		}
 		var excused []uint32
 		for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
-			if h != nil && (h.Cluster == 0 || h.Cluster == m.cluster && h.Node.GetId() != silent[i]) {
+			switch {
+			case h == nil || h.Cluster != 0 && h.Cluster != m.cluster:
+			case h.Cluster == 0 || h.Node.GetId() != silent[i]:
 				excused = append(excused, silent[i])
+			case h.Node.Gone(): // it may be the only one that has heard so
+				m.hear(&pb.Control_Meet{Nodes: []*pb.Node{h.Node}})
 			}
 		}
 		m.excuse(excused)

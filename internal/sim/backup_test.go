@@ -189,3 +189,22 @@ func (c *cluster) meetApart(id uint64, a, b *machine, begin func(), lose func(fr
 	}
 	c.network.Divert = nil
 }
+
+// A node is removed, and a replica that restarts beside a lost one has not heard. The removed node will not be canvassed.
+func TestRestartBeforeHearingThatANodeWasRemoved(t *testing.T) {
+	play(t, calm(4), func(c *cluster) {
+		r := c.replicasOf("a")
+		restarts, wiped, leaver := r[0], r[1], r[2]
+		c.decommission(leaver)
+		c.awaitRebuilt("a", leaver.id)
+		restore := c.rollBackLater(restarts) // in place of a crash just before it heard
+		c.retire(leaver)
+		c.driver.Sleep(2 * time.Second)
+		c.loseRequests(func(from string, req *pb.Request) bool {
+			return req.GetControl().GetMeet() != nil || req.GetReport() != nil && from == restarts.address
+		})
+		together(c.wipe(wiped), restore)()
+		c.succeed(10*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
+		c.network.Divert = nil
+	})
+}
