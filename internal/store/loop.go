@@ -123,7 +123,8 @@ func (s *Store) runTimers() {
 	}
 	if now >= s.timers.tick {
 		s.timers.tick = now + tickEvery
-		s.awake.each(func(r *replica.Replica) bool { return r.Tick() })
+		// Work that has been left for a later turn may need ticks once it is done.
+		s.awake.each(func(r *replica.Replica) bool { return r.Tick() || r.Marks&s.ready.mark != 0 })
 	}
 }
 

@@ -184,9 +184,12 @@ func (s *Store) greet(n *neighbour) bool {
 // that have changed, not the ranges held.
 func (s *Store) heartbeat() {
 	leases := s.env.Leases
-	if len(s.replicas.byID) > 0 {
-		// A node with no replicas has no neighbours to check its wall clock against.
-		leases.Steer(s.rt.Wall().UnixMicro(), lease.Interval, s.env.Lost)
+	for r := range s.replicas.all() {
+		// Only a running replica gives the node neighbours to check its wall clock against.
+		if !r.Stopped() {
+			leases.Steer(s.rt.Wall().UnixMicro(), lease.Interval, s.env.Lost)
+			break
+		}
 	}
 	s.raiseCeiling()
 	s.env.Overloaded = s.engine.Pressure() >= 1
