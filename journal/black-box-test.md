@@ -88,6 +88,12 @@ reports a lost write. The other two runs had 268 and 985 violations.
 
 The recorded run writes a few megabytes, so no memtable fills. `TestPowerLossUnderHeavyWrites` is for the syncs of tables, blob files and snapshots.
 
+## A slow request was called malformed
+
+A run with `--etcd` at `d61503e`, on a machine with a load of 140, failed in its seventh round with an error of no documented kind. The node had a get's headers,
+and its body had not come by the deadline. The node reported every failure to read a request as `InvalidArgument`, which tells a client never to try again.
+Now only bytes that do not decode are (`9c4404c`). The simulator has no gRPC, and earlier runs of this test had passed with the bug.
+
 ## Where the test was wrong
 
 None was a wrong value. The first two showed as "expired time served".

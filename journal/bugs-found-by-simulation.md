@@ -29,6 +29,11 @@ voters to three, but not from three to two, where one real vote would then elect
 |---|---|---|---|
 | **A new node crashed as it joined.** | 1 of the first 6,000 seeds above a million (1005695 at `944b4a8`) | The meta range left its leader, which was being decommissioned, between the registration and the answer. The answer had no route to that range, and the node saved it so. | Such a join is refused, and asked again (`b717a22`). |
 | **A client could change no setting while one node was cut off.** | 5 of the first 600 seeds that bring back a disk from before a move | It asked first whichever node had last answered. That node used up each call's second waiting for the meta range, and so was never replaced. | A node that does not answer in time stops being the favourite (`2842050`). |
+| **One wall clock moved cluster time by a day.** | 1 of 70,000 (24351 at `d61503e`) | All of that node's replicas were stopped at once to install snapshots. It then had no neighbours, and its own clock was a majority. | It steers only while a replica runs (`03e20a8`). A script and a planted fault hold that. |
+| **A new leader never dropped old decisions.** | 1 of the same (37687) | It led two ranges and was never ticked. As far as we can tell, a tick put it to sleep while the turn's limit on bytes had put off the work that began its leadership. | A replica with work left stays awake (`03e20a8`). No script reaches it. |
+| **A canvass waited for ever for a removed node.** | 1 of the same (38238) | Only that node and the meta range knew of the removal, and the meta range needed the canvass too. | Its own word that it has left is believed (`9d391b2`). |
+
+The last three were not among 63,000 seeds run on the commits before, a few thousand at a time.
 
 The new kind (`sim/backup.go`) was written because no random seed had a disk old enough to name replicas that had left. With the [canvass](changing-members.md) taken out, 20 of its first 67 seeds fail.
 The second bug had nothing to do with old disks. It showed because this kind keeps a node cut off for as long as the operator needs, where a storm's faults end within 3 s.

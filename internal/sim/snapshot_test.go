@@ -121,3 +121,26 @@ func TestSnapshotOverConnectionsThatKeepBreaking(t *testing.T) {
 		}
 	})
 }
+
+// A replica is stopped while its snapshot is installed, and this node needs one for every range at once.
+// It must not take itself for a neighbourhood of one then, and follow its own wall clock.
+func TestWallClockADayAheadWhileEveryReplicaIsReplaced(t *testing.T) {
+	s := calm(3)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		before, follower := c.write("a"), c.replicasOf("a")[1]
+		c.step(follower, 24*time.Hour)
+		for range 8 {
+			start := c.powerOff(follower)
+			c.during(together(
+				c.meanwhile(10*time.Millisecond, func(a *actor) { a.putLarge("a") }),
+				c.meanwhile(100*time.Millisecond, func(a *actor) { a.pin(everything, a.now(), time.Second) }),
+			), 2*time.Second)
+			start()
+			c.driver.Sleep(2 * time.Second)
+		}
+		if after := c.write("a"); after-before > time.Hour.Microseconds() {
+			c.fail("scenario", "cluster time went from %d to %d", before, after)
+		}
+	})
+}

@@ -59,6 +59,9 @@ var faults = []fault{
 	{name: "giving a snapshot up at the first unanswered piece", scenario: "TestSnapshotOverConnectionsThatKeepBreaking", edits: []edit{
 		{"store/snapshot_send.go", "try == chunkTries", "try == 1"},
 	}},
+	{name: "steering the clock while every replica is stopped", scenario: "TestWallClockADayAheadWhileEveryReplicaIsReplaced", edits: []edit{
+		{"store/neighbours.go", "if !r.Stopped() {", "if r != nil {"},
+	}},
 
 	// Leases.
 	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
