@@ -4,29 +4,52 @@ The figures are in `docs/performance.md`.
 
 ## p99 through the incident
 
-It is 3.8 times the calm's, against a target of 1.5. `background-work.md` has the traces, the designs tried and what is left; its shorter incident gives about 2.
-By phase, in ms, over the three full runs: calm 11-14, bad deploy 59-69, as-of read 55-76, rewind 52-77, settling 31-61. The ratio and the failed requests both rose with the rate:
-3.6 and 159 at 27,600 a second, 3.8 and 1,287 at 36,600, and 6.0 and 4,395 at 44,000. Transfers reach their 10 s timeout during the deploy, and their queue outlasts the settling.
+The target is 1.5 times the calm's. Two of the three final runs met it, but we do not count it as met. `background-work.md` and `giving-way.md` have the designs tried.
+These are all the full runs on a quiet machine since batches have been paced. The first two are of earlier commits, and the second had a fixed rate and stopped after 28 s of settling.
 
-The rewind itself took 95 to 142 ms in those runs, and once stalled its spans for 138. An earlier commit took 46 to 77 ms, at about 27,000 a second. Other reads had a p99 of 48 to 58 ms meanwhile, so our guess is that
-each of its rounds waits behind the backlog that the deploy and a faster scan leave. We did not trace it.
+| Ops/s | Host withheld | p99 in ms: calm | Deploy | As-of read | Rewind | Settling | Incident ÷ calm |
+|---|---|---|---|---|---|---|---|
+| 45,000 | 0.1% | 10.8 | 24 | 67 | 34 | 117 | 3.19 |
+| 45,000 | 0.1% | 9.7 | 17 | 70 | 35 | 24 | 2.14 |
+| 31,600 | 6.3% | 9.7 | 31 | 86 | 67 | 37 | 3.66 |
+| 31,600 | 3.8% | 11.1 | 14 | 46 | 23 | 12 | 1.33 |
+| 38,700 | 0.6% | 16.0 | 17 | 70 | 39 | 23 | 1.34 |
+
+The rate is half of whatever peak the ladder finds, so a run with a better peak has a harder incident. The calm lasts four seconds, and the last run's was unusually slow.
+
+**The profile**, from the second run. Each second's p99 follows the depth of level 0: mostly 10 or 11 ms early in the deploy, at up to six sublevels, and 15 to 20 later, at eight or nine. A resting compaction writes
+about 45 MB a second, and much of that goes to the lower levels, so level 0 stays deep until well after the rewind. From 2 to 12 s after the rewind a node used 1.44 cores:
+
+| Work | Cores |
+|---|---|
+| The loop | 0.35 |
+| Reads that missed the cache of latest values, and lists | 0.33 |
+| Compactions and flushes | 0.24 |
+| Settling | 0.01 |
+| All else, such as the network, the log and the runtime | 0.51 |
+
+Those reads take about 0.03 of a core in the calm (a trace at 30,000 a second), and they cannot be made to wait. The rewind has emptied the cache for its ranges, and each miss opens a table in every sublevel.
+They also allocate a block for each miss in Pebble's cache. So in local traces the garbage collector marked for 50 to 100 ms at a time, for 1 to 7% of the time, and a p99 has room for only 1%.
+
+**What would close it.** None of these is built.
+
+- **Cheaper misses.** A third of a read's time goes to opening each level's table before asking its filter. That is inside Pebble. Larger memtables would halve the sublevels, but only with a longer log, which forces a flush every 128 MiB.
+- **Compact level 0 first.** The lower levels could wait until the incident is over. Pebble chooses by its own scores, and we found no way to change them while it runs.
+- **A slower deploy.** The pace could fall as level 0 deepens. It is already a third of what was offered, and we did not want to buy more of the ratio that way.
+- **A slower as-of read.** It fills both cores for 1.4 to 2.5 s, and the hottest accounts' queues take seconds to clear. But repair has as little as 0.4 s to spare.
+
+259 to 802 requests still fail in a run. In two of the runs nothing in the incident took near the 10 s timeout, so those were refused, or came in the drill's checking afterwards, which runs three scans at once. We did not record which.
 
 ## Ten times the bytes
 
-A rewind of 200 ranges takes 33 ms with 100,000 damaged invoices and 47 with a million: 1.35 to 1.52 times as long, against a target of 1.2. An earlier measurement of 0.63 was noise from a shared disk.
-This was found in the final runs, and has no profile. The protocol sends the same messages at both sizes.
-But the drill rewinds straight after its deploy, and undoes while the first rewind is settling, so the larger cluster has ten times the compaction and settling in progress. That is our guess.
-Timing both on nodes that have gone quiet would test it. If it holds, settling could pause while any range on the node is fenced.
+The ratios were 0.81, 0.93 and 1.36, against a target of 1.2. The last is 25 ms against 34, in the run in which the host withheld most. The same cluster's rewinds differ by 10 ms from one to the next, which is more than the target allows for.
+`rewind-time.md` has the trace and the changes.
 
-## A leader cut off from everyone
+## Through etcd's client
 
-The medians of three runs were 0.75, 1.18 and 1.45 s at about 130,000 a second, against a target of 1. On `4830939` they were 0.65 to 0.74. We have no trace of the slow ones, and do not know whether the
-difference is in the commits or the load. A pause, which the other nodes cannot tell from this fault, took 0.75 to 0.79 s without the benchmark's proxies, so those are the first suspect (`failover.md`).
+Ebb served 9,320 operations a CPU-second, and etcd 3,550 to 5,890 once its ladder was fair (`measuring-etcd.md`). That is 1.9 times its median, against a target of 2. The two are from different
+machines and commits, so the next step is to run them in turn.
 
-## Was etcd treated fairly?
+## A leader cut off from the other nodes
 
-Our first runs had etcd at 3,700 to 9,800 operations a second. Three clusters were sharing one disk. Alone it reached 14,000 to 18,000, so every row that compares the two runs one cluster at a time.
-Sending everything to its leader was cheaper for each operation but peaked lower (8,000 and 12,000), so the load goes to all three members.
-
-In the final runs it was alone, and still gave 6,000, 13,000 and 5,300 in the plain mix, which would have made Ebb 25 times as fast. We do not believe that. The host withheld 8.6%, 2.2% and 0.5% of the processor time in those runs,
-and minutes later etcd served 16,000 to 21,000 of the harder billing mix. Its p99 is near the limit of 20 ms over a wide range of rates, so a little noise moves its peak a long way. The page gives ratios against its best runs.
+The worst of nine such faults took 2.02 s, against a target of 2. `failover.md` has the traces.
