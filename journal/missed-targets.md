@@ -34,7 +34,7 @@ They also allocate a block for each miss in Pebble's cache. So in local traces t
 **What would close it.** None of these is built.
 
 - **Cheaper misses.** A third of a read's time goes to opening each level's table before asking its filter. That is inside Pebble. Larger memtables would halve the sublevels, but only with a longer log, which forces a flush every 128 MiB.
-- **Compact level 0 first.** The lower levels could wait until the incident is over. Pebble chooses by its own scores, and we found no way to change them while it runs.
+- **Compact level 0 first.** The lower levels could wait until the incident is over. Pebble chooses by its own scores, and we know of no way to change them while it runs.
 - **A slower deploy.** The pace could fall as level 0 deepens. It is already a third of what was offered, and we did not want to buy more of the ratio that way.
 - **A slower as-of read.** It fills both cores for 1.4 to 2.5 s, and the hottest accounts' queues take seconds to clear. But repair has as little as 0.4 s to spare.
 
