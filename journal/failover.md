@@ -97,12 +97,48 @@ In virtual time, 2,000 writers whose leader is down for a second now send 2,080 
 
 `64d0b0b` had tried the first change alone, at a lower load. It cut refusals by a sixth and no time, and was removed. This time too it did little until the mutex had gone.
 
-**The proxies stay.** We moved them to a process of their own. With two cores for the generator, new leaders then came on time, but the generator was too starved for writes to resume any sooner.
-With five, the cut from everyone took 0.83 s against 0.86, over ten faults each. That did not justify changing the benchmark.
+We also tried the proxies in a process of their own. With five cores for the generator the cut from everyone took 0.83 s against 0.86, over ten faults each, so we left the benchmark alone.
+That was the wrong conclusion for higher rates, as the next section shows.
 
-**What is left** after an election at about 0.6 s is mostly the survivors' CPU. A new leader's cache of latest values is empty, so in the next 450 ms a third of its time goes to reads from Pebble,
+**What is left** on those nodes after an election at about 0.6 s is mostly the survivors' CPU. A new leader's cache of latest values is empty, so in the next 450 ms a third of its time goes to reads from Pebble,
 and another 7% to looking for the earlier tries of retried writes. Followers could keep that cache warm, at a cost to every write. The balancer also hands over a few ranges between the survivors meanwhile,
 and in several traces one of those was the last to take a write. A write that was already in flight to a node that was lately slow can still wait 2.4 s for the verdict.
+
+## The cuts still miss
+
+On the quiet machine, `d61503e` met both targets for kills and pauses. The cuts ran at 125,000 to 188,000 a second. From everyone they took 0.99, 0.83 and 1.27 s in the median, which meets
+the target by a hair and not in every run. One cut from the other nodes took **2.02 s**, against a worst of 2.
+
+So we traced cuts there at a fixed 175,000 a second, three runs each way in turn. There was no ladder, so each run's first cut was its generator's first backlog.
+
+| Proxies | Last new leader is elected, ms | From everyone: first cut of each run, s | The later ones | From the other nodes |
+|---|---|---|---|---|
+| In the generator's process | 540-670, but 1,071, 1,319 and 2,143 in the first cuts | 2.54, 1.24, 1.43 | 0.68-1.03 | 0.72-1.07 |
+| In their own | 550-680, in all 18 | 1.27, 1.33, 1.22 | 0.72-0.97 | 0.75-1.32 |
+
+Every fault that took over 1.2 s had 16,000 to 36,000 goroutines ready to run in the generator at once. No other had over 6,800, but one. That is one process taking on 65,000 waiting calls, and it has two effects.
+
+- **The client is late.** In the first cuts it gave up on the old leader at 470 to 1,070 ms, where 430 is usual, and five of the six had a garbage collection.
+- **The proxies are late with it.** In the 2.54 s cut the two survivors did not hear each other for a second, and all 33 ranges had to elect a leader. That is the benchmark's doing, not a node's.
+
+The 2.02 s cut was not traced, and none of its kind was that slow here. Our guess is the second effect. Moving the proxies out would remove it, and left a worst of 1.33 s. The benchmark still has
+them inside, since the published figures were measured so. The first effect needs waiting calls that are not goroutines, such as a client with callbacks, or a bound on how many a client takes on.
+
+## Ten minutes at peak
+
+Each split needs one election, so the needless ones are the difference. All of these ran beside other work, with two cores for the generator unless stated, which kept the peak well below a quiet machine's.
+A single ladder gave only 66,000, so the scenario now takes the highest of three.
+
+| Commit | Ops/s offered | Data | Load average, of 32 cores | Elections | New ranges | p99 | Failed |
+|---|---|---|---|---|---|---|---|
+| `04db24c`, traced | 66,000 | in memory | 35-95 | 0 | 0 | 2.4 s | 0 |
+| `4ce2b97`, traced, on one-core nodes with five for the generator | 148,000, fixed | in memory | 43-82 | 1 | 1 | 1.5 s | 0 |
+| `d61503e` | 110,000 | on disk | 96-196 | 0 | 0 | 4.9 s | **16.9 million** |
+| `d61503e` | 60,000 | on disk | 50-138 | 0 | 0 | 0.7 s | 0 |
+| `d61503e` | 73,000 | on disk | 64-159 | 0 | 0 | 2.3 s | 0 |
+
+In the second, the longest gap between two heartbeats was 212 ms. The third was an overload: its peak was a lucky step, and the crowded cores then served 82,000 a second. A traced minute at 125,000 failed
+in the same way. The generator sat at its limit of calls in flight and the client saw almost no errors, so we take those requests to have been given up unsent.
 
 ## A lapse need not cost an election
 
