@@ -113,7 +113,7 @@ So we traced cuts there at a fixed 175,000 a second, three runs each way in turn
 
 | Proxies | Last new leader is elected, ms | From everyone: first cut of each run, s | The later ones | From the other nodes |
 |---|---|---|---|---|
-| In the generator's process | 540-670, but 1,071, 1,319 and 2,143 in the first cuts | 2.54, 1.24, 1.43 | 0.68-1.03 | 0.72-1.07 |
+| In the generator's process | 530-670, but 1,071, 1,319 and 2,143 in the first cuts | 2.54, 1.24, 1.43 | 0.68-1.03 | 0.72-1.07 |
 | In their own | 550-680, in all 18 | 1.27, 1.33, 1.22 | 0.72-0.97 | 0.75-1.32 |
 
 Every fault that took over 1.2 s had 16,000 to 36,000 goroutines ready to run in the generator at once. No other had over 6,800, but one. That is one process taking on 65,000 waiting calls, and it has two effects.
