@@ -52,4 +52,4 @@ machines and commits, so the next step is to run them in turn.
 
 ## A leader cut off from the other nodes
 
-The worst of nine such faults took 2.02 s, against a target of 2. `failover.md` has the traces.
+The worst of nine such faults took 2.02 s, against a target of 2. [`failover.md`](failover.md#the-cuts-still-miss) has the traces, the designs tried and what would close it.
