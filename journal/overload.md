@@ -121,8 +121,9 @@ These are all the runs of `TestOverload`, which is unchanged, with the respite.
 | A machine of its own, three runs at once on 8, 12 and 12 cores | 173,000; 207,000; 207,000 | 154,000; 176,000; 181,000 | 89%, 85%, 87% |
 | Eight cores of a crowded machine, before the half-second rule | 218,000 | 206,000 | 95% |
 | The same cores, five in a row, with a load average of 44 to 80 on 32 cores | 194,000; 174,000; 195,000; 227,000; 175,000 | 177,000; 156,000; 148,000; 162,000; 161,000 | 91%, 90%, **76%**, **71%**, 92% |
+| The same cores with the machine otherwise idle, five in a row at `03e20a8` | 180,000; 184,000; 194,000; 140,000; 152,000 | 155,000; 176,000; 169,000; 120,000; 129,000 | 86%, 95%, 87%, 86%, 85% |
 
-So it still fails on a crowded machine. There, bursts that were all overloaded gave anything from 147,000 to 227,000, and the test divides an average by the best of them. That would explain the two failures, but we did not show it.
+So it passes on a quiet machine, by five points or more, and can still fail on a crowded one. There, bursts that were all overloaded gave anything from 147,000 to 227,000, and the test divides an average by the best of them. That would explain the two failures, but we did not show it.
 The 76% has a second cause. Its peak came at a rate that the cluster just kept up with, and its later bursts, with all the client's calls open, were a fifth slower.
 
 The test also fails above 110%, since the peak must then have been underestimated. On eight cores the client, with 65,536 calls open, takes five of them and is often the limit. Its cost is mostly
