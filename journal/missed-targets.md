@@ -47,8 +47,11 @@ The ratios were 0.81, 0.93 and 1.36, against a target of 1.2. The last is 25 ms 
 
 ## Through etcd's client
 
-Ebb served 9,320 operations a CPU-second, and etcd 3,550 to 5,890 once its ladder was fair (`measuring-etcd.md`). That is 1.9 times its median, against a target of 2. The two are from different
-machines and commits, so the next step is to run them in turn.
+Once etcd's ladder was fair (`measuring-etcd.md`), runs in turn gave 2.03 times its rate and 1.95 times its operations for each CPU-second, against a target of 2. The host was withholding twice as much from Ebb's runs.
+`eee943c` had served 43,500 a second on a quieter machine, against 29,900 now. We did not run the two side by side, so a loss since then is not ruled out.
+
+[The profile](etcd-protocol.md#cpu) puts 31% in gRPC's reader and writer and 10% in our own logic, and pools of stream workers gained a few percent. Two of three calls also reach a node that must pass them on to the leader.
+What would close it is a cheaper stream than gRPC's, which means an HTTP/2 server of our own for unary calls. That is not built.
 
 ## A leader cut off from the other nodes
 

@@ -110,7 +110,9 @@ What can be done is to put the cost off. In the first part of an overload compac
 hold about thirty seconds of this mix at full speed. It is a wait in the table's writer, a third of the scheduler's size. A node must be short of CPU as well as busy, and for half a second, so that one stall does not start it.
 
 We chose those sizes knowing that the test lasts thirty seconds. A spike of that length is served better, and a longer overload is not. In one of two minutes, on a machine too crowded to compare rates,
-flushes, compactions and lists took 28% of a node, against 15% in a burst and 16% in the first thirty seconds. That suggests about 84% of the peak. We have not measured it on a quiet machine.
+flushes, compactions and lists took 28% of a node, against 15% in a burst and 16% in the first thirty seconds. That suggested about 84% of the peak, which was too hopeful.
+With the test's thirty seconds changed to 180, on a quiet machine at `03e20a8`, each half minute served 86%, 84%, 78%, 73%, 74% and 77% of a peak of 160,000. That is one run, and 78% in all, in 406 MiB.
+So the cluster does not collapse, but **holds 80% only for about a minute**. The peak is a burst that pays for little of its compaction, and we have not measured the most that can be sustained without overload.
 
 ## The result, and what is still missed
 
