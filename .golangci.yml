@@ -25,7 +25,7 @@ linters:
         client:
           files:
             - "**/client/*.go"
-            - "**/internal/{route,transport,rows,keys,sched,hlc}/*.go"
+            - "**/internal/{kv/route,transport,base/*}/*.go"
             - "!$test"
           deny:
             - pkg: github.com/cockroachdb/pebble
@@ -60,7 +60,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(node|control|rewind|placement|meta|store|txn|replica|consensus|closed|lease|hlc|route|raftlog|query|cache|turn|ballast)/
+        path-except: internal/(cluster|kv|replication|base/hlc|storage/(raftlog|query|cache|ballast))/
       - linters: [forbidigo]
         path: _test\.go
       # A method that only satisfies an interface needs no comment.

@@ -1,11 +1,11 @@
 version: v2
 plugins:
   - local: protoc-gen-go
-    out: ../internal/pb
+    out: ../internal/base/pb
     opt: paths=source_relative
   - local: protoc-gen-go-grpc
-    out: ../internal/pb
+    out: ../internal/base/pb
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
-    out: ../internal/pb
+    out: ../internal/base/pb
     opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/drill/record"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 // steadyRate is the billing traffic of the scenarios that must load every build alike, whatever its peak.

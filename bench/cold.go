@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/drill/record"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 // cold repairs damage that later traffic has buried, and that no cache on this machine holds. Each step is timed warm as well.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/drill"
-	"github.com/ebbkv/ebb/internal/drill/dataset"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/drill"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 

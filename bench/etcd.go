@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/drill/dataset"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 // etcdCluster is three etcd processes, tuned with GOGC=400 and a backend batch interval of 10 ms.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/drill/dataset"
-	"github.com/ebbkv/ebb/internal/drill/latency"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/latency"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 const (

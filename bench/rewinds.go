@@ -11,8 +11,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/drill"
-	"github.com/ebbkv/ebb/internal/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/drill"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
 // drill runs a whole drill on a cluster of its own, in which a quarter of the invoices are not damaged.

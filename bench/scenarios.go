@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/ebbkv/ebb/internal/drill/dataset"
-	"github.com/ebbkv/ebb/internal/drill/latency"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/latency"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 type scenario struct {

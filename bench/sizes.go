@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // sized is a cluster on which everything is some times its usual size: keys, ranges, and what each command is given.

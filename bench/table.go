@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
 // table holds every run's figures, in the order in which measures and systems first appear.

@@ -13,9 +13,9 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/drill/dataset"
-	"github.com/ebbkv/ebb/internal/drill/record"
-	"github.com/ebbkv/ebb/internal/drill/traffic"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/route"
-	"github.com/ebbkv/ebb/internal/rows"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Change is one key of a diff or of a rewind. In a rewind, Before is what the key holds until then,

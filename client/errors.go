@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // The kinds of error. Test for them with errors.Is.

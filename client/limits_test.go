@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/keys"
+	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
 // A node serves nobody else while it checks a transaction, so the checks together must be bounded.

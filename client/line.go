@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/sched"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // A key gives its turns one after another, so a few claimants at its node keep it as busy as a thousand

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/sched"
-	"github.com/ebbkv/ebb/internal/sim/world"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
 const lineTimeout = 10 * time.Second

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // Pin keeps Spans readable from At onward, even after that has left the retention window.

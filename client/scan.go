@@ -4,10 +4,10 @@ import (
 	"context"
 	"iter"
 
-	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/route"
-	"github.com/ebbkv/ebb/internal/rows"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Listing is the answer to a read that may be too large to hold. Nothing is sent until it is ranged

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // Status is the state of the whole cluster.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // Txn is a strictly serializable transaction over any keys. If all of If hold, Then is applied, and

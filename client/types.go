@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // Timestamp is an instant on the cluster's clock, in Unix microseconds. In JSON it is a decimal string.

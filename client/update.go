@@ -7,8 +7,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/route"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Update reads keys, passes their versions to f in the same order, and commits the writes that f

@@ -37,7 +37,7 @@ Packets still waited 2 to 7 ms now and then, while the other processor compacted
 An idle processor steals, but it polls first, and now always found the compaction there: the yield had made this worse. And the runtime's monitor takes a processor back from a system call once it has seen the
 call twice, but it slows to a look every 10 ms unless the process goes idle. Some foreground goroutine was runnable while a processor sat in such a call for 10% of the calm, and 28 to 33% of the deploy.
 
-Now the loop lets what it has woken go first (`Pass`), and the calls that wait for the disk give their processor away (`internal/blocking`), which takes both shares to zero. That package uses two unexported
+Now the loop lets what it has woken go first (`Pass`), and the calls that wait for the disk give their processor away (`internal/storage/blocking`), which takes both shares to zero. That package uses two unexported
 functions of the runtime, on the path that makes writes durable, so it had to beat the plain alternative: `Gosched` before each such call, which empties the queue but keeps the processor.
 
 | p99 in ms, every run, taken in turn on a busy machine | Incident, plain mix at 30,000 | Plain mix at 70,000 |

@@ -70,7 +70,7 @@ One call in 25 was an `Update`, from teams of six, which is little of a queue. W
 
 ## Power loss on one machine
 
-**Problem.** The node makes its `fdatasync` calls through code of its own (`internal/blocking`), which the simulator replaces and SIGKILL never tests.
+**Problem.** The node makes its `fdatasync` calls through code of its own (`internal/storage/blocking`), which the simulator replaces and SIGKILL never tests.
 The only run with real power loss was on five machines, before that code existed.
 
 | Option | Outcome |

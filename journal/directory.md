@@ -12,7 +12,7 @@ should the hint live?
 
 Only the third was built; the other two were rejected on paper. Rebuilding the picture of 80,000 ranges from 1,000
 full reports takes 112 ms, a status over it 26 ms, and a lookup of 4,096 routes 0.7 ms (`go test -bench . -cpu 2
-./internal/control`, on a busy machine). A new leader nudges every node, so it is blind for one round of reports.
+./internal/cluster/control`, on a busy machine). A new leader nudges every node, so it is blind for one round of reports.
 
 **What that left to solve.**
 

@@ -60,7 +60,7 @@ reports each key's queue, and the update joins the longest. When its turn comes 
 key's queue, since everyone behind it is waiting too. Two updates can then wait for each other, so the younger reads without a claim after 50 ms.
 The memory of hot keys is gone, and so is claiming in key order.
 
-`BenchmarkContention` in `internal/sim` offers 9,000 transfers between Zipfian accounts to five nodes in virtual time, with a 3 s timeout. The second
+`BenchmarkContention` in `internal/harness/sim` offers 9,000 transfers between Zipfian accounts to five nodes in virtual time, with a 3 s timeout. The second
 column stands for a busy disk, and the last two for distant machines. Each cell is the share that failed, then the p90 in ms, from one seed.
 
 | | 0.1 ms a hop, 0.4 ms a sync, 4,000/s | 0.2 ms, 5 ms, 500/s | Only six accounts; 0.1 ms, 0.4 ms, 600/s | 2 ms, 1 ms, 300/s | 2 ms, 1 ms, 750/s |

@@ -34,7 +34,7 @@ being finished: in 3 to 5 s, against 13 or more for settling at its gentle pace,
 ## In the engine alone
 
 Settling is the first method run later, so one benchmark measures both
-(`BenchmarkRewind` in `internal/query`; one engine, no Raft; three runs on a busy machine; processor time unless it says seconds).
+(`BenchmarkRewind` in `internal/storage/query`; one engine, no Raft; three runs on a busy machine; processor time unless it says seconds).
 
 | | One rewind of 1,000,000 keys | Ten stacked rewinds of the same 100,000 keys |
 |---|---|---|

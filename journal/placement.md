@@ -32,7 +32,7 @@ laps gave 16. Printing them first would have been quicker.
 ## Results
 
 80,000 ranges of 1 MiB in three zones, two plans a second, model time:
-`go test ./internal/placement -run - -bench Upheaval -benchtime 1x -v`.
+`go test ./internal/cluster/placement -run - -bench Upheaval -benchtime 1x -v`.
 
 | Nodes | Change | Time | Copies (the least possible) | Worst replicas, leaders | Most neighbours |
 |---|---|---|---|---|---|

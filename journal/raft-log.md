@@ -7,10 +7,10 @@ three times, once on each replica. One fsync has to cover all groups, and an idl
 
 The rival kept the same log in a Pebble of its own: a key for each entry and hard state, 64 MiB memtables, no
 compression, range deletions to truncate, and the same buffer swap between the loop and the syncing task. It is
-`internal/raftlog/rival_test.go` in commit `f011993`, and `51f2ca8` removed it. It had only the write path.
+`internal/storage/raftlog/rival_test.go` in commit `f011993`, and `51f2ca8` removed it. It had only the write path.
 
 1,000 groups, 320-byte entries at a fixed rate, 64 MiB kept, `GOMAXPROCS=2`, ext4. Three runs of 8 s each, in turn:
-`go test ./internal/raftlog -run - -bench Steady -benchtime 8s -cpu 2`. Process CPU in µs for each entry, lowest to highest:
+`go test ./internal/storage/raftlog -run - -bench Steady -benchtime 8s -cpu 2`. Process CPU in µs for each entry, lowest to highest:
 
 | Entries/s | Pre-written files | Appended files | Pebble |
 |---|---|---|---|

@@ -25,7 +25,7 @@ of one is that no rewind commits while the meta range is down, and that a range 
 ## Measured
 
 Five node processes on one shared 32-core VM with a load average above 100, one changed key in each range, 7 rewinds each:
-`go test ./internal/rewind -run - -bench . -benchtime 7x`. Median and worst, in ms:
+`go test ./internal/cluster/rewind -run - -bench . -benchtime 7x`. Median and worst, in ms:
 
 | | The rewind, at the client | Longest write in the first range |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Routing and retries
 
-Figures marked *virtual* come from the tests of `internal/route`, which run a fake cluster in virtual time with 0.1 to 1 ms a message.
+Figures marked *virtual* come from the tests of `internal/kv/route`, which run a fake cluster in virtual time with 0.1 to 1 ms a message.
 
 ## The directory is segments, not ranges
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
 // generated is a snapshot of that many rows in scattered order, with 32-byte keys and 256-byte values.

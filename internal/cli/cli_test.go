@@ -17,8 +17,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/bulk"
-	"github.com/ebbkv/ebb/internal/view"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // The commands are tested through the real program, in cmd/ebb. Here is what a small cluster cannot show.

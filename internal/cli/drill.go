@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ebbkv/ebb/internal/drill"
-	"github.com/ebbkv/ebb/internal/drill/report"
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/harness/drill"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
 func init() { register(groupStart, drillCommand) }

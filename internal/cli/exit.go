@@ -9,8 +9,8 @@ import (
 	"syscall"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/bulk"
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
 // Exit codes. Scripts depend on them.

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ebbkv/ebb/internal/text"
-	"github.com/ebbkv/ebb/internal/when"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
 )
 
 // sizeFlag is a flag such as --range-size 512MiB.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/when"
+	"github.com/ebbkv/ebb/internal/base/when"
 )
 
 const timeHelp = `A time T is ` + when.Forms + `.

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/bulk"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
 // open opens a file that the user named. The name - is standard input.

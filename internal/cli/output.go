@@ -7,7 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 // printf prints a line of the result. Write errors stick to a.stdout, and Run reports them.

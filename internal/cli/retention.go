@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/text"
-	"github.com/ebbkv/ebb/internal/when"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
 )
 
 func init() {

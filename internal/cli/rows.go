@@ -7,10 +7,10 @@ import (
 	"strconv"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/bulk"
-	"github.com/ebbkv/ebb/internal/inorder"
-	"github.com/ebbkv/ebb/internal/text"
-	"github.com/ebbkv/ebb/internal/view"
+	"github.com/ebbkv/ebb/internal/base/inorder"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // Listings can have millions of lines, so this file appends them to the output buffer without fmt or reflection.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 func init() { register(groupCluster, splitCommand) }

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/text"
-	"github.com/ebbkv/ebb/internal/view"
-	"github.com/ebbkv/ebb/internal/when"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() { register(groupCluster, statusCommand) }

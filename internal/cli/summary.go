@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/text"
-	"github.com/ebbkv/ebb/internal/view"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 const (

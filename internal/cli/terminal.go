@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/ebbkv/ebb/internal/text"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 func isTerminal(stream any) bool {

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const serverVariable = "EBB_BENCHMARK_SERVER"

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/rows"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // maxCallBacklog is how many bytes of Calls' responses may wait for one connection.

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/rows"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // codec is protobuf without reflection for Ebb's own messages. Other services on the same

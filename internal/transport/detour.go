@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // A range's message that is over largeMessage makes a detour: it goes on a stream of its own, over a

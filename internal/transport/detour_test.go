@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 func appendOf(rangeID, index uint64, size int) *pb.RangeMessage {

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {

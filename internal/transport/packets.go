@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const (

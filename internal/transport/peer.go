@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const (
@@ -127,7 +127,7 @@ func (p *peer) take(id uint64) (call, bool) {
 
 // run keeps a link up for as long as the address is in use.
 func (p *peer) run() {
-	leave := p.pool.turnstile.enter(p.pool.ctx.Done())
+	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done())
 	p.dialled.Store(true)
 	for {
 		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)

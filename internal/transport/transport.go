@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const (
@@ -55,17 +55,17 @@ type Pool struct {
 	ctx    context.Context // ends at Close
 	close  context.CancelFunc
 
-	peers      sync.Map // address to *peer
-	neighbours sync.Map // address to *neighbour
-	turnstile  turnstile
-	watching   atomic.Bool
-	permits    Permits
+	peers       sync.Map // address to *peer
+	neighbours  sync.Map // address to *neighbour
+	dialLimiter dialLimiter
+	watching    atomic.Bool
+	permits     Permits
 }
 
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{config: config, ctx: ctx, close: cancel, turnstile: make(turnstile, turnstileWidth)}
+	return &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/ebbkv/ebb/internal/pb"
-	"github.com/ebbkv/ebb/internal/rows"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 const plenty = 1 << 30
@@ -320,19 +320,19 @@ func TestPagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
 func TestWaitingToConnectIsNotSilence(t *testing.T) {
 	_, address := serve(t, plenty, Caller{Handle: echo})
 	pool := newPool(t)
-	for range turnstileWidth {
-		pool.turnstile <- struct{}{}
+	for range dialLimiterWidth {
+		pool.dialLimiter <- struct{}{}
 	}
 	answer := make(chan *pb.Response, 1)
 	pool.Send(address, get([]byte("k")), func(resp *pb.Response) { answer <- resp })
 	select {
 	case resp := <-answer:
-		t.Fatalf("with the turnstile full, the call ended with %v", resp)
+		t.Fatalf("with the dialLimiter full, the call ended with %v", resp)
 	case <-time.After(2 * deadAfter):
 	}
 	// A silent address takes the free place or waits for it, and in either case gives it up.
 	pool.Send(listen(t).Addr().String(), get([]byte("k")), func(*pb.Response) {})
-	<-pool.turnstile
+	<-pool.dialLimiter
 	<-answer
 	answered(t, pool, address, get([]byte("k")))
 }

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 

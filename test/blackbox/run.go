@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/test/blackbox/check"
 	"github.com/ebbkv/ebb/test/blackbox/faults"
 	"github.com/ebbkv/ebb/test/blackbox/record"

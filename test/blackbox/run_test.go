@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 // quick returns the options of a run of seconds. Its seed is new each time, and a failure prints it.

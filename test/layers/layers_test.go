@@ -17,26 +17,13 @@ import (
 
 const module = "github.com/ebbkv/ebb/"
 
-// layers lists the packages from the top down. One may import only those in lower rows, and those in
-// its own folders. Tests may import anything.
-var layers = [][]string{
-	{"cmd/ebb"},
-	{"cli"},
-	{"server", "drill", "sim"},
-	{"console", "etcdapi", "bulk", "metrics", "devcluster"},
-	{"view", "auth"},
-	{"client", "node"},
-	{"control", "rewind", "store", "transport"},
-	{"meta", "placement", "txn", "replica"},
-	{"route", "consensus", "query", "closed", "cache"},
-	{"lease", "raftlog", "mvcc"},
-	{"keys", "rows", "hlc", "turn"},
-	{"pb", "sched", "text", "when", "inorder", "ballast", "blocking"},
-}
+// layers lists the folders from the top down. A package may import only those in its own folder or in a
+// lower one. Tests may import anything.
+var layers = []string{"cmd", "cli", "harness", "serve", "ui", "client", "cluster", "kv", "replication", "storage", "transport", "base"}
 
 // unscheduled are the packages under node that may start goroutines: sched implements the runtime,
 // and mvcc has upkeep of its own, which the simulator turns off.
-var unscheduled = []string{"sched", "mvcc"}
+var unscheduled = []string{"base/sched", "storage/mvcc"}
 
 func TestSourceKeepsItsShape(t *testing.T) {
 	for _, breach := range breaches(t, os.DirFS("../..")) {
@@ -45,22 +32,22 @@ func TestSourceKeepsItsShape(t *testing.T) {
 }
 
 func TestBreachesAreFound(t *testing.T) {
-	node := `import _ "` + module + `internal/store"`
+	node := `import _ "` + module + `internal/kv/store"`
 	for _, c := range []struct{ name, source, want string }{
-		{"store", node, ""},
-		{"route", node, "route must not import store"},
-		{"rewind", node, "rewind must not import store"},
+		{"kv/store", node, ""},
+		{"cluster/rewind", node, ""},
+		{"storage/mvcc", node, "storage/mvcc must not import kv/store"},
 		{"novel", "", "novel has no layer"},
-		{"store", "func f() { go f() }", "a go statement"},
-		{"store", "func f() { select {} }", "a select"},
-		{"store", "var c chan int", "a channel"},
-		{"store", "func f() { <-ctx.Done() }", "a channel"},
-		{"store", "var n = rand.IntN(2)", "rand.IntN"},
+		{"kv/store", "func f() { go f() }", "a go statement"},
+		{"kv/store", "func f() { select {} }", "a select"},
+		{"kv/store", "var c chan int", "a channel"},
+		{"kv/store", "func f() { <-ctx.Done() }", "a channel"},
+		{"kv/store", "var n = rand.IntN(2)", "rand.IntN"},
 		{"cli", "func f() { go f() }", ""},
 	} {
 		got := strings.Join(breaches(t, fstest.MapFS{
-			"internal/node/node.go":        {Data: []byte("package node;" + node)},
-			"internal/" + c.name + "/a.go": {Data: []byte("package a;" + c.source)},
+			"internal/cluster/node/node.go": {Data: []byte("package node;" + node)},
+			"internal/" + c.name + "/a.go":  {Data: []byte("package a;" + c.source)},
 		}), "\n")
 		if !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%s in %s: got %q, want %q", c.source, c.name, got, c.want)
@@ -71,16 +58,16 @@ func TestBreachesAreFound(t *testing.T) {
 // file is a source file of the product.
 type file struct {
 	*ast.File
-	owner   string   // its name in layers
-	imports []string // other names in layers
+	owner   string   // its package, without "internal/"
+	imports []string // other packages, likewise
 }
 
 func breaches(t *testing.T, tree fs.FS) (found []string) {
 	positions := token.NewFileSet()
 	files := parse(t, tree, positions)
 	simulated := map[string]bool{}
-	markImported(files, "node", simulated)
-	if !simulated["store"] {
+	markImported(files, "cluster/node", simulated)
+	if !simulated["kv/store"] {
 		t.Fatal("the source of node was not found")
 	}
 	for _, f := range files {
@@ -91,8 +78,8 @@ func breaches(t *testing.T, tree fs.FS) (found []string) {
 			report(f, "%s has no layer; give it one in test/layers", f.owner)
 		}
 		for _, other := range f.imports {
-			if row(other) <= row(f.owner) {
-				report(f, "%s must not import %s, which is not below it", f.owner, other)
+			if row(other) < row(f.owner) {
+				report(f, "%s must not import %s, which is above it", f.owner, other)
 			}
 		}
 		if simulated[f.owner] && !slices.Contains(unscheduled, f.owner) {
@@ -129,7 +116,7 @@ func unrepeatable(n ast.Node) string {
 }
 
 func parse(t *testing.T, tree fs.FS, positions *token.FileSet) (files []file) {
-	for _, pattern := range []string{"cmd/*/*.go", "client/*.go", "internal/*/*.go", "internal/*/*/*.go"} {
+	for _, pattern := range []string{"cmd/*/*.go", "client/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go"} {
 		names, _ := fs.Glob(tree, pattern) // it fails only on a bad pattern
 		for _, name := range names {
 			if strings.HasSuffix(name, "_test.go") {
@@ -155,15 +142,11 @@ func parse(t *testing.T, tree fs.FS, positions *token.FileSet) (files []file) {
 	return files
 }
 
-func ownerOf(dir string) string {
-	if rest, ok := strings.CutPrefix(dir, "internal/"); ok {
-		dir, _, _ = strings.Cut(rest, "/")
-	}
-	return dir
-}
+func ownerOf(dir string) string { return strings.TrimPrefix(dir, "internal/") }
 
-func row(name string) int {
-	return slices.IndexFunc(layers, func(row []string) bool { return slices.Contains(row, name) })
+func row(owner string) int {
+	folder, _, _ := strings.Cut(owner, "/")
+	return slices.Index(layers, folder)
 }
 
 // markImported marks a package and all that it imports, however indirectly.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // BenchmarkMillionDeletedNeighbours compares reads of 100 keys among a million deleted ones with the same reads

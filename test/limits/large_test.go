@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
-	"github.com/ebbkv/ebb/internal/keys"
-	"github.com/ebbkv/ebb/internal/pb"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 func describe(took []time.Duration) string {

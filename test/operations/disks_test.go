@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 func TestEmptyDisk(t *testing.T) { testForgetting(t, 0, true) }

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
-	"github.com/ebbkv/ebb/internal/devcluster/devtest"
-	"github.com/ebbkv/ebb/internal/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
 // site is a cluster of real processes, and an operator's client of it. Process i starts as node i+1.

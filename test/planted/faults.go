@@ -1,7 +1,7 @@
 package main
 
 var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
-	{"store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
+	{"kv/store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
 }}
 
 // faults are planted one at a time. Each removes one rule that a promise rests on.
@@ -9,207 +9,207 @@ var faults = []fault{
 	// Durability and disks.
 	ackBeforeSync,
 	{name: "voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-		{"consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
+		{"replication/consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
 	}},
 	{name: "an old disk asks only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-		{"consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {", "$0\nif len(g.recall.witnesses) > 0 { return nil, nil }"},
+		{"replication/consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {", "$0\nif len(g.recall.peers) > 0 { return nil, nil }"},
 	}},
 	{name: "excusing a lost voter without asking around", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: []edit{
-		{"consensus/recall.go", "nodes = append(nodes, g.uncanvassed()...)", ""},
+		{"replication/consensus/recall.go", "nodes = append(nodes, g.uncanvassed()...)", ""},
 	}},
 
 	// Changes of members.
 	{name: "leaving the best log with a member that cannot stand", edits: []edit{
-		{"consensus/group.go", "\tg.tickRelay()", ""},
+		{"replication/consensus/group.go", "\tg.tickRelay()", ""},
 	}},
 	{name: "taking relayed entries from an older log", scenario: "TestRelayArrivesAfterANewerEntryCommitted", edits: []edit{
-		{"consensus/relay.go", " || m.Term < lastOf(g.log).term", ""},
+		{"replication/consensus/relay.go", " || m.Term < lastOf(g.log).term", ""},
 	}},
 	{name: "an old disk leaves a learner's log out", edits: []edit{
-		{"consensus/recall.go", "floor.before(w.last) &&", "$0 !w.descriptors[0].Member(w.node).GetLearner() &&"},
+		{"replication/consensus/recall.go", "floor.before(w.last) &&", "$0 !w.descriptors[0].Member(w.node).GetLearner() &&"},
 	}},
 	{name: "an old disk asks half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
-		{"consensus/recall.go", "if heard > voters/2 {", "if heard > (voters-1)/2 {"},
+		{"replication/consensus/recall.go", "if heard > voters/2 {", "if heard > (voters-1)/2 {"},
 	}},
 	{name: "a leaving member keeps what has left its log", scenario: "TestMemberWithItsOwnRemovalSendsASnapshot", edits: []edit{
-		{"consensus/relay.go", "if g.leaving() {", "if false {"},
+		{"replication/consensus/relay.go", "if g.leaving() {", "if false {"},
 	}},
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
-		{"consensus/election.go", " && !g.leaving()", ""},
+		{"replication/consensus/election.go", " && !g.leaving()", ""},
 	}},
 	{name: "letting a node go while it is still a learner", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
-		{"control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
+		{"cluster/control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
 	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
-		{"consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
+		{"replication/consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
 	}},
 
 	// The cluster's records.
 	{name: "carrying out a late try of a change to the records", scenario: "TestLateReleaseLeavesANewPin", edits: []edit{
-		{"meta/once.go", "if call == nil {", "if true {"},
+		{"cluster/meta/once.go", "if call == nil {", "if true {"},
 	}},
 
 	// Snapshots.
 	{name: "sending more snapshots than the log outlasts", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
-		{"store/snapshot_send.go", "queued = queued || bytes > room", ""},
+		{"kv/store/snapshot_send.go", "queued = queued || bytes > room", ""},
 	}},
 	{name: "going on from before a snapshot that had to wait", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
-		{"store/snapshot_send.go", "SnapshotSent(t.to, index,", "SnapshotSent(t.to, 0*index,"},
+		{"kv/store/snapshot_send.go", "SnapshotSent(t.to, index,", "SnapshotSent(t.to, 0*index,"},
 	}},
 	{name: "giving a snapshot up at the first unanswered piece", scenario: "TestSnapshotOverConnectionsThatKeepBreaking", edits: []edit{
-		{"store/snapshot_send.go", "try == chunkTries", "try == 1"},
+		{"kv/store/snapshot_send.go", "try == chunkTries", "try == 1"},
 	}},
 	{name: "steering the clock while every replica is stopped", scenario: "TestWallClockADayAheadWhileEveryReplicaIsReplaced", edits: []edit{
-		{"store/neighbours.go", "if !r.Stopped() {", "if r != nil {"},
+		{"kv/store/neighbours.go", "if !r.Stopped() {", "if r != nil {"},
 	}},
 
 	// Leases.
-	{name: "waiting for ever for an heir", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
-		{"consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},
+	{name: "waiting for ever for a transferee", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
+		{"replication/consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},
 	}},
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
-		{"lease/lease.go", "t.stalled = now", "t.stalled = 0"},
+		{"replication/lease/lease.go", "t.stalled = now", "t.stalled = 0"},
 	}},
 	{name: "counting a silent follower's acknowledgement for ever", scenario: "TestLeaderWithAnAcknowledgementOutstanding", edits: []edit{
-		{"consensus/receive.go", "if !peer.Recent() && f.match >", "if false && f.match >"},
+		{"replication/consensus/receive.go", "if !peer.Recent() && f.match >", "if false && f.match >"},
 	}},
 	{name: "serving after the lease ends", edits: []edit{
-		{"lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
-		{"lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
+		{"replication/lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
+		{"replication/lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
 	}},
 	{name: "voting against a supported leader", edits: []edit{
-		{"consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
+		{"replication/consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
 	}},
 	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", edits: []edit{
-		{"consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
-		{"replica/move.go", "r.group.Transfer(m.heir)", "$0\nm.heir = 0"},
+		{"replication/consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
+		{"kv/replica/move.go", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
 	}},
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
-		{"lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
-		{"consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
-		{"consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
+		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
+		{"replication/consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
+		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
 	}},
 	{name: "serving before applying an entry of one's own term", edits: []edit{
-		{"replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
+		{"kv/replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
 	}},
 	{name: "serving the right half during a split", edits: []edit{
-		{"replica/request.go", "s != nil && keys.Overlap(", "s != nil && false && keys.Overlap("},
+		{"kv/replica/request.go", "s != nil && keys.Overlap(", "s != nil && false && keys.Overlap("},
 	}},
 
 	// Closed timestamps and reads.
 	{name: "closing past a prepared transaction", edits: []edit{
-		{"replica/read.go", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
+		{"kv/replica/read.go", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
 	}},
 	{name: "closing past a write in flight", edits: []edit{
-		{"replica/closed.go", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
+		{"kv/replica/closed.go", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
 	}},
 	{name: "using a closed time before its entry has applied", edits: []edit{
-		{"closed/closed.go", "if applied >= t.index {", "if true {"},
+		{"replication/closedts/closedts.go", "if applied >= t.index {", "if true {"},
 	}},
 	{name: "leaving a removed member in the closed set", scenario: "TestRemovedReplicaLeavesTheClosedSet", edits: []edit{
-		{"replica/closed.go", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
+		{"kv/replica/closed.go", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
 	}},
 	{name: "ignoring a gap in the closed set", edits: []edit{
-		{"closed/closed.go", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
+		{"replication/closedts/closedts.go", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
 	}},
 	{name: "a current read passes a prepared transaction", edits: []edit{
-		{"replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
+		{"kv/replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
 	}},
 	{name: "a current read picks its timestamp before waiting", edits: []edit{
-		{"replica/read.go", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
+		{"kv/replica/read.go", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
-		{"replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
+		{"kv/replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
 	}},
 	{name: "reading below the last applied stamp", edits: []edit{
-		{"replica/closed.go", "return max(safe, r.applied.Stamp), true", "return safe, true"},
+		{"kv/replica/closed.go", "return max(safe, r.applied.Stamp), true", "return safe, true"},
 	}},
 	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
-		{"route/get.go", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
+		{"kv/route/get.go", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
 	}},
 	{name: "a hold passes writes in flight and locks", edits: []edit{
-		{"replica/hold.go", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
+		{"kv/replica/hold.go", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
 	}},
 	{name: "releasing a broken hold", scenario: "TestReadAcrossRangesOutlastsItsHold", edits: []edit{
-		{"replica/hold.go", "if !held {", "if false {"},
+		{"kv/replica/hold.go", "if !held {", "if false {"},
 	}},
 	{name: "a lock-free read skips its second round", edits: []edit{
-		{"route/get.go", "if lowest < first.At ||", "if first.At > 0 { return first, nil }\n$0"},
+		{"kv/route/get.go", "if lowest < first.At ||", "if first.At > 0 { return first, nil }\n$0"},
 	}},
 	{name: "skipping one range in a scan", edits: []edit{
-		{"route/stream.go", "heirs := make([]*lane, len(parts))", "parts = parts[:min(len(parts), 1)]\n$0"},
+		{"kv/route/stream.go", "heirs := make([]*lane, len(parts))", "parts = parts[:min(len(parts), 1)]\n$0"},
 	}},
 
 	// Transactions.
 	{name: "committing after the deadline", scenario: "TestPrepareAnsweredAfterTheAbort", edits: []edit{
-		{"replica/write.go", "at > c.Deadline || ", ""},
+		{"kv/replica/write.go", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
-		{"replica/write.go", "reads := r.replicating(t) || !isBlind(t) ||", "reads := r.replicating(t) ||"},
+		{"kv/replica/write.go", "reads := r.replicating(t) || !isBlind(t) ||", "reads := r.replicating(t) ||"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
-		{"replica/write.go", "reads := r.replicating(t) || ", "reads := "},
+		{"kv/replica/write.go", "reads := r.replicating(t) || ", "reads := "},
 	}},
 	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
-		{"replica/claim.go", "case c.Stamp > bound:", "case c.Stamp > bound && false:"},
+		{"kv/replica/claim.go", "case c.Stamp > bound:", "case c.Stamp > bound && false:"},
 	}},
 	{name: "a retry does not look for its first try", edits: []edit{
-		{"replica/write.go", "if t.Attempt > 0 {", "if false {"},
+		{"kv/replica/write.go", "if t.Attempt > 0 {", "if false {"},
 	}},
 	{name: "a late first try follows its retry", edits: []edit{
-		{"replica/once.go", " || t.Attempt < r.lead.retries[id].attempt", ""},
+		{"kv/replica/once.go", " || t.Attempt < r.lead.retries[id].attempt", ""},
 	}},
 	{name: "dropping a decision early", edits: []edit{
-		{"replica/state.go", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
+		{"kv/replica/state.go", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
 	}},
 	{name: "dropping a decision whose resolves do not tile", edits: []edit{
-		{"txn/txn.go", "c.Resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.Resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
+		{"kv/txn/txn.go", "c.Resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.Resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
 	}},
 	{name: "dropping a decision before its deadline", edits: []edit{
-		{"replica/sweep.go", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
+		{"kv/replica/sweep.go", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
 	}},
 	{name: "committing an attempt that was aborted", edits: []edit{
-		{"replica/write.go", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
+		{"kv/replica/write.go", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
 	}},
 	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
-		{"replica/apply.go", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
+		{"kv/replica/apply.go", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
 	}},
 	{name: "a split leaves locks with the left half", edits: []edit{
-		{"replica/split.go", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
+		{"kv/replica/split.go", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
 	}},
 
 	// Rewinds.
 	{name: "skipping one range in a rewind", edits: []edit{
-		{"rewind/rounds.go", "lock := &pb.Lock{Id: id,", "if rg.Id == 3 { return nil }\n$0"},
+		{"cluster/rewind/rounds.go", "lock := &pb.Lock{Id: id,", "if rg.Id == 3 { return nil }\n$0"},
 	}},
 	{name: "a split leaves markers with the left half", edits: []edit{
-		{"replica/split.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
+		{"kv/replica/split.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
 	}},
 	{name: "a rewind leaves the cache as it was", edits: []edit{
-		{"replica/apply.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
+		{"kv/replica/apply.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
 	}},
 	{name: "a filtered rewind goes all the way back", edits: []edit{
-		{"mvcc/history.go", "v = h.Before(v)", "v = h.AsOf(m.To)"},
+		{"storage/mvcc/history.go", "v = h.Before(v)", "v = h.AsOf(m.To)"},
 	}},
 	{name: "a marker looks past the markers below it", edits: []edit{
-		{"mvcc/history.go", "h.AsOf(m.At-1), true", "Version{At: h.find(m.At-1), source: h.find(m.At-1)}, true"},
+		{"storage/mvcc/history.go", "h.AsOf(m.At-1), true", "Version{At: h.find(m.At-1), source: h.find(m.At-1)}, true"},
 	}},
 	{name: "settling skips keys that were overwritten since", edits: []edit{
-		{"mvcc/settle.go", "v.marker == 1 {", "v.marker == 1 && c.AsOf(1<<62).At == v.At {"},
+		{"storage/mvcc/settle.go", "v.marker == 1 {", "v.marker == 1 && c.AsOf(1<<62).At == v.At {"},
 	}},
 
 	// History.
 	{name: "a cached deletion outlives its collection", scenario: "TestCollectedDeletionReadsAsNeverWritten", edits: []edit{
-		{"replica/read.go", "v.At <= r.applied.Threshold {", "false {"},
+		{"kv/replica/read.go", "v.At <= r.applied.Threshold {", "false {"},
 	}},
 	{name: "collecting under a pin", edits: []edit{
-		{"replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
+		{"kv/replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"replica/tidy.go", "if len(r.markers) > 0 {", "if len(r.markers) > 0 && t.collectFrom == nil && r.applied.Collected >= r.applied.Threshold {"},
-		{"mvcc/collect.go", "min(r.view.Threshold, r.key.oldestTo)", "r.view.Threshold"},
+		{"kv/replica/maintenance.go", "if len(r.markers) > 0 {", "if len(r.markers) > 0 && t.collectFrom == nil && r.applied.Collected >= r.applied.Threshold {"},
+		{"storage/mvcc/collect.go", "min(r.view.Threshold, r.key.oldestTo)", "r.view.Threshold"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{
-		{"mvcc/collect.go", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},
+		{"storage/mvcc/collect.go", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},
 	}},
 }

@@ -152,11 +152,11 @@ func (f fault) simulate(root, overlay, seed string) (string, error) {
 	switch {
 	case f.scenario != "":
 		pattern := "^" + f.scenario + "$/^" + cmp.Or(seed, ".*") + "$"
-		args = []string{"test", "-overlay=" + overlay, "-vet=off", "-failfast", "-run=" + pattern, "./internal/sim", "-seeds=100"}
+		args = []string{"test", "-overlay=" + overlay, "-vet=off", "-failfast", "-run=" + pattern, "./internal/harness/sim", "-seeds=100"}
 	case seed != "":
-		args = []string{"run", "./internal/sim/seeds", "-seed=" + seed}
+		args = []string{"run", "./internal/harness/sim/seeds", "-seed=" + seed}
 	default:
-		args = []string{"run", "-overlay=" + overlay, "./internal/sim/seeds", "-failures=1", fmt.Sprint("-n=", *seeds), fmt.Sprint("-workers=", *workers)}
+		args = []string{"run", "-overlay=" + overlay, "./internal/harness/sim/seeds", "-failures=1", fmt.Sprint("-n=", *seeds), fmt.Sprint("-workers=", *workers)}
 	}
 	return goCommand(root, args...)
 }

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // Cluster is a local cluster behind proxies.

@@ -1,0 +1,306 @@
+package keys
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The limits that users are promised. Sizes are in bytes.
+const (
+	MaxKey   = 4 << 10
+	MaxValue = 4 << 20
+	MaxTag   = 64
+	// MaxTxnOps bounds a transaction's writes and reads, its conditions, and the keys of one get.
+	MaxTxnOps = 10_000
+	// MaxTxnBytes bounds the sum of a transaction's keys and values.
+	MaxTxnBytes = 16 << 20
+	// MaxRewindSpans bounds the spans of a rewind, and so of every read that can preview one.
+	MaxRewindSpans   = 100_000
+	MaxCurrentRanges = 256
+	MaxReason        = 4 << 10
+	MaxPinName       = 256
+	// MaxBuckets bounds the length of an activity chart.
+	MaxBuckets = 100_000
+)
+
+// maxToken bounds the token that makes starting a rewind idempotent.
+const maxToken = 64
+
+// Check is the one validation of users' data requests. Its error is INVALID or LIMIT, and names the
+// rule that was broken. Other kinds of request pass.
+func Check(req *pb.Request) error {
+	switch op := req.GetOp().(type) {
+	case nil:
+		return invalid("the request has no operation")
+	case *pb.Request_Get:
+		return checkGet(op.Get)
+	case *pb.Request_Txn:
+		return CheckTxn(op.Txn)
+	case *pb.Request_Page:
+		return checkPage(op.Page)
+	case *pb.Request_Instant:
+		return CheckSpans(op.Instant.GetSpans())
+	case *pb.Request_Split:
+		return CheckKey(op.Split.GetKey())
+	case *pb.Request_StartRewind:
+		return checkRewind(op.StartRewind)
+	case *pb.Request_PutPin:
+		return checkPin(op.PutPin)
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error { return pb.Errorf(pb.Code_INVALID, format, args...) }
+
+// within refuses a size or a count above its limit.
+func within(what string, n int, unit string, limit int) error {
+	if n > limit {
+		return pb.Errorf(pb.Code_LIMIT, "%s has %d %s; the limit is %d", what, n, unit, limit)
+	}
+	return nil
+}
+
+// CheckKey refuses a key that is empty or too long.
+func CheckKey(key []byte) error {
+	if len(key) == 0 {
+		return invalid("the key is empty")
+	}
+	return within("the key", len(key), "bytes", MaxKey)
+}
+
+func checkText(what, text string, limit int) error {
+	if !utf8.ValidString(text) {
+		return invalid("%s is not valid UTF-8", what)
+	}
+	return within(what, len(text), "bytes", limit)
+}
+
+// checkTime allows 0, which stands for "current" or "never".
+func checkTime(at int64) error {
+	if at < 0 {
+		return invalid("the timestamp %d is negative", at)
+	}
+	return nil
+}
+
+// checkPast checks the time that a query looks back to from at.
+func checkPast(past, at int64) error {
+	if past <= 0 {
+		return invalid("the time to go back to must be a positive timestamp, not %d", past)
+	}
+	if at > 0 && past > at {
+		return invalid("the time to go back to, %d, is after the time to read at, %d", past, at)
+	}
+	return nil
+}
+
+func checkSpan(start, end []byte) error {
+	// A bound may be one byte longer than a key, to name the key that follows the longest.
+	if n := max(len(start), len(end)); n > MaxKey+1 {
+		return within("a span's key", n, "bytes", MaxKey)
+	}
+	if !Below(start, end) {
+		return invalid("the span %q..%q is empty: its end must come after its start", start, end)
+	}
+	return nil
+}
+
+// CheckSpans is Check for the set of spans that a request covers.
+func CheckSpans(spans []*pb.Span) error {
+	if len(spans) == 0 {
+		return invalid("no spans are given")
+	}
+	if err := within("the request", len(spans), "spans", MaxRewindSpans); err != nil {
+		return err
+	}
+	for _, s := range spans {
+		if err := checkSpan(s.GetStart(), s.GetEnd()); err != nil {
+			return err
+		}
+	}
+	if !IsSet(spans) {
+		return invalid("spans must be sorted and must not overlap")
+	}
+	return nil
+}
+
+// CheckRead is Check for a get whose keys are not yet in order.
+func CheckRead(keys [][]byte, at int64) error {
+	if len(keys) == 0 {
+		return invalid("no keys are given")
+	}
+	for _, key := range keys {
+		if err := CheckKey(key); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(within("the get", len(keys), "keys", MaxTxnOps), checkTime(at))
+}
+
+func checkGet(g *pb.Get) error {
+	if (g.GetClaim() != nil || g.GetCountClaims()) && g.At != 0 {
+		return invalid("only a current read can claim keys")
+	}
+	for i := 1; i < len(g.GetKeys()); i++ {
+		if bytes.Compare(g.Keys[i-1], g.Keys[i]) >= 0 {
+			return invalid("keys must be sorted and distinct")
+		}
+	}
+	return CheckRead(g.GetKeys(), g.GetAt())
+}
+
+// CheckTag refuses a tag that a client may not write with.
+func CheckTag(tag string) error {
+	if strings.HasPrefix(tag, pb.RewindTagPrefix) {
+		return invalid("tags that start with %q are reserved for rewinds", pb.RewindTagPrefix)
+	}
+	return checkText("the tag", tag, MaxTag)
+}
+
+// CheckTxn is Check for a transaction.
+func CheckTxn(t *pb.Txn) error {
+	ops := len(t.GetThen()) + len(t.GetOtherwise()) + len(t.GetReads())
+	if ops+len(t.GetConditions()) == 0 {
+		return invalid("the transaction is empty")
+	}
+	err := cmp.Or(
+		within("the transaction", ops, "operations", MaxTxnOps),
+		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
+		CheckTag(t.Tag),
+		checkTime(min(t.Start, t.Sent)),
+	)
+	if err != nil {
+		return err
+	}
+	for _, c := range t.Conditions {
+		if err := checkCondition(c); err != nil {
+			return err
+		}
+	}
+	if len(t.Reads) > 0 {
+		err = CheckSpans(t.Reads)
+	}
+	return cmp.Or(err, checkBranch(t.Then), checkBranch(t.Otherwise), within("the transaction", txnBytes(t), "bytes", MaxTxnBytes))
+}
+
+func txnBytes(t *pb.Txn) (n int) {
+	for _, c := range t.Conditions {
+		n += len(c.GetKey()) + len(c.GetEnd()) + len(c.GetValue())
+	}
+	for _, branch := range [...][]*pb.Write{t.Then, t.Otherwise} {
+		for _, w := range branch {
+			n += len(w.GetKey()) + len(w.GetEnd()) + len(w.GetValue())
+		}
+	}
+	for _, s := range t.Reads {
+		n += len(s.GetStart()) + len(s.GetEnd())
+	}
+	return n
+}
+
+func checkCondition(c *pb.Condition) error {
+	if c == nil {
+		return invalid("a condition is missing")
+	}
+	if _, known := pb.Condition_Comparison_name[int32(c.Comparison)]; !known {
+		return invalid("unknown comparison %d", c.Comparison)
+	}
+	switch c.Target {
+	case pb.Condition_WRITTEN_AT:
+		return cmp.Or(CheckKey(c.Key), checkTime(c.At))
+	case pb.Condition_VALUE:
+		return cmp.Or(CheckKey(c.Key), within("the value", len(c.Value), "bytes", MaxValue))
+	case pb.Condition_UNCHANGED_SINCE:
+		return cmp.Or(checkSpan(c.Key, c.End), checkTime(c.At))
+	}
+	return invalid("unknown kind of condition %d", c.Target)
+}
+
+func checkWrite(w *pb.Write) error {
+	switch {
+	case w == nil:
+		return invalid("a write is missing")
+	case w.Kind != pb.Write_PUT && len(w.Value) > 0:
+		return invalid("a deletion has a value")
+	case w.Kind == pb.Write_DELETE_SPAN:
+		return checkSpan(w.Key, w.End)
+	case w.Kind == pb.Write_PUT, w.Kind == pb.Write_DELETE:
+		return cmp.Or(CheckKey(w.Key), within("the value", len(w.Value), "bytes", MaxValue))
+	}
+	return invalid("unknown kind of write %d", w.Kind)
+}
+
+func checkBranch(writes []*pb.Write) error {
+	written := make([][]byte, 0, 4)
+	for _, w := range writes {
+		if err := checkWrite(w); err != nil {
+			return err
+		}
+		if w.Kind != pb.Write_DELETE_SPAN {
+			written = append(written, w.Key)
+		}
+	}
+	slices.SortFunc(written, bytes.Compare)
+	for i := 1; i < len(written); i++ {
+		if bytes.Equal(written[i-1], written[i]) {
+			return invalid("the transaction writes the key %q twice", written[i])
+		}
+	}
+	return nil
+}
+
+func checkPage(p *pb.Page) error {
+	if err := cmp.Or(CheckSpans(p.GetSpans()), checkTime(p.GetAt())); err != nil {
+		return err
+	}
+	switch {
+	case p.GetRows() != nil:
+		return nil
+	case p.GetHistory() != nil:
+		if len(p.Spans) > 1 || !IsPoint(p.Spans[0]) {
+			return invalid("a history is of exactly one key")
+		}
+		return CheckKey(p.Spans[0].Start)
+	case p.GetDiff() != nil:
+		return checkPast(p.GetDiff().From, p.At)
+	case p.GetPlan() != nil:
+		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag))
+	case p.GetActivity() != nil:
+		q := p.GetActivity()
+		if q.Width <= 0 {
+			return invalid("a bucket must be at least a microsecond wide")
+		}
+		return cmp.Or(checkPast(q.From, p.At), within("the chart", int((p.At-q.From)/q.Width), "buckets", MaxBuckets))
+	}
+	return invalid("the page has no query")
+}
+
+func checkRewind(r *pb.StartRewind) error {
+	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
+	if err != nil {
+		return err
+	}
+	if r.GetUndoes() == 0 {
+		return cmp.Or(CheckSpans(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
+	}
+	if len(r.Spans) > 0 || r.To != 0 || r.OnlyTag != "" {
+		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
+	}
+	return nil
+}
+
+func checkPin(p *pb.PutPin) error {
+	pin := p.GetPin()
+	if pin.GetName() == "" {
+		return invalid("a pin needs a name")
+	}
+	if p.Ttl < 0 {
+		return invalid("a pin's lifetime is negative")
+	}
+	return cmp.Or(checkText("the pin's name", pin.Name, MaxPinName), CheckSpans(pin.Spans), checkTime(pin.At))
+}

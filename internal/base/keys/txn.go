@@ -1,0 +1,97 @@
+package keys
+
+import "github.com/ebbkv/ebb/internal/base/pb"
+
+// Anchor returns the key whose range coordinates a transaction and remembers that it committed.
+// The transaction must name at least one key or span.
+func Anchor(t *pb.Txn) []byte {
+	if w := firstPointWrite(t); w != nil {
+		return w.Key
+	}
+	return OfTxn(t)[0].Start
+}
+
+// NeedsReceipt reports whether a transaction can write without leaving a version of its anchor.
+// A retry looks for that version; when there may be none, the range keeps a receipt instead.
+func NeedsReceipt(t *pb.Txn) bool {
+	return len(t.Otherwise) > 0 || len(t.Then) > 0 && firstPointWrite(t) == nil
+}
+
+func firstPointWrite(t *pb.Txn) *pb.Write {
+	for _, w := range t.Then {
+		if w.Kind != pb.Write_DELETE_SPAN {
+			return w
+		}
+	}
+	return nil
+}
+
+// OfWrite returns the keys that a write may change.
+func OfWrite(w *pb.Write) *pb.Span {
+	if w.Kind == pb.Write_DELETE_SPAN {
+		return &pb.Span{Start: w.Key, End: w.End}
+	}
+	return Point(w.Key)
+}
+
+// OfCondition returns the keys that a condition reads.
+func OfCondition(c *pb.Condition) *pb.Span {
+	if c.Target == pb.Condition_UNCHANGED_SINCE {
+		return &pb.Span{Start: c.Key, End: c.End}
+	}
+	return Point(c.Key)
+}
+
+// OfTxn returns the set of the keys that a transaction reads or may write.
+func OfTxn(t *pb.Txn) []*pb.Span {
+	spans := make([]*pb.Span, 0, len(t.Conditions)+len(t.Then)+len(t.Otherwise)+len(t.Reads))
+	for _, c := range t.Conditions {
+		spans = append(spans, OfCondition(c))
+	}
+	for _, w := range t.Then {
+		spans = append(spans, OfWrite(w))
+	}
+	for _, w := range t.Otherwise {
+		spans = append(spans, OfWrite(w))
+	}
+	spans = append(spans, t.Reads...)
+	if len(spans) == 1 {
+		return spans
+	}
+	return Normalize(spans)
+}
+
+// ClipTxn returns the part of a transaction that is within bounds.
+func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
+	part := &pb.Txn{
+		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent,
+		Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
+		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
+	}
+	for _, c := range t.Conditions {
+		if c.Target != pb.Condition_UNCHANGED_SINCE {
+			if Contains(bounds, c.Key) {
+				part.Conditions = append(part.Conditions, c)
+			}
+		} else if s := OfCondition(c); Overlap(s, bounds) {
+			s = Intersect(s, bounds)
+			part.Conditions = append(part.Conditions, &pb.Condition{Target: c.Target, Key: s.Start, End: s.End, At: c.At})
+		}
+	}
+	return part
+}
+
+func clipWrites(writes []*pb.Write, bounds *pb.Span) []*pb.Write {
+	var part []*pb.Write
+	for _, w := range writes {
+		if w.Kind != pb.Write_DELETE_SPAN {
+			if Contains(bounds, w.Key) {
+				part = append(part, w)
+			}
+		} else if s := OfWrite(w); Overlap(s, bounds) {
+			s = Intersect(s, bounds)
+			part = append(part, &pb.Write{Kind: w.Kind, Key: s.Start, End: s.End})
+		}
+	}
+	return part
+}

@@ -1,0 +1,73 @@
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// MaxSamples is how many changes a summary keeps as samples.
+const MaxSamples = 10
+
+// AddSummary adds from, a summary of other keys, to into. Tags stay sorted by name and the
+// samples are those with the lowest keys, so the order of additions does not matter.
+func AddSummary(into, from *pb.Summary) {
+	into.Shares += from.GetShares()
+	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
+		return &pb.TagSummary{
+			Tag: a.Tag, Changed: a.Changed + b.Changed, Created: a.Created + b.Created, Deleted: a.Deleted + b.Deleted,
+			Conflicts: a.Conflicts + b.Conflicts, Discarded: a.Discarded + b.Discarded,
+			FirstWrite: Earlier(a.FirstWrite, b.FirstWrite), LastWrite: max(a.LastWrite, b.LastWrite),
+		}
+	})
+	samples := slices.Concat(into.Samples, from.GetSamples())
+	slices.SortFunc(samples, func(a, b *pb.Change) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
+	into.Samples = samples[:min(len(samples), MaxSamples)]
+}
+
+// AddBuckets returns the sum of two lists of buckets, each sorted by index and then tag.
+func AddBuckets(into, from []*pb.Bucket) []*pb.Bucket {
+	return merge(into, from, CompareBuckets, func(a, b *pb.Bucket) *pb.Bucket {
+		return &pb.Bucket{
+			Index: a.Index, Tag: a.Tag, Writes: a.Writes + b.Writes,
+			FirstWrite: Earlier(a.FirstWrite, b.FirstWrite), LastWrite: max(a.LastWrite, b.LastWrite),
+		}
+	})
+}
+
+// CompareTags is the order of Summary.Tags.
+func CompareTags(a, b *pb.TagSummary) int { return cmp.Compare(a.Tag, b.Tag) }
+
+// CompareBuckets is the order of PageResult.Buckets.
+func CompareBuckets(a, b *pb.Bucket) int {
+	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Tag, b.Tag))
+}
+
+// Earlier returns the lower of two timestamps, where 0 stands for none.
+func Earlier(a, b int64) int64 {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+// merge joins two sorted lists without modifying them or their elements.
+func merge[T any](a, b []T, compare func(T, T) int, sum func(T, T) T) []T {
+	if len(b) == 0 {
+		return a
+	}
+	merged := make([]T, 0, max(len(a), len(b)))
+	for len(a) > 0 && len(b) > 0 {
+		switch order := compare(a[0], b[0]); {
+		case order < 0:
+			merged, a = append(merged, a[0]), a[1:]
+		case order > 0:
+			merged, b = append(merged, b[0]), b[1:]
+		default:
+			merged, a, b = append(merged, sum(a[0], b[0])), a[1:], b[1:]
+		}
+	}
+	return append(append(merged, a...), b...)
+}

@@ -1,0 +1,135 @@
+package control
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// settleTime is how long a range may go unreported or unled before that counts as a fault rather
+// than as a split or a change of leader that is still being reported.
+const settleTime = 1500 * time.Millisecond
+
+// directory is the latest word on every range. A split leaves a range its first key, so that key
+// names the range for life, and no entry is ever removed.
+type directory struct {
+	byStart *btree.BTreeG[*entry]
+	// led holds, by node, the entries that name it as leader.
+	led map[uint32]map[*entry]struct{}
+}
+
+type entry struct {
+	start []byte
+	state *pb.RangeState // replaced, never modified
+	since time.Duration  // when the route last changed
+}
+
+func newDirectory() directory {
+	return directory{
+		byStart: btree.NewG(32, func(a, b *entry) bool { return bytes.Compare(a.start, b.start) < 0 }),
+		led:     map[uint32]map[*entry]struct{}{},
+	}
+}
+
+// record takes in what a node says of its ranges, and reports whether any route changed.
+// A full list also unseats the node from the ranges that it leaves out.
+func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeState, full bool) (changed bool) {
+	claimed := make(map[*entry]bool, len(states))
+	for _, state := range states {
+		if state.GetRoute().GetRange() == nil {
+			continue
+		}
+		e := &entry{start: state.Route.Range.Span.GetStart()}
+		if known, ok := d.byStart.Get(e); ok {
+			e = known
+		} else {
+			d.byStart.ReplaceOrInsert(e)
+		}
+		claimed[e] = state.Route.Leader == node
+		if supersedes(state.Route, e.state.GetRoute()) {
+			changed = d.set(now, e, state) || changed
+		}
+	}
+	if full {
+		for e := range d.led[node] {
+			if !claimed[e] {
+				unled := e.state.CloneVT()
+				unled.Route.Leader = 0
+				changed = d.set(now, e, unled) || changed
+			}
+		}
+	}
+	return changed
+}
+
+// supersedes lets a follower's word count only where it tells of a newer descriptor.
+func supersedes(r, old *pb.Route) bool {
+	if r.Range.Generation != old.GetRange().GetGeneration() || old == nil {
+		return r.Range.Generation >= old.GetRange().GetGeneration()
+	}
+	return r.Leader != 0 && r.Term >= old.Term
+}
+
+func (d *directory) set(now time.Duration, e *entry, state *pb.RangeState) (changed bool) {
+	old, leader := e.state.GetRoute(), state.Route.Leader
+	e.state = state
+	if old != nil && old.Leader == leader && old.Range.Generation == state.Route.Range.Generation {
+		return false
+	}
+	e.since = now
+	delete(d.led[old.GetLeader()], e)
+	if d.led[leader] == nil {
+		d.led[leader] = map[*entry]struct{}{}
+	}
+	d.led[leader][e] = struct{}{}
+	return true
+}
+
+// walk visits states that tile span, in key order, until visit returns false. Keys that nobody has
+// spoken for come as range 0. settled is false while a split or a change of leader is half reported.
+func (d *directory) walk(now time.Duration, span *pb.Span, visit func(state *pb.RangeState, settled bool) bool) {
+	first := &entry{start: span.GetStart()}
+	last := &entry{}
+	d.byStart.DescendLessOrEqual(first, func(e *entry) bool {
+		first, last = e, e
+		return false
+	})
+	// upTo visits what lies between the start of last and end, the start of the next entry.
+	upTo := func(end []byte) bool {
+		settled, from := now-last.since > settleTime, last.start
+		if state := last.state; state != nil {
+			own := state.Route.Range.Span
+			if len(end) > 0 && keys.Below(end, own.GetEnd()) {
+				state = state.CloneVT()
+				state.Route.Range.Span = &pb.Span{Start: from, End: end}
+			}
+			fine := state == last.state && state.Route.Leader != 0
+			if keys.Overlap(own, span) && !visit(state, settled || fine) {
+				return false
+			}
+			if from = own.GetEnd(); len(from) == 0 {
+				return true
+			}
+		}
+		gap := &pb.Span{Start: from, End: end}
+		if !keys.Below(from, end) || !keys.Overlap(gap, span) {
+			return true
+		}
+		return visit(&pb.RangeState{Route: &pb.Route{Range: &pb.Range{Span: gap}}}, settled)
+	}
+	more := true
+	d.byStart.AscendGreaterOrEqual(first, func(e *entry) bool {
+		if e != last {
+			more = upTo(e.start) && keys.Below(e.start, span.GetEnd())
+			last = e
+		}
+		return more
+	})
+	if more {
+		upTo(nil)
+	}
+}

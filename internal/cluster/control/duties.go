@@ -1,0 +1,194 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/placement"
+)
+
+const (
+	tickEvery  = time.Second
+	adoptEvery = 500 * time.Millisecond
+	// The planner runs when routes change, but rests for planPause and for restFactor times as
+	// long as it worked, so that a huge directory cannot take the leader's processor.
+	planPause  = 50 * time.Millisecond
+	restFactor = 8
+	// emptyFor is how long a node that is being decommissioned must be in no range before it is
+	// removed. An order to add it may have been on its way.
+	emptyFor = 2 * time.Second
+)
+
+// run does the leader's duties until its term or its node ends.
+func (l *leader) run() {
+	tasks := sched.NewGroup(l.Runtime)
+	defer tasks.Wait()
+	defer l.end()
+	var records *meta.Snapshot
+	for records == nil {
+		l.step("reading the records", func(ctx context.Context) (err error) {
+			records, err = l.refresh(ctx)
+			return err
+		})
+		if records == nil && !l.leadsAfter(5*recheck) {
+			return
+		}
+	}
+	l.Logger.Info("leading the meta range", "term", l.term)
+	tasks.Go(func() {
+		l.nudge(l.ctx, records.Nodes, &pb.Control_Nudge{Wait: true})
+		l.mu.Lock()
+		l.warm = true
+		l.mu.Unlock()
+		l.keepPlanning(tasks)
+	})
+	tasks.Go(func() {
+		for l.leadsAfter(adoptEvery) {
+			l.step("adopting rewinds", l.adopt)
+		}
+	})
+	for last := l.Runtime.Mono(); l.leadsAfter(tickEvery); {
+		now := l.Runtime.Mono()
+		l.step("moving the horizon", func(ctx context.Context) error { return l.tick(ctx, now-last) })
+		last = now
+	}
+}
+
+// leadsAfter sleeps, and reports whether the term goes on.
+func (l *leader) leadsAfter(d time.Duration) bool {
+	if !sched.Sleep(l.ctx, l.Runtime, d) {
+		return false
+	}
+	if route, leading := l.MetaRoute(); !leading || route.Term != l.term {
+		l.end()
+	}
+	return l.ctx.Err() == nil
+}
+
+// step runs a periodic duty. One that fails is simply done the next time.
+func (l *leader) step(what string, f func(ctx context.Context) error) {
+	ctx, cancel := l.Runtime.WithTimeout(l.ctx, roundTimeout)
+	defer cancel()
+	if err := f(ctx); err != nil {
+		l.Logger.Debug("the meta leader will try again", "step", what, "error", err)
+	}
+}
+
+func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
+	if err := l.Meta.Advance(ctx, elapsed); err != nil {
+		return err
+	}
+	records, err := l.refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return l.Meta.ExpirePins(ctx, records)
+}
+
+func (l *leader) adopt(ctx context.Context) error {
+	stuck, err := l.Adopt(ctx)
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.stuck = stuck
+	}
+	return err
+}
+
+func (l *leader) keepPlanning(tasks *sched.Group) {
+	emptySince := map[uint32]time.Duration{}
+	for {
+		began := l.Runtime.Mono()
+		var worked time.Duration
+		if records, err := l.recent(); err == nil {
+			nodes, ranges, complete := l.layout(records)
+			if told := l.queue(records, l.planner.Plan(began, nodes, ranges)); len(told) > 0 {
+				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
+			}
+			worked = l.Runtime.Mono() - began
+			if complete {
+				l.removeEmpty(records, ranges, emptySince)
+			}
+		}
+		if !l.leadsAfter(max(planPause, min(restFactor*worked, 5*tickEvery))) {
+			return
+		}
+		l.replan.Wait(l.ctx, tickEvery/2)
+	}
+}
+
+// layout returns the planner's input, and whether the ranges account for every key.
+func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges []*pb.RangeState, complete bool) {
+	metaRoute := l.route()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, grace := l.Runtime.Mono(), micros(records.Policy.Settings.RepairAfter)
+	for _, n := range records.Nodes {
+		h := l.picture.heardFrom(now, n.Id)
+		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
+		node.Dead = !node.Live && (n.Gone() || now-h.at > grace)
+		node.Full = slices.ContainsFunc(h.status.GetStore().GetProblems(), func(p *pb.Problem) bool { return p.Kind == pb.Problem_DISK_FULL })
+		// A node that is shutting down says so in its reports, and not in the registry.
+		if n.State == pb.Node_ACTIVE && h.status.GetStopping() {
+			node.Node = n.CloneVT()
+			node.State = pb.Node_DRAINING
+		}
+		nodes = append(nodes, node)
+	}
+	ranges, complete = make([]*pb.RangeState, 0, l.picture.byStart.Len()+1), metaRoute != nil
+	if complete {
+		ranges = append(ranges, &pb.RangeState{Route: metaRoute})
+	}
+	l.picture.walk(now, keys.All(), func(state *pb.RangeState, _ bool) bool {
+		if state.Route.Range.Id == 0 {
+			complete = false
+		} else {
+			ranges = append(ranges, state)
+		}
+		return true
+	})
+	return nodes, ranges, complete
+}
+
+// queue keeps orders for their nodes' next reports, and returns those nodes.
+func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (told []*pb.Node) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range records.Nodes {
+		for _, order := range orders[n.Id] {
+			waiting := slices.DeleteFunc(l.orders[n.Id], func(old *pb.Order) bool { return old.Range == order.Range })
+			l.orders[n.Id] = append(waiting, order)
+		}
+		if len(orders[n.Id]) > 0 {
+			told = append(told, n)
+		}
+	}
+	return told
+}
+
+// removeEmpty removes the decommissioning nodes that have stayed out of every range.
+func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, emptySince map[uint32]time.Duration) {
+	for _, n := range records.Nodes {
+		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }
+		since, wasEmpty := emptySince[n.Id]
+		switch now := l.Runtime.Mono(); {
+		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds):
+			delete(emptySince, n.Id)
+		case !wasEmpty:
+			emptySince[n.Id] = now
+		case now-since >= emptyFor:
+			l.step("removing a node", func(ctx context.Context) error {
+				if err := l.Meta.SetNodeState(ctx, n.Id, pb.Node_REMOVED); err != nil {
+					return err
+				}
+				l.Logger.Info("a node has left every range", "removed", n.Id, "address", n.Address)
+				return l.publish(ctx)
+			})
+		}
+	}
+}

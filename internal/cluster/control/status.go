@@ -1,0 +1,255 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+// When a figure becomes a problem, and how many problems of a kind are spelled out.
+const (
+	worryingLag     = 5 * time.Second
+	worryingOffset  = 500 * time.Millisecond
+	worryingHorizon = time.Minute
+	problemsOfAKind = 5
+)
+
+// Facts is what a status needs besides the nodes' reports.
+type Facts struct {
+	Now    int64
+	Nodes  []*pb.Node
+	Policy *pb.Policy
+	Meta   *pb.Route
+	// metaDown says that the other facts are the last ones known.
+	metaDown bool
+	// failures holds the nodes that have just failed to report when asked. Their last reports may be an earlier life's.
+	failures map[uint32]pb.Code
+	Problems []*pb.Problem
+}
+
+// status sums up the picture, worst problems first.
+func (p *picture) status(now time.Duration, f Facts) *pb.Status {
+	d := diagnosis{
+		status: &pb.Status{Policy: f.Policy, Now: f.Now, Earliest: meta.Earliest(f.Policy, f.Now)},
+		live:   map[uint32]bool{}, wanted: min(meta.Replicas, len(f.Nodes)),
+		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
+	}
+	for _, n := range f.Nodes {
+		d.live[n.Id] = p.live(now, n) && f.failures[n.Id] != pb.Code_UNREACHABLE && f.failures[n.Id] != pb.Code_WRONG_NODE
+	}
+	// The meta leader outlives its majority by the rest of its lease.
+	if up, down := d.voters(f.Meta.GetRange()); len(down) > 0 && up <= len(down) {
+		f.metaDown = true
+	}
+	for _, n := range f.Nodes {
+		h := p.heardFrom(now, n.Id)
+		d.node(n, h.status, now-h.at, f)
+	}
+	d.metaRange(f)
+	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
+		d.userRange(state.Route, settled)
+		return true
+	})
+	d.stores()
+	d.history(f)
+	for _, problem := range f.Problems {
+		d.add(problem)
+	}
+	return d.finish()
+}
+
+// diagnosis builds one status.
+type diagnosis struct {
+	status *pb.Status
+	live   map[uint32]bool
+	wanted int // live voters that a range should have
+	counts map[pb.Problem_Kind]int
+	told   map[subject]bool
+	// reasons holds what replicas say of why their ranges have no leader.
+	reasons map[uint64]string
+}
+
+// subject is what a problem is about, so that several witnesses make one problem.
+type subject struct {
+	kind    pb.Problem_Kind
+	rangeID uint64
+	node    uint32
+}
+
+func (d *diagnosis) add(p *pb.Problem) {
+	about := subject{kind: p.Kind, rangeID: p.Range}
+	if p.Range == 0 {
+		about.node = p.Node
+	}
+	if d.told[about] && (p.Range != 0 || p.Node != 0) {
+		return
+	}
+	d.told[about] = true
+	if d.counts[p.Kind]++; d.counts[p.Kind] <= problemsOfAKind {
+		d.status.Problems = append(d.status.Problems, p)
+	}
+}
+
+func (d *diagnosis) addf(kind pb.Problem_Kind, rangeID uint64, node uint32, format string, args ...any) {
+	p := &pb.Problem{Kind: kind, Range: rangeID, Node: node}
+	if d.counts[kind] < problemsOfAKind {
+		p.Message = fmt.Sprintf(format, args...)
+	}
+	d.add(p)
+}
+
+func (d *diagnosis) finish() *pb.Status {
+	for kind := range pb.Problem_Kind(len(pb.Problem_Kind_name)) {
+		if more := d.counts[kind] - problemsOfAKind; more > 0 {
+			d.status.Problems = append(d.status.Problems, &pb.Problem{Kind: kind, Message: fmt.Sprintf("and %d more like these", more)})
+		}
+	}
+	slices.SortStableFunc(d.status.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.Kind, b.Kind) })
+	return d.status
+}
+
+func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, f Facts) {
+	s := &pb.NodeStatus{Node: n, Live: d.live[n.Id]}
+	d.status.Nodes = append(d.status.Nodes, s)
+	if n.Gone() {
+		return
+	}
+	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
+	s.Starting, s.Stopping = last.GetStarting(), last.GetStopping()
+	grace := micros(f.Policy.GetSettings().GetRepairAfter())
+	switch _, failed := f.failures[n.Id]; {
+	case s.Live && failed:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is slow to answer", n.Id, n.Address)
+	case s.Live && last.Stopping:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is stopping", n.Id, n.Address)
+	case s.Live:
+		if last.Starting {
+			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has started, but %d of its replicas have not yet heard from a leader; stop no other node",
+				n.Id, n.Address, s.Store.GetLeaderless())
+		}
+		for _, p := range s.Store.GetProblems() {
+			// The longer reason is the more particular.
+			if p.Kind == pb.Problem_RANGE_UNAVAILABLE && len(p.Message) > len(d.reasons[p.Range]) {
+				d.reasons[p.Range] = p.Message
+			}
+		}
+	case f.metaDown:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) does not answer", n.Id, n.Address)
+	case silent < grace:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is down; its replicas will be rebuilt elsewhere in %v",
+			n.Id, n.Address, (grace - silent).Round(time.Second))
+	default:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) has been down for at least %v; its replicas are rebuilt wherever there is a node for them",
+			n.Id, n.Address, silent.Round(time.Second))
+	}
+}
+
+// voters returns how many of a range's voters are up, and which are not.
+func (d *diagnosis) voters(rg *pb.Range) (up int, down []uint32) {
+	for _, m := range rg.GetMembers() {
+		switch {
+		case m.Learner:
+		case d.live[m.Node]:
+			up++
+		default:
+			down = append(down, m.Node)
+		}
+	}
+	return up, down
+}
+
+// stranded reports whether a range has a learner that is down. If that was a voter, the followers may still count on it.
+func (d *diagnosis) stranded(rg *pb.Range) bool {
+	return slices.ContainsFunc(rg.GetMembers(), func(m *pb.Member) bool { return m.Learner && !d.live[m.Node] })
+}
+
+func (d *diagnosis) metaRange(f Facts) {
+	up, down := d.voters(f.Meta.GetRange())
+	if f.metaDown {
+		why := cmp.Or(d.reasons[pb.MetaRange], "the meta range does not answer")
+		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "%s (%d of its %d nodes are up). Until it is back, "+
+			"other ranges serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
+	} else if rg := f.Meta.GetRange(); len(down) > 0 || d.stranded(rg) {
+		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, len(rg.Members))
+	}
+}
+
+func (d *diagnosis) userRange(r *pb.Route, settled bool) {
+	rg := r.Range
+	up, down := d.voters(rg)
+	unavailable := func(format string, args ...any) {
+		d.status.Unavailable++
+		d.addf(pb.Problem_RANGE_UNAVAILABLE, rg.Id, 0, format, args...)
+	}
+	if rg.Id != 0 {
+		d.status.Ranges++
+	}
+	switch {
+	case rg.Id == 0 && settled:
+		unavailable("no node has reported a range for the keys %s", keys.Format(rg.Span))
+	case rg.Id == 0:
+	case up <= len(down):
+		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
+	case settled && !d.live[r.Leader]:
+		unavailable("%s", cmp.Or(d.reasons[rg.Id], fmt.Sprintf("range %d (%s) has no leader", rg.Id, keys.Format(rg.Span))))
+	case up < d.wanted || len(down) > 0 || d.stranded(rg):
+		d.status.UnderReplicated++
+		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, max(d.wanted, len(rg.Members)))
+	}
+}
+
+// stores adds what the live nodes say of themselves, the worst closed-timestamp lag first.
+func (d *diagnosis) stores() {
+	live := slices.DeleteFunc(slices.Clone(d.status.Nodes), func(s *pb.NodeStatus) bool { return !s.Live || s.Store == nil })
+	slices.SortStableFunc(live, func(a, b *pb.NodeStatus) int { return cmp.Compare(b.Store.ClosedLag, a.Store.ClosedLag) })
+	for _, s := range live {
+		id, store := s.Node.Id, s.Store
+		d.status.Earliest = max(d.status.Earliest, store.Earliest)
+		for _, p := range store.Problems {
+			switch {
+			case p.Kind == pb.Problem_DISK_FULL:
+				d.addf(p.Kind, 0, id, "node %d (%s): %s", id, s.Node.Address, p.Message)
+			case p.Kind != pb.Problem_RANGE_UNAVAILABLE:
+				d.add(p)
+			case !d.told[subject{kind: p.Kind, rangeID: p.Range}]:
+				d.addf(pb.Problem_UNDER_REPLICATED, p.Range, id, "the replica of range %d on node %d is out of touch with its leader", p.Range, id)
+			}
+		}
+		if lag := micros(store.ClosedLag); lag > worryingLag {
+			d.addf(pb.Problem_CLOSED_LAG, store.ClosedLagRange, id, "the closed timestamp of range %d on node %d is %v behind: %s",
+				store.ClosedLagRange, id, lag.Round(time.Millisecond), store.ClosedLagCause)
+		}
+		if offset := micros(store.ClockOffset); offset.Abs() > worryingOffset {
+			d.addf(pb.Problem_CLOCK_OFFSET, 0, id, "the wall clock of node %d (%s) is %v from the cluster's time, and is ignored",
+				id, s.Node.Address, offset.Round(time.Millisecond))
+		}
+	}
+}
+
+// history names whatever keeps versions that retention alone would let go, the oldest first.
+func (d *diagnosis) history(f Facts) {
+	horizon := f.Policy.GetHorizon()
+	for _, pin := range slices.SortedStableFunc(slices.Values(f.Policy.GetPins()), func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) }) {
+		if pin.At >= horizon {
+			break
+		}
+		until := "it is released"
+		if pin.Expires != 0 {
+			until = hlc.Format(pin.Expires)
+		}
+		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "pin %q (owner %q) holds history from %s until %s", pin.Name, pin.Owner, hlc.Format(pin.At), until)
+	}
+	retention := micros(f.Policy.GetSettings().GetRetention())
+	if behind := micros(f.Now-horizon) - retention; behind > max(worryingHorizon, retention/4) && !f.metaDown {
+		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "%v more history is kept than retention asks for, after a stop or a jump of the clocks; "+
+			"it is let go at the pace of real time", behind.Round(time.Second))
+	}
+}
+
+func micros(n int64) time.Duration { return time.Duration(n) * time.Microsecond }

@@ -1,0 +1,80 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// A survey is reused for a time that grows with its cost.
+const (
+	surveyGoodFor     = 250 * time.Millisecond
+	surveyGoodForNode = 5 * time.Millisecond
+)
+
+// A survey's reports are all entered at time 0 and read at surveyAge, when they have settled and are still live.
+const surveyAge = (settleTime + liveFor) / 2
+
+// survey stands in for the leader's picture while the meta range is down.
+type survey struct {
+	mu      sched.Mutex // taken to use the fields below
+	picture *picture
+	expires time.Duration
+}
+
+// SurveyStatus is the cluster's status as nodes tell it when asked directly.
+func (c *Controller) SurveyStatus(ctx context.Context, f Facts) (*pb.Status, error) {
+	return sched.WithLock(ctx, c.survey.mu, func() (*pb.Status, error) {
+		f.metaDown = true
+		return c.surveyed(f.Nodes).status(surveyAge, f), nil
+	})
+}
+
+// SurveyRanges is part of the directory as nodes tell it when asked directly.
+func (c *Controller) SurveyRanges(ctx context.Context, nodes []*pb.Node, span *pb.Span, limit uint32) ([]*pb.RangeState, error) {
+	return sched.WithLock(ctx, c.survey.mu, func() ([]*pb.RangeState, error) {
+		states, _ := c.surveyed(nodes).ranges(surveyAge, span, limit)
+		return states, nil
+	})
+}
+
+// surveyed returns a recent picture. It is shared, so it is not drawn under any one caller's deadline.
+func (c *Controller) surveyed(nodes []*pb.Node) *picture {
+	rt := c.cfg.Runtime
+	if rt.Mono() < c.survey.expires {
+		return c.survey.picture
+	}
+	answers := c.AskAll(c.ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}})
+	p := newPicture()
+	for _, answer := range answers {
+		if report := answer.GetControl().GetSurvey(); report != nil {
+			p.take(0, report)
+		}
+	}
+	c.survey.picture, c.survey.expires = p, rt.Mono()+surveyGoodFor+time.Duration(len(nodes))*surveyGoodForNode
+	return p
+}
+
+// AskAll sends one request to each of nodes, once and with a short deadline. The response is nil for a node that has gone.
+func (c *Controller) AskAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
+	return c.cfg.askAll(ctx, nodes, op)
+}
+
+func (cfg *Config) askAll(ctx context.Context, nodes []*pb.Node, op *pb.Control) []*pb.Response {
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, roundTimeout+time.Duration(len(nodes))*route.ConnectShare)
+	defer cancel()
+	answers := make([]*pb.Response, len(nodes))
+	sched.Parallel(cfg.Runtime, len(nodes), roundWidth, func(i int) {
+		if nodes[i].Gone() {
+			return
+		}
+		var err error
+		if answers[i], err = cfg.Call(ctx, nodes[i].Id, &pb.Request{Op: &pb.Request_Control{Control: op}}); err != nil {
+			answers[i] = pb.Failure(err)
+		}
+	})
+	return answers
+}

@@ -1,0 +1,149 @@
+// Package meta keeps the cluster's own records in the meta range: the node registry, settings,
+// the retention horizon, pins and users. It also lends its transactions to other packages' records.
+//
+// The meta range is an ordinary range in a key space of its own, so any node may change a record
+// with an ordinary conditional transaction. Nothing here depends on who leads it.
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Bounds on the pause before a transaction that lost a race is run again.
+const (
+	firstPause   = time.Millisecond
+	longestPause = 100 * time.Millisecond
+)
+
+// Router carries a request to the meta range's leader. *route.Router is one.
+type Router interface {
+	Meta(ctx context.Context, req *pb.Request) (*pb.Response, error)
+}
+
+// DB reads and changes the meta range. It is safe for concurrent use.
+type DB struct {
+	rt     sched.Runtime
+	router Router
+	call   *pb.Call // see For
+}
+
+// New returns a DB over router.
+func New(rt sched.Runtime, router Router) *DB { return &DB{rt: rt, router: router} }
+
+// Entry is one record.
+type Entry struct {
+	Key   string
+	Value []byte
+	At    int64 // when it was written; 0 if it is absent
+}
+
+// Get returns the current record under key.
+func (db *DB) Get(ctx context.Context, key string) (Entry, error) {
+	return db.begin(ctx).peek(key)
+}
+
+// List returns the records whose keys start with prefix, in key order, as of one current timestamp.
+func (db *DB) List(ctx context.Context, prefix string, opts ...Option) ([]Entry, error) {
+	return db.begin(ctx).scan(newListing(prefix, opts))
+}
+
+// Update runs f in a transaction and commits its writes if nothing that it read has changed.
+// Otherwise it runs f again, so only the last run of f may count. An error from f commits nothing.
+func (db *DB) Update(ctx context.Context, f func(tx *Tx) error) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		tx := db.begin(ctx)
+		if err := f(tx); err != nil {
+			return err
+		}
+		if committed, err := tx.commit(); committed || err != nil {
+			return err
+		}
+		if !sched.Sleep(ctx, db.rt, sched.Jitter(db.rt, pause)) {
+			return pb.Errorf(pb.Code_UNAVAILABLE, "the cluster's records kept changing; nothing was written")
+		}
+	}
+}
+
+// Option narrows a listing.
+type Option func(*listing)
+
+// Limit lists at most n records.
+func Limit(n int) Option { return func(l *listing) { l.limit = n } }
+
+// Reverse lists from the highest key down.
+func Reverse() Option { return func(l *listing) { l.reverse = true } }
+
+// Below lists only the keys that come before key.
+func Below(key string) Option {
+	return func(l *listing) {
+		if keys.Below([]byte(key), l.span.End) {
+			l.span.End = []byte(key)
+		}
+	}
+}
+
+type listing struct {
+	span    *pb.Span
+	limit   int // 0 for none
+	reverse bool
+}
+
+func newListing(prefix string, opts []Option) listing {
+	l := listing{span: keys.Prefix([]byte(prefix))}
+	for _, opt := range opts {
+		opt(&l)
+	}
+	return l
+}
+
+// peek reads a record from the snapshot without making the commit depend on it.
+func (tx *Tx) peek(key string) (Entry, error) {
+	get := &pb.Get{Keys: [][]byte{[]byte(key)}, At: tx.at}
+	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
+	if err != nil {
+		return Entry{}, err
+	}
+	tx.at = resp.GetGet().At
+	if v := resp.GetGet().Versions[0]; v.Exists {
+		return Entry{Key: key, Value: v.Value, At: v.At}, nil
+	}
+	return Entry{Key: key}, nil
+}
+
+// scan lists records from the snapshot without making the commit depend on them.
+func (tx *Tx) scan(l listing) ([]Entry, error) {
+	var entries []Entry
+	for span := l.span; keys.Below(span.Start, span.End); {
+		page := &pb.Page{Spans: []*pb.Span{span}, At: tx.at, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: l.reverse}}}
+		if l.limit > 0 {
+			page.Limit = uint64(l.limit - len(entries))
+		}
+		resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Page{Page: page}})
+		if err != nil {
+			return nil, err
+		}
+		result := resp.GetPage()
+		tx.at = result.At
+		for row, err := range rows.All(result.Rows) {
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, Entry{Key: string(row.Key), Value: row.Value, At: row.At})
+		}
+		switch {
+		case !result.More || l.limit > 0 && len(entries) == l.limit:
+			return entries, nil
+		case l.reverse:
+			span = &pb.Span{Start: span.Start, End: result.Resume}
+		default:
+			span = &pb.Span{Start: result.Resume, End: span.End}
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,144 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// RewindPinPrefix starts the name of the pin that a rewind holds while it runs.
+const RewindPinPrefix = "rewind/"
+
+// Every node holds every pin, so a pin of more spans than this is widened to fewer.
+const maxPinSpans = 256
+
+// PutPin adds or replaces a pin. It fails with TOO_OLD if the timestamp has left the window and
+// other pins do not cover the spans.
+//
+// The commit depends on the horizon still being at or below the pin, or on the covering pins still
+// being there. So every reading of the records in which the horizon has passed a pin contains the pin.
+func (tx *Tx) PutPin(pin *pb.Pin) error {
+	w, err := tx.peekWindow()
+	if err != nil {
+		return err
+	}
+	return tx.putPin(w, pin)
+}
+
+// DropPin removes a pin, if there is one.
+func (tx *Tx) DropPin(name string) { tx.Delete(pinPrefix + name) }
+
+// PutPin adds or renews a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns
+// it. A pin with no timestamp holds all that is still readable.
+func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (stored *pb.Pin, err error) {
+	if ttl < 0 || ttl > longestSetting {
+		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
+	}
+	times := &pb.Pin{}
+	timed := func() *pb.Pin {
+		return &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: times.At, Owner: pin.Owner, Expires: times.Expires}
+	}
+	err = db.once(ctx, times, func(tx *Tx) error {
+		w, err := tx.peekWindow()
+		if err != nil {
+			return err
+		}
+		if times.At = cmp.Or(pin.At, w.earliest()); ttl > 0 {
+			times.Expires = w.now + ttl.Microseconds()
+		}
+		return tx.putPin(w, timed())
+	})
+	return timed(), err
+}
+
+// DropPin removes a pin, or fails with NOT_FOUND.
+func (db *DB) DropPin(ctx context.Context, name string) error {
+	return db.drop(ctx, pinPrefix, "pin", name)
+}
+
+// ExpirePins drops the pins whose time was up in s and that have not been renewed since.
+func (db *DB) ExpirePins(ctx context.Context, s *Snapshot) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		for _, expired := range s.expired {
+			e, err := tx.Get(expired.Key)
+			if err != nil {
+				return err
+			}
+			if e.At == expired.At {
+				tx.Delete(e.Key)
+			}
+		}
+		return nil
+	})
+}
+
+// expired asks paced time as well as the clock, so that a jump of the clocks takes at most half
+// of a pin's remaining life.
+func (w window) expired(r *pb.PinRecord) bool {
+	return r.Pin.Expires != 0 && r.Pin.Expires < w.now && r.Due < w.paced
+}
+
+func (w window) earliest() int64 {
+	return Earliest(&pb.Policy{Settings: w.settings, Horizon: w.horizon}, w.now)
+}
+
+func (tx *Tx) peekWindow() (window, error) {
+	entries, err := tx.scan(newListing(windowPrefix, nil))
+	if err != nil {
+		return window{}, err
+	}
+	return windowOf(entries, tx.at)
+}
+
+func (tx *Tx) putPin(w window, pin *pb.Pin) error {
+	stored := &pb.Pin{Name: pin.Name, Spans: widen(pin.Spans), At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
+	if earliest := w.earliest(); pin.At >= earliest {
+		tx.conditions = append(tx.conditions, &pb.Condition{
+			Target: pb.Condition_VALUE, Comparison: pb.Condition_LESS, Key: []byte(horizonKey), Value: intValue(pin.At + 1),
+		})
+	} else {
+		held, err := tx.heldAt(pin.At, pin.Spans)
+		if err != nil {
+			return err
+		}
+		if len(keys.Subtract(pin.Spans, held)) > 0 {
+			return &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
+				" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
+		}
+		// Widening must not claim keys whose history may be gone.
+		stored.Spans = keys.Subtract(stored.Spans, keys.Subtract(stored.Spans, held))
+	}
+	tx.putMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: w.paced + pin.Expires - w.now})
+	return nil
+}
+
+// heldAt returns the keys that pins which meet spans keep readable at a timestamp, and makes the commit depend on those pins.
+func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
+	entries, err := tx.scan(newListing(pinPrefix, nil))
+	if err != nil {
+		return nil, err
+	}
+	records, err := decodeAll[pb.PinRecord](entries)
+	var held []*pb.Span
+	for i, r := range records {
+		if r.Pin.At <= at && keys.Meet(r.Pin.Spans, spans) {
+			held = append(held, r.Pin.Spans...)
+			tx.dependOn(entries[i])
+		}
+	}
+	return keys.Normalize(held), err
+}
+
+// widen returns a set of at most maxPinSpans that encloses set.
+func widen(set []*pb.Span) []*pb.Span {
+	var wide []*pb.Span
+	for run := range slices.Chunk(set, max(1, (len(set)+maxPinSpans-1)/maxPinSpans)) {
+		wide = append(wide, keys.Hull(run))
+	}
+	return wide
+}

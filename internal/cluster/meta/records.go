@@ -1,0 +1,169 @@
+package meta
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The layout of the cluster's records. Other packages keep theirs outside clusterPrefix.
+const (
+	clusterPrefix = "cluster/"
+	nodePrefix    = clusterPrefix + "node/"
+	pinPrefix     = clusterPrefix + "pin/"
+	userPrefix    = clusterPrefix + "user/"
+	nextRangeKey  = clusterPrefix + "next-range"
+	seededByKey   = clusterPrefix + "seeded-by"
+	windowPrefix  = clusterPrefix + "window/"
+	horizonKey    = windowPrefix + "horizon"
+	pacedKey      = windowPrefix + "paced"
+	settingsKey   = windowPrefix + "settings"
+)
+
+// errUnseeded is the answer of a meta range that Seed has not reached.
+var errUnseeded = pb.Errorf(pb.Code_UNAVAILABLE,
+	"the cluster's start has not finished; if `ebb init` was interrupted, run it again with the same arguments")
+
+// Seed writes a new cluster's first records, for a call of Init. It changes nothing if there are records already.
+func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings *pb.Settings, nextRange uint64) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		e, err := tx.Get(settingsKey)
+		if err != nil || e.At != 0 {
+			return err
+		}
+		settings := WithDefaults(settings)
+		tx.putMessage(settingsKey, settings)
+		tx.putInt(horizonKey, max(0, tx.at-settings.Retention))
+		tx.putInt(pacedKey, tx.at)
+		tx.putInt(nextRangeKey, int64(nextRange))
+		tx.putInt(seededByKey, int64(call))
+		for _, n := range nodes {
+			tx.putMessage(nodeKey(n.Id), n)
+		}
+		return nil
+	})
+}
+
+// SeededBy reports whether it was this call of Init that wrote the first records.
+func (db *DB) SeededBy(ctx context.Context, call uint64) (bool, error) {
+	e, err := db.Get(ctx, seededByKey)
+	return err == nil && e.At != 0 && uint64(intOf(e)) == call, err
+}
+
+// ReserveRanges takes count range ids that nobody has had or will have, and returns the first.
+func (db *DB) ReserveRanges(ctx context.Context, count uint64) (first uint64, err error) {
+	err = db.Update(ctx, func(tx *Tx) error {
+		e, err := tx.Get(nextRangeKey)
+		if err != nil {
+			return err
+		}
+		if e.At == 0 {
+			return errUnseeded
+		}
+		first = uint64(intOf(e))
+		tx.putInt(nextRangeKey, int64(first+count))
+		return nil
+	})
+	return first, err
+}
+
+// Snapshot is one consistent reading of the cluster's records. It is immutable.
+type Snapshot struct {
+	Edition *pb.Edition
+	Policy  *pb.Policy
+	Nodes   []*pb.Node // by id
+	Users   []*pb.User // by name, with their token hashes
+
+	nodeWrittenAt []int64
+	expired       []Entry // pins whose time is up
+}
+
+// Snapshot reads the cluster's current records.
+func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
+	tx := db.begin(ctx)
+	entries, err := tx.scan(newListing(clusterPrefix, nil))
+	if err != nil {
+		return nil, err
+	}
+	w, err := windowOf(entries, tx.at)
+	if err != nil {
+		return nil, err
+	}
+	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
+	s := &Snapshot{
+		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), pins, nodes), Users: fingerprint(users)},
+		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
+	}
+	if s.Nodes, err = decodeAll[pb.Node](nodes); err != nil {
+		return nil, err
+	}
+	for i, n := range s.Nodes {
+		s.nodeWrittenAt = append(s.nodeWrittenAt, nodes[i].At)
+		s.Edition.Nodes = max(s.Edition.Nodes, nodes[i].At)
+		if n.Gone() {
+			s.Policy.Lost = append(s.Policy.Lost, n.Id)
+		}
+	}
+	if s.Users, err = decodeAll[pb.User](users); err != nil {
+		return nil, err
+	}
+	records, err := decodeAll[pb.PinRecord](pins)
+	for i, r := range records {
+		s.Policy.Pins = append(s.Policy.Pins, r.Pin)
+		if w.expired(r) {
+			s.expired = append(s.expired, pins[i])
+		}
+	}
+	return s, err
+}
+
+// Since returns what a node that has seen an edition needs in order to catch up. While nothing
+// but the horizon changes, neither its size nor its cost depends on the size of the cluster.
+func (s *Snapshot) Since(seen *pb.Edition) *pb.Update {
+	u := &pb.Update{Edition: s.Edition, Horizon: s.Policy.Horizon}
+	if seen.GetRules() != s.Edition.Rules {
+		u.Rules = s.Policy
+	}
+	if seen.GetUsers() != s.Edition.Users {
+		u.Users = &pb.UserList{Users: s.Users}
+	}
+	if seen.GetNodes() < s.Edition.Nodes {
+		for i, n := range s.Nodes {
+			if s.nodeWrittenAt[i] > seen.GetNodes() {
+				u.Nodes = append(u.Nodes, n)
+			}
+		}
+	}
+	return u
+}
+
+func under(entries []Entry, prefix string) []Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return !strings.HasPrefix(e.Key, prefix) })
+}
+
+// fingerprint changes whenever one of the records is written or deleted.
+func fingerprint(lists ...[]Entry) uint64 {
+	var b []byte
+	for _, e := range slices.Concat(lists...) {
+		b = binary.BigEndian.AppendUint64(append(b, e.Key...), uint64(e.At))
+	}
+	return xxhash.Sum64(b)
+}
+
+// Integers are stored big-endian, so that a condition on the value compares them as numbers.
+func intValue(n int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
+
+// intOf returns the number in a record, or 0 if it is absent.
+func intOf(e Entry) int64 {
+	if e.At == 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(e.Value))
+}
+
+func (tx *Tx) putInt(key string, n int64) { tx.Put(key, intValue(n)) }

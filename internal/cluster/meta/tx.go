@@ -1,0 +1,133 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Tx is one run of an optimistic transaction. Its first read is a current one and fixes the
+// snapshot for the rest, so a Tx never sees a state that did not exist.
+type Tx struct {
+	db         *DB
+	ctx        context.Context
+	at         int64
+	conditions []*pb.Condition
+	writes     map[string]*pb.Write
+}
+
+func (db *DB) begin(ctx context.Context) *Tx {
+	return &Tx{db: db, ctx: ctx, writes: map[string]*pb.Write{}}
+}
+
+// Now returns the timestamp of the snapshot, or 0 before the first read.
+func (tx *Tx) Now() int64 { return tx.at }
+
+// Get returns the record under key, as the transaction has left it.
+func (tx *Tx) Get(key string) (Entry, error) {
+	if w := tx.writes[key]; w != nil {
+		return tx.written(w), nil
+	}
+	e, err := tx.peek(key)
+	if err == nil {
+		tx.dependOn(e)
+	}
+	return e, err
+}
+
+// List returns the records whose keys start with prefix, in key order, as the transaction has left them.
+func (tx *Tx) List(prefix string) ([]Entry, error) {
+	l := newListing(prefix, nil)
+	stored, err := tx.scan(l)
+	if err != nil {
+		return nil, err
+	}
+	tx.conditions = append(tx.conditions,
+		&pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: l.span.Start, End: l.span.End, At: tx.at})
+	byKey := map[string]Entry{}
+	for _, e := range stored {
+		byKey[e.Key] = e
+	}
+	for key, w := range tx.writes {
+		if w.Kind == pb.Write_DELETE {
+			delete(byKey, key)
+		} else if keys.Contains(l.span, w.Key) {
+			byKey[key] = tx.written(w)
+		}
+	}
+	return inKeyOrder(byKey), nil
+}
+
+// Put stores value under key when the transaction commits.
+func (tx *Tx) Put(key string, value []byte) {
+	tx.writes[key] = &pb.Write{Key: []byte(key), Value: value}
+}
+
+// Delete removes the record under key when the transaction commits.
+func (tx *Tx) Delete(key string) {
+	tx.writes[key] = &pb.Write{Kind: pb.Write_DELETE, Key: []byte(key)}
+}
+
+// written shows a pending write as a record. Its timestamp is not known yet, only that it is above the snapshot's.
+func (tx *Tx) written(w *pb.Write) Entry {
+	if w.Kind == pb.Write_DELETE {
+		return Entry{Key: string(w.Key)}
+	}
+	return Entry{Key: string(w.Key), Value: w.Value, At: tx.at + 1}
+}
+
+func (tx *Tx) dependOn(e Entry) {
+	tx.conditions = append(tx.conditions, &pb.Condition{Key: []byte(e.Key), At: e.At})
+}
+
+func (tx *Tx) commit() (bool, error) {
+	if len(tx.writes) == 0 {
+		return true, nil
+	}
+	txn := &pb.Txn{Conditions: tx.conditions, Then: inKeyOrder(tx.writes)}
+	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
+	return resp.GetTxn().GetSucceeded(), err
+}
+
+func inKeyOrder[V any](m map[string]V) []V {
+	values := make([]V, 0, len(m))
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
+}
+
+// message is a generated message, *T.
+type message[T any] interface {
+	*T
+	UnmarshalVT([]byte) error
+}
+
+// decode returns the message in a record; an absent record holds the empty one.
+func decode[T any, P message[T]](e Entry) (P, error) {
+	m := P(new(T))
+	if err := m.UnmarshalVT(e.Value); err != nil {
+		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
+	}
+	return m, nil
+}
+
+func decodeAll[T any, P message[T]](entries []Entry) ([]P, error) {
+	all := make([]P, len(entries))
+	for i, e := range entries {
+		var err error
+		if all[i], err = decode[T, P](e); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func (tx *Tx) putMessage(key string, m interface{ MarshalVT() ([]byte, error) }) {
+	value, _ := m.MarshalVT() // generated marshalling has no failing path
+	tx.Put(key, value)
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/control"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+// maxPins bounds users' pins, since every node holds them all. Rewinds pin for themselves regardless.
+const maxPins = 1000
+
+// administer serves the requests that read or change the cluster's records.
+func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	records := m.records.For(req.Call)
+	switch op := req.Op.(type) {
+	case *pb.Request_GetStatus:
+		return m.clusterStatus(ctx)
+	case *pb.Request_ListRanges:
+		return m.listRanges(ctx, op.ListRanges)
+	case *pb.Request_GetPolicy:
+		return m.currentPolicy(ctx), nil
+	case *pb.Request_Configure:
+		if err := m.publish(ctx, records.Configure(ctx, op.Configure.GetSettings())); err != nil {
+			return nil, err
+		}
+		return m.currentPolicy(ctx), nil
+	case *pb.Request_PutPin:
+		pin, err := m.putPin(ctx, records, op.PutPin, req.User)
+		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
+	case *pb.Request_DropPin:
+		return &pb.Response{}, m.dropPin(ctx, records, op.DropPin)
+	case *pb.Request_SetNode:
+		return &pb.Response{}, m.setNode(ctx, records, op.SetNode.GetNode(), op.SetNode.GetState())
+	case *pb.Request_PutUser:
+		return &pb.Response{}, m.publish(ctx, records.PutUser(ctx, op.PutUser.GetUser()))
+	case *pb.Request_DropUser:
+		return &pb.Response{}, m.publish(ctx, records.DropUser(ctx, op.DropUser.GetName()))
+	case *pb.Request_ListUsers:
+		users, err := m.records.Users(ctx)
+		return &pb.Response{Result: &pb.Response_Users{Users: &pb.UserList{Users: users}}}, err
+	}
+	return nil, pb.Errorf(pb.Code_INVALID, "this node does not serve %T", req.Op)
+}
+
+// publish follows a change that ended in err. If the change was made, it waits for the live nodes to
+// hear of it. Failing at that is no error: the change stands, and each node's next report brings it.
+func (m *member) publish(ctx context.Context, err error) error {
+	if err == nil {
+		ctx, cancel := m.rt.WithTimeout(ctx, min(metaPatience, m.rt.Remaining(ctx)/2))
+		defer cancel()
+		_, _ = m.router.Meta(ctx, controlRequest(&pb.Control{Op: &pb.Control_Publish_{Publish: &pb.Control_Publish{}}}))
+	}
+	return err
+}
+
+func (m *member) clusterStatus(ctx context.Context) (*pb.Response, error) {
+	if resp, err := m.askMeta(ctx, metaPatience, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}}); err == nil {
+		return &pb.Response{Result: resp.Result}, nil
+	}
+	known := m.known.Load()
+	status, err := m.control.SurveyStatus(ctx, control.Facts{
+		Now: m.clock.Now(), Nodes: known.Nodes, Policy: known.Policy, Meta: m.router.Directory().Meta(),
+	})
+	return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
+}
+
+func (m *member) listRanges(ctx context.Context, list *pb.ListRanges) (*pb.Response, error) {
+	list = &pb.ListRanges{Span: list.GetSpan(), Limit: list.GetLimit()}
+	if resp, err := m.askMeta(ctx, metaPatience, &pb.Request{Op: &pb.Request_ListRanges{ListRanges: list}}); err == nil {
+		return &pb.Response{Result: resp.Result}, nil
+	}
+	states, err := m.control.SurveyRanges(ctx, m.known.Load().Nodes, list.Span, list.Limit)
+	return &pb.Response{Result: &pb.Response_Ranges{Ranges: &pb.RangeList{Ranges: states}}}, err
+}
+
+// currentPolicy reads the policy or, while the meta range is down, gives the one in force here.
+func (m *member) currentPolicy(ctx context.Context) *pb.Response {
+	ctx, cancel := m.patiently(ctx, metaPatience)
+	defer cancel()
+	policy := m.known.Load().Policy
+	if records, err := m.records.Snapshot(ctx); err == nil {
+		policy = records.Policy
+	}
+	return &pb.Response{Result: &pb.Response_Policy{Policy: policy}}
+}
+
+func (m *member) putPin(ctx context.Context, records *meta.DB, put *pb.PutPin, user string) (*pb.Pin, error) {
+	pin := &pb.Pin{Name: put.Pin.Name, Spans: put.Pin.Spans, At: put.Pin.At, Owner: cmp.Or(put.Pin.Owner, user)}
+	if err := checkPinName(pin.Name); err != nil {
+		return nil, err
+	}
+	pins := m.known.Load().Policy.Pins
+	if len(pins) >= maxPins && !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return p.Name == pin.Name }) {
+		return nil, pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d pins", maxPins)
+	}
+	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
+	stored, err := records.PutPin(ctx, pin, ttl)
+	if !put.NoWait {
+		err = m.publish(ctx, err)
+	}
+	return stored, err
+}
+
+func (m *member) dropPin(ctx context.Context, records *meta.DB, drop *pb.DropPin) error {
+	if err := checkPinName(drop.GetName()); err != nil {
+		return err
+	}
+	err := records.DropPin(ctx, drop.GetName())
+	if !drop.GetNoWait() {
+		err = m.publish(ctx, err)
+	}
+	return err
+}
+
+func checkPinName(name string) error {
+	if strings.HasPrefix(name, meta.RewindPinPrefix) {
+		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to rewinds, and end with them; cancel the rewind to release one", meta.RewindPinPrefix)
+	}
+	return nil
+}
+
+func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state pb.Node_State) error {
+	switch state {
+	case pb.Node_ACTIVE, pb.Node_DRAINING, pb.Node_DECOMMISSIONING:
+		return m.publish(ctx, records.SetNodeState(ctx, id, state))
+	case pb.Node_LOST:
+		return m.declareLost(ctx, id)
+	}
+	return pb.Errorf(pb.Code_INVALID, "a node can be made active, draining, decommissioning or lost")
+}
+
+// declareLost works without the meta range, which may itself be waiting for the lost node's word.
+// The nodes are then told directly, and pass it on when they can next report.
+func (m *member) declareLost(ctx context.Context, id uint32) error {
+	if meta.FindNode(m.known.Load().Nodes, id) == nil {
+		_ = m.awaitReport(ctx) // in case it has only just joined
+	}
+	n := meta.FindNode(m.known.Load().Nodes, id)
+	if n == nil {
+		return pb.Errorf(pb.Code_NOT_FOUND, "there is no node %d", id)
+	}
+	if h, _ := m.node.greet(ctx, n.Address); !n.Gone() && (id == m.id || h.GetNode().GetToken() == n.Token) {
+		return pb.Errorf(pb.Code_CONFLICT, "node %d is running at %s, so it is not lost; decommission it, or stop it first", id, n.Address)
+	}
+	brief, cancel := m.patiently(ctx, metaPatience)
+	defer cancel()
+	err := m.records.SetNodeState(brief, id, pb.Node_LOST)
+	if !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
+		return m.publish(ctx, err)
+	}
+	lost := n.CloneVT()
+	lost.State = pb.Node_LOST
+	m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}})
+	m.control.AskAll(ctx, m.known.Load().Nodes, m.meetRequest())
+	return nil
+}
+
+// split returns once the directory has had its chance to hear, so that a listing that follows shows the new range.
+func (m *member) split(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	var resp *pb.Response
+	answered := m.rt.NewSignal()
+	m.store.Submit(req, func(r *pb.Response) {
+		resp = r
+		answered.Notify()
+	})
+	if !answered.Wait(ctx, sched.Forever) {
+		return nil, pb.Errorf(pb.Code_INTERRUPTED, "the split did not finish in time")
+	}
+	if resp.Error == nil && !m.metaDown.Load() {
+		_ = m.awaitReport(ctx) // the split stands either way
+	}
+	return resp, nil
+}

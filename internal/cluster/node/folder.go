@@ -1,0 +1,159 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// What a data folder holds.
+const (
+	lockFile     = "LOCK"
+	identityFile = "identity"
+	knownFile    = "cluster"
+	storeFolder  = "store"
+)
+
+// A small file is magic, a format version, a message and a checksum of all three.
+const (
+	magic         = "ebb\x00"
+	formatVersion = 1
+)
+
+const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"
+
+// folder is a locked data folder. Writing the identity is what makes it a member of a cluster:
+// all else is written before, and means nothing without it.
+type folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+// openFolder locks a data folder, and returns its identity. A new folder gets token.
+func openFolder(fsys vfs.FS, dir string, token uint64) (*folder, *pb.Identity, error) {
+	f := &folder{fs: fsys, dir: dir}
+	if err := f.makeDir(dir); err != nil {
+		return nil, nil, fmt.Errorf("making the data folder: %w", err)
+	}
+	var err error
+	if f.lock, err = fsys.Lock(f.path(lockFile)); err != nil {
+		return nil, nil, fmt.Errorf("cannot lock the data folder %s; is it in use by another process? (%w)", dir, err)
+	}
+	id, err := f.identify(token)
+	if err != nil {
+		return nil, nil, errors.Join(err, f.lock.Close())
+	}
+	return f, id, nil
+}
+
+func (f *folder) identify(token uint64) (*pb.Identity, error) {
+	_, err := f.fs.Stat(f.path(storeFolder))
+	hasStore := err == nil
+	id := &pb.Identity{}
+	switch err := f.read(identityFile, id); {
+	case errors.Is(err, fs.ErrNotExist) && hasStore:
+		return nil, f.damaged(identityFile, "is missing")
+	case errors.Is(err, fs.ErrNotExist):
+		id.Token = token
+		return id, f.write(identityFile, id)
+	case err == nil && id.Cluster != 0 && !hasStore:
+		return nil, f.damaged(storeFolder, "is missing")
+	default:
+		return id, err
+	}
+}
+
+func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f *folder) damaged(name, how string) error {
+	return fmt.Errorf("%s %s; %s", f.path(name), how, remedy)
+}
+
+// storeFailed words a failure of the store's files on one line. Only an operator can tell damage from, say, a wrong mount.
+func (f *folder) storeFailed(err error) error {
+	first, _, _ := strings.Cut(err.Error(), "\n")
+	return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)
+}
+
+// emptyStore makes the store's folder, dropping whatever an interrupted attempt to join left there.
+func (f *folder) emptyStore() error {
+	if err := f.fs.RemoveAll(f.path(storeFolder)); err != nil {
+		return err
+	}
+	return f.makeDir(f.path(storeFolder))
+}
+
+// makeDir makes a folder and any missing parents, durably.
+func (f *folder) makeDir(dir string) error {
+	parent := f.fs.PathDir(dir)
+	if _, err := f.fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := f.makeDir(parent); err != nil {
+		return err
+	}
+	if err := f.fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return f.syncDir(parent)
+}
+
+func (f *folder) syncDir(dir string) error {
+	d, err := f.fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+func (f *folder) read(name string, m interface{ UnmarshalVT([]byte) error }) error {
+	file, err := f.fs.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	end := len(data) - crc32.Size
+	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+		return f.damaged(name, "is corrupt")
+	}
+	if version := data[len(magic)]; version != formatVersion {
+		return fmt.Errorf("%s has disk format %d, and this build of ebb reads format %d", f.path(name), version, formatVersion)
+	}
+	return m.UnmarshalVT(data[len(magic)+1 : end])
+}
+
+// write replaces a small file, atomically and durably.
+func (f *folder) write(name string, m interface{ MarshalVT() ([]byte, error) }) error {
+	body, err := m.MarshalVT()
+	if err != nil {
+		return err
+	}
+	data := append(append([]byte(magic), formatVersion), body...)
+	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	file, err := f.fs.Create(f.path(name+".new"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(f.path(name+".new"), f.path(name)); err != nil {
+		return err
+	}
+	return f.syncDir(f.dir)
+}

@@ -1,0 +1,247 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/placement"
+)
+
+const (
+	// foundingWidth is how many nodes are called at once. Many more handshakes than this leave a
+	// small machine no time to answer the caller, who then takes it for dead.
+	foundingWidth = 16
+	// foundersWait is how long a founder that is still starting is waited for.
+	foundersWait  = 10 * time.Second
+	foundingPause = 20 * time.Millisecond
+
+	maxFounders  = 10_000
+	maxSplitKeys = 200_000
+)
+
+// found serves Init: it starts the cluster, and waits for every range to have a leader.
+//
+// A caller that loses touch asks again, while the work goes on here. The tries take turns, for a
+// node that is too busy to answer would otherwise be given the whole of the work once more each time.
+func (n *Node) found(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	init := req.GetInit()
+	if err := checkInit(init); err != nil {
+		return nil, err
+	}
+	m, err := sched.WithLock(ctx, n.founding, func() (*member, error) { return n.startCluster(ctx, init) })
+	if init.GetRepeated() && pb.Is(err, pb.Code_CONFLICT) {
+		m, err = n.startedBy(ctx, init.Call, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, ranges := placement.Initial([]*pb.Node{m.self()}, init.GetSplitKeys()) // only to count them
+	return &pb.Response{}, m.awaitLeaders(ctx, len(ranges))
+}
+
+// startCluster chooses the founders, bootstraps each, and seeds the meta range.
+//
+// No step before the last is recorded. The cluster's id is a hash of the founders' tokens and the split keys,
+// so repeating an interrupted Init, at any node, recognises the same plan and finishes it. A wiped
+// founder has a new token, and so can never be handed its old replicas afresh.
+func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error) {
+	n.cfg.Logger.Info("asked to start a cluster", "again", init.GetRepeated())
+	patience := n.cfg.Runtime.Remaining(ctx)
+	if !init.GetRepeated() { // nothing is begun, and a silent address may be a mistyped one
+		patience = min(foundersWait, patience/2)
+	}
+	hellos, err := n.awaitAll(ctx, slices.Concat(init.GetAddresses(), []string{n.cfg.Address}, n.cfg.Join), patience)
+	if err != nil {
+		return nil, err
+	}
+	founders, begun, err := n.founders(ctx, hellos)
+	if err != nil {
+		return nil, err
+	}
+	metaRange, ranges := placement.Initial(founders, init.GetSplitKeys())
+	cluster := clusterID(founders, ranges)
+	if begun != 0 && begun != cluster {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began cluster %016x with other split keys; repeat it as it was, or empty every data folder", begun)
+	}
+	plan := &pb.Bootstrap{Cluster: cluster, Nodes: founders, Meta: metaRange, Ranges: ranges, Settings: meta.WithDefaults(init.GetSettings())}
+	if err := n.bootstrapAll(ctx, plan); err != nil {
+		return nil, err
+	}
+	m, err := n.active()
+	if err != nil {
+		return nil, err
+	}
+	if err := m.records.Seed(ctx, init.GetCall(), founders, plan.Settings, ranges[len(ranges)-1].Id+1); err != nil {
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the new cluster's records could not be written; run `ebb init` again: %v", err)
+	}
+	return m, nil
+}
+
+// startedBy returns the node's membership if an earlier try of this call started its cluster, and otherwise the refusal.
+func (n *Node) startedBy(ctx context.Context, call uint64, refusal error) (*member, error) {
+	m, err := n.active()
+	if err != nil {
+		return nil, refusal
+	}
+	switch ours, err := m.records.SeededBy(ctx, call); {
+	case err != nil:
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%v; its records cannot be read: %v", refusal, err)
+	case !ours:
+		return nil, refusal
+	}
+	return m, nil
+}
+
+func checkInit(init *pb.Init) error {
+	if len(init.GetAddresses()) > maxFounders || len(init.GetSplitKeys()) > maxSplitKeys {
+		return pb.Errorf(pb.Code_LIMIT, "a cluster starts with at most %d nodes and %d split keys", maxFounders, maxSplitKeys)
+	}
+	for _, key := range init.GetSplitKeys() {
+		if err := keys.CheckKey(key); err != nil {
+			return err
+		}
+	}
+	return meta.CheckSettings(init.GetSettings())
+}
+
+// founders returns the nodes of the new cluster, and its id if an earlier Init has begun it.
+func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders []*pb.Node, begun uint64, err error) {
+	seen := map[uint64]bool{}
+	for _, h := range hellos {
+		if h.Cluster != 0 {
+			resp, err := n.strangers.Address(ctx, h.Node.Address, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}})
+			if founders = resp.GetLookup().GetNodes(); err == nil && !slices.ContainsFunc(founders, func(f *pb.Node) bool { return f.Token == n.token }) {
+				err = pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began a cluster at %s without this node; repeat it there", h.Node.Address)
+			}
+			return founders, h.Cluster, err
+		}
+		if !seen[h.Node.Token] {
+			seen[h.Node.Token] = true
+			founders = append(founders, &pb.Node{Id: uint32(len(founders) + 1), Address: h.Node.Address, Zone: h.Node.Zone, Token: h.Node.Token})
+		}
+	}
+	return founders, 0, nil
+}
+
+// awaitAll greets every address, and fails as soon as one belongs to a running cluster. All must
+// answer, for one that does not may belong to a cluster that this node has forgotten.
+func (n *Node) awaitAll(ctx context.Context, addresses []string, patience time.Duration) ([]*pb.HelloResult, error) {
+	rt := n.cfg.Runtime
+	byAddress := map[string]*pb.HelloResult{n.cfg.Address: n.hello()}
+	var deadline time.Duration
+	for tried := false; ; tried = true {
+		var hellos []*pb.HelloResult
+		var missing []string
+		for _, address := range addresses {
+			switch h := byAddress[address]; {
+			case h.GetNode() == nil:
+				missing = append(missing, address)
+			case h.Cluster != 0 && !h.Founding:
+				return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster is already initialized: %s is node %d of cluster %016x", address, h.Node.Id, h.Cluster)
+			default:
+				hellos = append(hellos, h)
+			}
+		}
+		if len(missing) == 0 {
+			return hellos, nil
+		}
+		if tried && (rt.Mono() > deadline || !sched.Sleep(ctx, rt, 5*foundingPause)) {
+			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "no node answers at %q; start it, or take it out of --endpoints and --join", missing[0])
+		}
+		slices.Sort(missing)
+		missing = slices.Compact(missing)
+		for i, h := range n.greetAll(ctx, missing, foundingWidth) {
+			byAddress[missing[i]] = h
+		}
+		if !tried { // greeting a thousand may itself take as long as the wait
+			deadline = rt.Mono() + patience
+		}
+	}
+}
+
+func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {
+	var plan []byte
+	for _, f := range founders {
+		plan = binary.BigEndian.AppendUint64(plan, f.Token)
+	}
+	for _, r := range ranges {
+		plan = append(binary.AppendUvarint(plan, uint64(len(r.Span.Start))), r.Span.Start...)
+	}
+	return max(1, xxhash.Sum64(plan))
+}
+
+// bootstrapAll gives each founder its share of a plan that lists every range.
+func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
+	own := map[uint32][]*pb.Range{}
+	for _, r := range plan.Ranges {
+		for _, member := range r.Members {
+			own[member.Node] = append(own[member.Node], r)
+		}
+	}
+	failures := make([]error, len(plan.Nodes))
+	sched.Parallel(n.cfg.Runtime, len(plan.Nodes), foundingWidth, func(i int) {
+		f := plan.Nodes[i]
+		req := &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: &pb.Bootstrap{
+			Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Ranges: own[f.Id], Settings: plan.Settings,
+		}}}
+		// A half-started cluster is of no use to anyone, so a silent founder gets all the time that there is.
+		for {
+			_, err := n.strangers.Address(ctx, f.Address, req)
+			if err == nil {
+				return
+			}
+			code := pb.AsError(err).Code
+			if code == pb.Code_UNREACHABLE || code == pb.Code_INTERRUPTED {
+				code = pb.Code_UNAVAILABLE
+			}
+			if code != pb.Code_UNAVAILABLE || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
+				failures[i] = pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", f.Address, err)
+				return
+			}
+		}
+	})
+	return cmp.Or(failures...)
+}
+
+// bootstrap serves Bootstrap.
+func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	b := req.GetBootstrap()
+	if meta.FindNode(b.GetNodes(), b.GetNode()).GetToken() != n.token || b.Cluster == 0 || b.Meta == nil {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%s has another disk than when the cluster was planned", n.cfg.Address)
+	}
+	ranges := b.Ranges
+	if b.Meta.Member(b.Node) != nil {
+		ranges = append([]*pb.Range{b.Meta}, ranges...)
+	}
+	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
+	return &pb.Response{}, n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, ranges)
+}
+
+// awaitLeaders returns when every founder has the policy, and every range a leader that the directory knows.
+func (m *member) awaitLeaders(ctx context.Context, ranges int) error {
+	for pause := foundingPause; ; pause = min(pause*3/2, 25*foundingPause) {
+		resp, err := m.router.Meta(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
+		status, leaders, silent := resp.GetStatus(), 0, 0
+		for _, n := range status.GetNodes() {
+			leaders += int(n.Store.GetLeaders())
+			if n.Store == nil || n.Starting {
+				silent++
+			}
+		}
+		if err == nil && silent == 0 && leaders >= ranges && int(status.Ranges) >= ranges {
+			return nil
+		}
+		if !sched.Sleep(ctx, m.rt, pause) {
+			return pb.Errorf(pb.Code_UNAVAILABLE, "the cluster is initialized, but not every range has a leader yet; see `ebb status`")
+		}
+	}
+}

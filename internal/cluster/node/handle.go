@@ -1,0 +1,148 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// maxServing bounds the requests that are not the store's, which has its own bounds.
+	maxServing = 8192
+	// defaultTimeout is for a request that names none.
+	defaultTimeout = 2 * time.Minute
+	// replyTime is what a response needs to reach its sender.
+	replyTime = 25 * time.Millisecond
+	// callTimeout bounds one small call to another node.
+	callTimeout = 2 * time.Second
+)
+
+// Handle serves any request, which the caller has authorized. It never blocks. It calls done once,
+// perhaps inline, and done must not block.
+func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
+	m, err := n.admit(req)
+	if err != nil {
+		if way := n.wayOn(req); way != nil {
+			done(&pb.Response{Id: req.Id, Result: &pb.Response_Lookup{Lookup: way}})
+			return
+		}
+		// No clock goes with a refusal: the sender may belong to another cluster.
+		done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})
+		return
+	}
+	id := req.Id
+	reply := func(resp *pb.Response) {
+		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), m != nil && m.store.Busy()
+		done(resp)
+	}
+	switch req.Op.(type) {
+	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Commit, *pb.Request_Resolve,
+		*pb.Request_Decide, *pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
+		*pb.Request_SnapshotChunk, *pb.Request_Instant:
+		m.store.Submit(req, reply)
+	case *pb.Request_Hello:
+		if m != nil {
+			n.clock.Observe(req.Clock)
+			reply(&pb.Response{Result: &pb.Response_Hello{Hello: n.hello()}})
+		} else {
+			done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
+		}
+	case *pb.Request_Init:
+		n.serve(n.ctx, req, reply, n.found)
+	case *pb.Request_Bootstrap:
+		n.serve(n.ctx, req, reply, n.bootstrap)
+	default:
+		n.serve(m.ctx, req, reply, m.handle)
+	}
+}
+
+// admit checks that a request is meant for this node and well formed. It returns no member for
+// the requests that any node answers, whatever its cluster.
+func (n *Node) admit(req *pb.Request) (*member, error) {
+	switch req.Op.(type) {
+	case *pb.Request_Hello, *pb.Request_Init, *pb.Request_Bootstrap:
+		if req.Node == 0 {
+			return nil, nil
+		}
+	}
+	m, err := n.active()
+	switch {
+	case err != nil:
+		return nil, err
+	case req.Cluster != 0 && req.Cluster != m.cluster:
+		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", n.cfg.Address, m.cluster, req.Cluster)
+	case req.Node != 0 && req.Node != m.id:
+		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
+	}
+	return m, check(req)
+}
+
+// wayOn lets a node that was decommissioned while it ran still name the nodes that remain, for it may
+// be the only one that a long-lived client knows.
+func (n *Node) wayOn(req *pb.Request) *pb.LookupResult {
+	m := n.member.Load()
+	if m == nil || m.store == nil || m.self().State != pb.Node_REMOVED ||
+		req.GetLookup() == nil || req.GetLookup().Span != nil || req.Cluster != 0 && req.Cluster != m.cluster {
+		return nil
+	}
+	way, _ := m.lookup(n.ctx, req.GetLookup()) // it cannot fail without a span
+	return way
+}
+
+// serve gives a request a task, and nine tenths of its time, so that the reason for a failure still reaches the sender.
+func (n *Node) serve(life context.Context, req *pb.Request, reply func(*pb.Response), f func(context.Context, *pb.Request) (*pb.Response, error)) {
+	if n.serving.Add(1) > maxServing {
+		n.serving.Add(-1)
+		reply(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is serving its limit of %d cluster requests", maxServing)))
+		return
+	}
+	n.tasks.Go(func() {
+		defer n.serving.Add(-1)
+		timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
+		ctx, cancel := n.cfg.Runtime.WithTimeout(life, timeout-max(timeout/10, min(timeout/2, replyTime)))
+		defer cancel()
+		resp, err := f(ctx, req)
+		switch {
+		case err == nil:
+			reply(resp)
+		case life.Err() != nil:
+			reply(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")))
+		case errors.Is(err, context.DeadlineExceeded) && pb.AsError(err).Code == pb.Code_INTERNAL:
+			reply(pb.Failure(pb.Errorf(pb.Code_UNAVAILABLE, "the node was too busy to serve the request in time")))
+		default:
+			reply(pb.Failure(err))
+		}
+	})
+}
+
+// handle serves the requests that may block.
+func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	if req.Meta {
+		return m.control.Handle(ctx, req)
+	}
+	switch op := req.Op.(type) {
+	case *pb.Request_Lookup:
+		result, err := m.lookup(ctx, op.Lookup)
+		return &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, err
+	case *pb.Request_Split:
+		return m.split(ctx, req)
+	case *pb.Request_Now:
+		m.clock.Observe(req.Clock)
+		at, err := m.now(ctx)
+		return &pb.Response{At: at}, err
+	case *pb.Request_GetNodeStatus:
+		status, err := m.status(ctx)
+		return &pb.Response{Result: &pb.Response_NodeStatus{NodeStatus: status}}, err
+	case *pb.Request_Join:
+		return m.sponsor(ctx, op.Join)
+	case *pb.Request_Control:
+		result, err := m.answerPeer(ctx, op.Control)
+		return &pb.Response{Result: &pb.Response_Control{Control: result}}, err
+	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds:
+		return m.jobs.Handle(ctx, req)
+	}
+	return m.administer(ctx, req)
+}

@@ -1,0 +1,160 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/store"
+)
+
+const (
+	joinTimeout = 10 * time.Second
+	// The pause between attempts to join grows from firstJoinPause to lastJoinPause once a cluster
+	// has answered. Until then it goes on to foundingJoinPause: a thousand founders may all be
+	// asking the same few nodes, which have the founding to do.
+	firstJoinPause    = 25 * time.Millisecond
+	lastJoinPause     = 500 * time.Millisecond
+	foundingJoinPause = 4 * time.Second
+	complainEvery     = 10 * time.Second
+)
+
+// keepJoining asks the nodes in --join for a place until the node has one. It cannot take a founder's
+// place before Bootstrap does, for the registry is written only after every founder has been bootstrapped.
+func (n *Node) keepJoining() {
+	rt, log, addresses := n.cfg.Runtime, n.cfg.Logger, n.others(n.cfg.Join)
+	log.Info("the data folder is empty: waiting for `ebb init`, or for a cluster to answer at --join", "address", n.cfg.Address)
+	complained, pause := rt.Mono(), firstJoinPause
+	for i := rt.Uint64() >> 1; len(addresses) > 0 && n.member.Load() == nil; i++ {
+		address := addresses[i%uint64(len(addresses))]
+		err := n.join(address)
+		if err == nil || !sched.Sleep(n.ctx, rt, sched.Jitter(rt, pause)) {
+			return
+		}
+		if pause = min(4*pause, foundingJoinPause); pb.Is(err, pb.Code_UNAVAILABLE) {
+			pause = min(pause, lastJoinPause)
+		}
+		if rt.Mono()-complained > complainEvery {
+			complained = rt.Mono()
+			if n.passLeavers(addresses) {
+				return
+			}
+			if stranded := n.stranded.Load(); stranded != nil {
+				err = stranded
+			}
+			log.Warn("cannot join yet", "through", address, "error", err)
+		}
+	}
+}
+
+// passLeavers deals with a --join that has outlived its nodes. If one that has left the cluster can still name
+// a member, it joins through that, and reports so. If they are all dead ends, it leaves that for anyone who asks.
+func (n *Node) passLeavers(addresses []string) (joined bool) {
+	addresses = sample(n.cfg.Runtime, addresses)
+	var deadEnds []string
+	for i, h := range n.greetAll(n.ctx, addresses, greetingWidth) {
+		switch {
+		case h == nil:
+			deadEnds = append(deadEnds, addresses[i]+" does not answer")
+		case h.Cluster != 0 && h.Node.Gone():
+			if n.joinAfter(addresses[i]) {
+				return true
+			}
+			deadEnds = append(deadEnds, addresses[i]+" has left its cluster")
+		}
+	}
+	var stranded *pb.Error
+	if len(deadEnds) == len(addresses) {
+		stranded = pb.Errorf(pb.Code_WRONG_NODE, "the node has not joined a cluster: %s; --join must name a running member, or the running founders of a new cluster",
+			strings.Join(deadEnds, ", "))
+	}
+	n.stranded.Store(stranded)
+	return false
+}
+
+// joinAfter joins through a member that a removed node names (see wayOn), and reports whether it has.
+func (n *Node) joinAfter(removed string) bool {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(n.ctx, callTimeout)
+	defer cancel()
+	resp, _ := n.strangers.Address(ctx, removed, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}}) // if not, it names none
+	var members []string
+	for _, node := range resp.GetLookup().GetNodes() {
+		if !node.Gone() {
+			members = append(members, node.Address)
+		}
+	}
+	members = sample(n.cfg.Runtime, members)
+	for i, h := range n.greetAll(n.ctx, members, greetingWidth) {
+		// The list may be old, and an address may have passed to another cluster.
+		if h.GetCluster() == resp.GetLookup().Cluster && n.join(members[i]) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) join(address string) error {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(n.ctx, joinTimeout)
+	defer cancel()
+	resp, err := n.strangers.Address(ctx, address, &pb.Request{Op: &pb.Request_Join{Join: &pb.Join{Node: n.describe()}}})
+	if err != nil {
+		return err
+	}
+	result := resp.GetJoin()
+	n.clock.Forward(resp.Clock)
+	id := &pb.Identity{Token: n.token, Cluster: result.Cluster, Node: result.Node}
+	return n.enter(n.ctx, id, updated(&pb.Known{Meta: result.Meta}, result.Update), nil)
+}
+
+// sponsor passes an empty node's request to the meta leader.
+func (m *member) sponsor(ctx context.Context, join *pb.Join) (*pb.Response, error) {
+	if m.known.Load().Edition == nil {
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the cluster's start has not finished; if `ebb init` was interrupted, run it again")
+	}
+	resp, err := m.router.Meta(ctx, &pb.Request{Op: &pb.Request_Join{Join: &pb.Join{Node: join.GetNode()}}})
+	if err != nil {
+		return nil, err
+	}
+	joined := resp.GetJoin()
+	result := &pb.JoinResult{Node: joined.Node, Cluster: m.cluster, Meta: joined.Meta, Update: joined.Update}
+	return &pb.Response{Result: &pb.Response_Join{Join: result}}, nil
+}
+
+// enter makes an empty node a member, with first replicas of ranges. Repeating it does nothing.
+func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {
+	m, err := sched.WithLock(ctx, n.entering, func() (*member, error) {
+		if n.member.Load() == nil && n.ctx.Err() == nil {
+			err := n.writeMembership(id, known, ranges)
+			if err == nil {
+				err = n.open(id, known)
+			}
+			if err != nil {
+				// The identity may or may not be on disk, and only a restart can tell.
+				n.cancel()
+				n.cfg.Fatal(fmt.Errorf("joining the cluster: %w", err))
+				return nil, err
+			}
+		}
+		return n.member.Load(), n.ctx.Err()
+	})
+	if err == nil && (m.cluster != id.Cluster || m.id != id.Node) {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is already node %d of cluster %016x", n.cfg.Address, m.id, m.cluster)
+	}
+	return err
+}
+
+func (n *Node) writeMembership(id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {
+	if err := n.folder.emptyStore(); err != nil {
+		return err
+	}
+	if err := store.Bootstrap(n.cfg.FS, n.folder.path(storeFolder), ranges); err != nil {
+		return err
+	}
+	if err := n.folder.write(knownFile, known); err != nil {
+		return err
+	}
+	return n.folder.write(identityFile, id)
+}

@@ -1,0 +1,198 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/control"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/rewind"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/kv/store"
+)
+
+// rangeIDBlock is how many range ids a node reserves at once. It is small to keep ids short.
+const rangeIDBlock = 16
+
+// member is a node that belongs to a cluster.
+type member struct {
+	node    *Node
+	rt      sched.Runtime
+	log     *slog.Logger
+	clock   *hlc.Clock
+	cluster uint64
+	id      uint32
+
+	router  *route.Router
+	records *meta.DB
+	store   *store.Store
+	jobs    *rewind.Jobs
+	control *control.Controller
+
+	// ctx ends when the node closes, or learns that it has left the cluster.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// refusal is set once the node serves nothing.
+	refusal    atomic.Pointer[pb.Error]
+	closeError error
+
+	// wake makes the reporter report now.
+	wake sched.Signal
+	// resend makes its next report a full one.
+	resend     atomic.Bool
+	introduced atomic.Bool
+	metaDown   atomic.Bool // reports have been failing for a while
+	stopping   atomic.Bool
+	// rejoined is set once every replica has had a leader. Until then, stopping another node would stall ranges.
+	rejoined atomic.Bool
+	started  time.Duration
+
+	// known is replaced under mu, and never modified.
+	known atomic.Pointer[pb.Known]
+	mu    sync.Mutex
+	// excused holds the neighbours at whose address some other disk answers at present.
+	excused []uint32
+	waiting []*waiter
+
+	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
+	reserving           sched.Mutex
+	nextRange, endRange uint64
+}
+
+// open starts the node as a member.
+func (n *Node) open(id *pb.Identity, known *pb.Known) error {
+	cfg := n.cfg
+	m := &member{
+		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
+		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
+	}
+	m.known.Store(known)
+	if m.self().GetToken() != id.Token {
+		return n.folder.damaged(knownFile, "belongs to another node")
+	}
+	m.ctx, m.cancel = m.rt.WithCancel(n.ctx)
+	m.router = route.New(route.Config{Runtime: m.rt, Network: cfg.Network, Seeds: cfg.Join, Clock: n.clock, Local: n.Handle, Self: m.id})
+	m.router.Directory().SetCluster(m.cluster)
+	m.router.Directory().SetNodes(known.Nodes)
+	m.router.Directory().SetMeta(known.Meta)
+	if m.retireIfGone() {
+		n.member.Store(m)
+		return nil
+	}
+	m.records = meta.New(m.rt, m.router)
+	m.jobs = rewind.New(rewind.Config{Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log})
+	var err error
+	m.store, err = store.Open(store.Config{
+		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
+		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send,
+		Fatal:      func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
+		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
+	})
+	if err != nil {
+		m.jobs.Close()
+		return n.folder.storeFailed(err)
+	}
+	m.control = control.New(m.ctx, n.tasks, control.Config{
+		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute,
+		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt,
+	})
+	m.store.SetPolicy(m.policy())
+	n.member.Store(m)
+	n.tasks.Go(m.run)
+	m.log.Info("serving", "cluster", fmt.Sprintf("%016x", m.cluster), "address", cfg.Address)
+	return nil
+}
+
+// run lasts as long as the membership is in force.
+func (m *member) run() {
+	watcher := sched.NewGroup(m.rt)
+	watcher.Go(m.watchNeighbours)
+	newReporter(m).run()
+	watcher.Wait()
+	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
+	m.jobs.Close()
+	m.closeError = m.store.Close()
+}
+
+// retireIfGone stops a node that the cluster has given up, and reports whether it has.
+func (m *member) retireIfGone() bool {
+	self := m.self()
+	if !self.Gone() {
+		return false
+	}
+	refusal := pb.Errorf(pb.Code_WRONG_NODE, "node %d is %s and serves nothing; to use the machine again, empty its data folder and start it with --join",
+		m.id, meta.StateName(self.State))
+	if m.refusal.CompareAndSwap(nil, refusal) {
+		m.log.Error(refusal.Message)
+		m.cancel()
+	}
+	return true
+}
+
+func (m *member) self() *pb.Node { return meta.FindNode(m.known.Load().Nodes, m.id) }
+
+// peer returns a node that packets may pass to and from, or nil.
+func (m *member) peer(id uint32) *pb.Node {
+	peer := meta.FindNode(m.known.Load().Nodes, id)
+	if peer == nil {
+		m.wake.Notify() // it must have joined since the last report
+	}
+	if peer.Gone() {
+		return nil
+	}
+	return peer
+}
+
+func (m *member) send(p *pb.Packet) {
+	if peer := m.peer(p.To); peer != nil {
+		m.node.cfg.SendPacket(peer.Address, p)
+	}
+}
+
+// accepts reports whether the store may be given a packet.
+func (m *member) accepts(p *pb.Packet) bool {
+	return p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil
+}
+
+func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
+	state, err := m.store.State(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if state.Leaderless == 0 && !m.rejoined.Swap(true) {
+		m.wake.Notify()
+	}
+	s := &pb.NodeStatus{
+		Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load(), Starting: !m.rejoined.Load(),
+	}
+	if usage := m.node.cfg.Usage; usage != nil {
+		s.CpuSeconds, s.PeakMemory = usage()
+	}
+	return s, nil
+}
+
+func (m *member) newRangeID(ctx context.Context) (uint64, error) {
+	return sched.WithLock(ctx, m.reserving, func() (uint64, error) {
+		if m.nextRange == m.endRange {
+			resp, err := m.router.Meta(ctx, controlRequest(&pb.Control{Op: &pb.Control_Reserve_{Reserve: &pb.Control_Reserve{Count: rangeIDBlock}}}))
+			if err != nil {
+				return 0, err
+			}
+			m.nextRange = resp.GetControl().GetFirstRange()
+			m.endRange = m.nextRange + rangeIDBlock
+		}
+		m.nextRange++
+		return m.nextRange - 1, nil
+	})
+}
+
+func controlRequest(op *pb.Control) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Control{Control: op}}
+}

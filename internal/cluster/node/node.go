@@ -1,0 +1,213 @@
+// Package node is one whole Ebb node, without its sockets.
+//
+// A node begins empty, with only a random token in its folder. It becomes a member of a cluster
+// once and for good: by being bootstrapped as a founder (found.go), or by joining (join.go). A member
+// (member.go) runs a store, reports to the meta leader (report.go), and keeps what it hears on disk
+// (known.go), so that neither serving nor restarting needs the meta range (lookup.go, peers.go).
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// Config describes a node and the world that it runs in.
+type Config struct {
+	Runtime sched.Runtime
+	FS      vfs.FS
+	Dir     string
+	Logger  *slog.Logger
+	// Address is where other nodes and clients reach this one.
+	Address       string
+	Zone, Version string
+	// Join lists nodes of the cluster, or of the cluster to be. It may include Address.
+	Join []string
+	// Memory is the store's budget in bytes.
+	Memory    int64
+	Simulated bool
+
+	Network    route.Network
+	SendPacket func(address string, p *pb.Packet)
+	// Usage, if set, measures the process.
+	Usage func() (cpuSeconds float64, peakMemory uint64)
+	// Fatal is told why the node cannot go on. It should end the process.
+	Fatal func(error)
+}
+
+// Node is a running node. It is safe for concurrent use.
+type Node struct {
+	cfg    Config
+	folder *folder
+	token  uint64
+	clock  *hlc.Clock
+	// strangers reaches addresses whose cluster is unknown, so their clocks never touch this node's.
+	strangers *route.Router
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  *sched.Group
+	// serving counts the requests that have a task of their own.
+	serving atomic.Int64
+
+	// founding is taken to lead a cluster's start, and entering to become a member.
+	founding, entering sched.Mutex
+	member             atomic.Pointer[member]
+	// stranded is set while nothing in --join leads anywhere.
+	stranded atomic.Pointer[pb.Error]
+}
+
+// Start opens a node's folder and returns at once. An empty node waits for Init, or joins through cfg.Join.
+func Start(cfg Config) (*Node, error) {
+	rt := cfg.Runtime
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	f, id, err := openFolder(cfg.FS, cfg.Dir, max(1, rt.Uint64()))
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		cfg: cfg, folder: f, token: id.Token, clock: hlc.New(rt), tasks: sched.NewGroup(rt), founding: sched.NewMutex(rt), entering: sched.NewMutex(rt),
+		strangers: route.New(route.Config{Runtime: rt, Network: cfg.Network}),
+	}
+	n.ctx, n.cancel = rt.WithCancel(context.Background())
+	if id.Cluster == 0 {
+		n.tasks.Go(n.keepJoining)
+		return n, nil
+	}
+	known := &pb.Known{}
+	if err = f.read(knownFile, known); err == nil {
+		err = n.open(id, known)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = f.damaged(knownFile, "is missing")
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Deliver takes a packet from a neighbour. It never blocks.
+func (n *Node) Deliver(p *pb.Packet) {
+	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.store.Deliver(p)
+	}
+}
+
+// DeliverLarge takes a large packet, and returns when it has been stored or dropped.
+func (n *Node) DeliverLarge(ctx context.Context, p *pb.Packet) {
+	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.store.DeliverLarge(ctx, p)
+	}
+}
+
+// Router returns the node's router, or nil until it has joined a cluster.
+func (n *Node) Router() *route.Router {
+	if m := n.member.Load(); m != nil {
+		return m.router
+	}
+	return nil
+}
+
+// rejoinPatience is how long replicas without a leader keep a node from being ready. Past it, their
+// ranges are probably down, and the node's others are still worth serving.
+const rejoinPatience = 10 * time.Second
+
+// Ready reports whether the node should be sent requests: it is a member, its replicas are back in
+// their ranges, it has reached the meta leader or found it down, and it is not stopping.
+func (n *Node) Ready() bool {
+	m, err := n.active()
+	return err == nil && m.introduced.Load() && !m.stopping.Load() && (m.rejoined.Load() || m.rt.Mono()-m.started > rejoinPatience)
+}
+
+// Users returns the users as last heard, or nil if the node has never heard. The caller must not modify them.
+func (n *Node) Users() []*pb.User {
+	m := n.member.Load()
+	if m == nil {
+		return nil
+	}
+	known := m.known.Load()
+	if known.Users == nil && known.Edition != nil {
+		return []*pb.User{}
+	}
+	return known.Users
+}
+
+// Status returns the node's own status, as of now.
+func (n *Node) Status(ctx context.Context) (*pb.NodeStatus, error) {
+	m, err := n.active()
+	if err != nil {
+		return nil, err
+	}
+	return m.status(ctx)
+}
+
+// Drain hands the node's leaderships over, and makes it take no more.
+func (n *Node) Drain(ctx context.Context) error {
+	m := n.member.Load()
+	if m == nil || m.refusal.Load() != nil {
+		return nil
+	}
+	m.stopping.Store(true)
+	m.wake.Notify()
+	return m.store.Drain(ctx)
+}
+
+// Close stops the node and unlocks its folder.
+func (n *Node) Close() error {
+	n.cancel()
+	n.tasks.Wait()
+	var err error
+	if m := n.member.Load(); m != nil {
+		err = m.closeError
+	}
+	return errors.Join(err, n.folder.lock.Close())
+}
+
+var errNotJoined = pb.Errorf(pb.Code_WRONG_NODE, "the node has not joined a cluster; run `ebb init` for a new one, or start the node with --join")
+
+// active returns the node's membership, or why it serves nothing.
+func (n *Node) active() (*member, error) {
+	m := n.member.Load()
+	if m == nil {
+		return nil, cmp.Or(n.stranded.Load(), errNotJoined)
+	}
+	if refusal := m.refusal.Load(); refusal != nil {
+		return nil, refusal
+	}
+	return m, nil
+}
+
+// describe returns the node as it is before it has an id.
+func (n *Node) describe() *pb.Node {
+	return &pb.Node{Address: n.cfg.Address, Zone: n.cfg.Zone, Token: n.token}
+}
+
+func (n *Node) hello() *pb.HelloResult {
+	h := &pb.HelloResult{Node: n.describe(), Join: n.cfg.Join, Version: n.cfg.Version}
+	if m := n.member.Load(); m != nil {
+		h.Cluster, h.Founding = m.cluster, m.known.Load().Edition == nil
+		h.Node.Id, h.Node.State = m.id, m.self().State
+	}
+	return h
+}
+
+// greet asks who is at an address.
+func (n *Node) greet(ctx context.Context, address string) (*pb.HelloResult, error) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	resp, err := n.strangers.Address(ctx, address, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
+	return resp.GetHello(), err
+}

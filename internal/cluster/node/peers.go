@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	// fewPeers is how many addresses of a list a node tries at once, whatever the size of the cluster.
+	fewPeers   = 4
+	watchEvery = time.Second
+)
+
+// answerPeer serves what other nodes ask of any member.
+func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResult, error) {
+	switch op := c.GetOp().(type) {
+	case *pb.Control_Nudge_:
+		if route := op.Nudge.GetMeta(); route != nil {
+			m.router.Directory().SetMeta(route)
+		}
+		if op.Nudge.GetFull() {
+			m.resend.Store(true)
+		}
+		if op.Nudge.GetWait() {
+			return &pb.ControlResult{}, m.awaitReport(ctx)
+		}
+		m.wake.Notify()
+		return &pb.ControlResult{}, nil
+	case *pb.Control_Meet_:
+		m.hear(op.Meet)
+		return &pb.ControlResult{Meet: m.news(op.Meet.GetHighest())}, nil
+	case *pb.Control_Survey_:
+		// Listing every range uses up the changes that the reporter has not yet seen.
+		defer m.resend.Store(true)
+		report, err := m.fullReport(ctx)
+		return &pb.ControlResult{Survey: report}, err
+	}
+	return nil, pb.Errorf(pb.Code_INVALID, "only the meta leader serves %T", c.GetOp())
+}
+
+// news returns what a peer that knows the nodes up to highest may have missed. This node is always
+// among it, since a peer on an old disk may know no other that could name it.
+func (m *member) news(highest uint32) *pb.Control_Meet {
+	nodes := m.known.Load().Nodes
+	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta()}
+	for _, n := range nodes {
+		if n.Id == meet.Highest+1 { // a peer may have named itself ahead of others
+			meet.Highest++
+		}
+		if n.Revision > 0 || n.Gone() || n.Id > highest || n.Id == m.id {
+			meet.Nodes = append(meet.Nodes, n)
+		}
+	}
+	return meet
+}
+
+func (m *member) meetRequest() *pb.Control {
+	return &pb.Control{Op: &pb.Control_Meet_{Meet: m.news(^uint32(0))}}
+}
+
+func (m *member) hear(meet *pb.Control_Meet) {
+	if meet.GetMeta() != nil {
+		m.router.Directory().SetMeta(meet.Meta)
+	}
+	m.learn(func(k *pb.Known) *pb.Known { return told(k, meet.GetNodes()) })
+}
+
+// findPeers swaps news with a few nodes. It is how a node finds a meta range that has moved, and
+// how the nodes of that range find each other when their addresses have changed.
+func (r *reporter) findPeers() {
+	if !r.checkJoinList() {
+		return
+	}
+	addresses := sample(r.rt, r.node.cfg.Join)
+	for _, n := range sample(r.rt, r.known.Load().Nodes) {
+		addresses = append(addresses, n.Address)
+	}
+	slices.Sort(addresses)
+	addresses = r.node.others(slices.Compact(addresses))
+	ctx, cancel := r.rt.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	req := controlRequest(r.meetRequest())
+	sched.Parallel(r.rt, len(addresses), len(addresses), func(i int) {
+		if resp, err := r.router.Address(ctx, addresses[i], req); err == nil {
+			r.hear(resp.GetControl().GetMeet())
+		}
+	})
+}
+
+// sample returns a run of at most fewPeers items from a random place in a list.
+func sample[T any](rt sched.Runtime, list []T) (some []T) {
+	from := rt.Uint64() >> 1
+	for i := range uint64(min(len(list), fewPeers)) {
+		some = append(some, list[(from+i)%uint64(len(list))])
+	}
+	return some
+}
+
+// others returns addresses without this node's own.
+func (n *Node) others(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == n.cfg.Address })
+}
+
+// greetingWidth is how many silent nodes are asked at once.
+const greetingWidth = 128
+
+// greetAll asks who is at each address, width at a time. An address that does not answer has nil.
+func (n *Node) greetAll(ctx context.Context, addresses []string, width int) []*pb.HelloResult {
+	hellos := make([]*pb.HelloResult, len(addresses))
+	sched.Parallel(n.cfg.Runtime, len(addresses), width, func(i int) { hellos[i], _ = n.greet(ctx, addresses[i]) })
+	return hellos
+}
+
+// checkJoinList ends a node whose --join leads to another cluster and not to its own. One reused
+// address among several that are down is not enough.
+func (m *member) checkJoinList() bool {
+	addresses := sample(m.rt, m.node.others(m.node.cfg.Join))
+	var foreign []*pb.HelloResult
+	for _, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
+		switch {
+		case h.GetNode().GetToken() == m.node.token:
+		case h.GetCluster() == m.cluster:
+			return true
+		case h.GetCluster() != 0:
+			foreign = append(foreign, h)
+		}
+	}
+	if 2*len(foreign) <= len(addresses) {
+		return true
+	}
+	m.fail("the data folder %s belongs to cluster %016x, but --join leads to another cluster, %016x, at %s; "+
+		"use the right folder or addresses, or empty the folder to join that cluster as a new node",
+		m.node.cfg.Dir, m.cluster, foreign[0].Cluster, foreign[0].Node.GetAddress())
+	return false
+}
+
+// claimAddress makes this process's address and zone the node's, unless a copy of the folder is running at the registered one.
+func (r *reporter) claimAddress() bool {
+	self, cfg := r.self(), r.node.cfg
+	if self.Address == cfg.Address && self.Zone == cfg.Zone {
+		return true
+	}
+	if h, _ := r.node.greet(r.ctx, self.Address); h.GetNode().GetToken() == self.Token && h.Node.Address != cfg.Address {
+		r.fail("node %d is already running at %s, so the data folder %s is a copy; empty it to join as a new node", r.id, h.Node.Address, cfg.Dir)
+		return false
+	}
+	moved := self.CloneVT()
+	moved.Address, moved.Zone, moved.Revision = cfg.Address, cfg.Zone, self.Revision+1
+	r.learn(func(k *pb.Known) *pb.Known { return told(k, []*pb.Node{moved}) })
+	r.log.Info("the node has moved", "from", self.Address, "to", cfg.Address, "zone", cfg.Zone)
+	r.findPeers()
+	return true
+}
+
+func (m *member) fail(format string, args ...any) {
+	err := fmt.Errorf(format, args...)
+	m.refusal.Store(pb.Errorf(pb.Code_WRONG_NODE, "%v", err))
+	m.cancel()
+	m.node.cfg.Fatal(err)
+}
+
+// watchNeighbours excuses each silent neighbour for as long as some other disk answers at its
+// address. A restarted replica would otherwise wait for its word, and if that replica is one that
+// the meta range needs, nothing could ever record the loss.
+func (m *member) watchNeighbours() {
+	for sched.Sleep(m.ctx, m.rt, watchEvery) {
+		var silent []uint32
+		var addresses []string
+		for _, id := range m.store.Silent() {
+			if peer := m.peer(id); peer != nil {
+				silent, addresses = append(silent, id), append(addresses, peer.Address)
+			}
+		}
+		var excused []uint32
+		for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
+			switch {
+			case h == nil || h.Cluster != 0 && h.Cluster != m.cluster:
+			case h.Cluster == 0 || h.Node.GetId() != silent[i]:
+				excused = append(excused, silent[i])
+			case h.Node.Gone(): // it may be the only one that has heard so
+				m.hear(&pb.Control_Meet{Nodes: []*pb.Node{h.Node}})
+			}
+		}
+		m.excuse(excused)
+	}
+}
+
+func (m *member) excuse(ids []uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.Sort(ids); !slices.Equal(ids, m.excused) {
+		m.log.Info("other disks answer at the addresses of these neighbours, so they are not waited for", "neighbours", ids)
+		m.excused = ids
+		m.store.SetPolicy(m.policy())
+	}
+}

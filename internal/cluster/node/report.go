@@ -1,0 +1,271 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	reportEvery = time.Second
+	// fullEvery bounds how long the sizes in the directory, or a mistake there, can last.
+	fullEvery = 20 * time.Second
+	// The store is asked for changed routes every idlePoll, and every busyPoll for busyFor after an order or a change.
+	idlePoll = 250 * time.Millisecond
+	busyPoll = 25 * time.Millisecond
+	busyFor  = time.Second
+	// downAfter is how long reports must fail before the meta range counts as down, not as changing leader.
+	downAfter = 2 * time.Second
+	// After a failure a node pauses for retryPause, and retryShare more for each node, so that the
+	// meta range's nodes get about as many tries a second from a cluster of any size.
+	retryPause = 50 * time.Millisecond
+	retryShare = 3 * time.Millisecond
+	// reportGap is the least time between reports, however often the node is nudged.
+	reportGap = 5 * time.Millisecond
+)
+
+// reporter is the task that talks to the meta leader, and that keeps what it learns on disk.
+type reporter struct {
+	*member
+	// term is that of the meta leader that has all but the changes. While it is 0, reports carry no
+	// ranges: a thousand nodes that look for a leader must not send their lists to every candidate.
+	term    uint64
+	changes []*pb.RangeState
+	// reported holds the routes sent since the last full report, to tell a new route from a new size.
+	reported map[uint64]*pb.Route
+
+	due, fullDue, busyUntil time.Duration
+	failingSince            time.Duration // 0 if the last report arrived
+	saved                   *pb.Known
+	saveFailed              bool
+}
+
+func newReporter(m *member) *reporter {
+	return &reporter{member: m, saved: m.known.Load(), reported: map[uint64]*pb.Route{}}
+}
+
+func (r *reporter) run() {
+	if !r.checkJoinList() {
+		return
+	}
+	for nudged := true; r.ctx.Err() == nil; {
+		if !r.claimAddress() {
+			return
+		}
+		if rerouted := r.collect(); nudged || rerouted || r.rt.Mono() >= r.due {
+			r.round()
+			r.save()
+			if r.retireIfGone() {
+				return
+			}
+			sched.Sleep(r.ctx, r.rt, reportGap)
+		}
+		poll := idlePoll
+		if r.rt.Mono() < r.busyUntil {
+			poll = busyPoll
+		}
+		nudged = r.wake.Wait(r.ctx, max(0, min(poll, r.due-r.rt.Mono())))
+	}
+}
+
+// collect takes the store's changes, and reports whether a route is among them.
+func (r *reporter) collect() (rerouted bool) {
+	if !r.rejoined.Load() {
+		_, _ = r.status(r.ctx) // which notices when it has
+	}
+	if r.term == 0 {
+		return false
+	}
+	states, err := r.store.Led(r.ctx, false)
+	if err != nil {
+		return false
+	}
+	r.changes = append(r.changes, states...)
+	if rerouted = r.note(states); rerouted {
+		r.busyUntil = r.rt.Mono() + busyFor
+	}
+	return rerouted
+}
+
+func (r *reporter) note(states []*pb.RangeState) (rerouted bool) {
+	for _, s := range states {
+		old := r.reported[s.Route.Range.Id]
+		rerouted = rerouted || old.GetTerm() != s.Route.Term || old.GetRange().GetGeneration() != s.Route.Range.Generation
+		r.reported[s.Route.Range.Id] = s.Route
+	}
+	return rerouted
+}
+
+// round reports, and then releases those who were waiting for a report.
+func (r *reporter) round() {
+	r.mu.Lock()
+	waiting := r.waiting
+	r.waiting = nil
+	r.mu.Unlock()
+
+	again, err := r.report()
+	if again {
+		_, err = r.report()
+	}
+	for _, w := range waiting {
+		w.err = err
+		w.ended.Notify()
+	}
+	if err != nil {
+		r.failed(err)
+		return
+	}
+	r.due, r.failingSince = r.rt.Mono()+reportEvery-sched.Jitter(r.rt, reportEvery/10), 0
+	r.introduced.Store(true)
+	if r.metaDown.Swap(false) {
+		r.log.Info("the meta range is back")
+	}
+}
+
+// failed arranges the next attempt. It need not be soon, for a new meta leader nudges every node.
+func (r *reporter) failed(err error) {
+	known := r.known.Load()
+	r.term, r.failingSince = 0, cmp.Or(r.failingSince, r.rt.Mono())
+	if r.rt.Mono()-r.failingSince > downAfter && r.ctx.Err() == nil && known.Edition != nil && !r.metaDown.Swap(true) {
+		r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
+		r.introduced.Store(true)
+	}
+	pause := retryPause + time.Duration(len(known.Nodes))*retryShare
+	if r.metaDown.Load() {
+		pause = max(pause, idlePoll)
+	}
+	if known.Edition != nil || r.rt.Mono()-r.failingSince > downAfter {
+		r.findPeers()
+	}
+	r.due = r.rt.Mono() + sched.Jitter(r.rt, pause)
+}
+
+// submit tries each replica of the meta range once, the leader first.
+func (r *reporter) submit(ctx context.Context, report *pb.Report) (*pb.ReportResult, error) {
+	req, cache := &pb.Request{Meta: true, Op: &pb.Request_Report{Report: report}}, r.router.Directory()
+	var failures []error
+	for tried := []uint32{0}; ; {
+		route := cache.Meta()
+		candidates := []uint32{route.Leader}
+		for _, member := range route.Range.Members {
+			candidates = append(candidates, member.Node)
+		}
+		i := slices.IndexFunc(candidates, func(id uint32) bool { return !slices.Contains(tried, id) })
+		if i < 0 {
+			return nil, errors.Join(failures...)
+		}
+		resp, err := r.router.Node(ctx, candidates[i], req)
+		if err == nil {
+			return resp.GetReport(), nil
+		}
+		cache.Learn(pb.AsError(err).Routes...)
+		tried, failures = append(tried, candidates[i]), append(failures, fmt.Errorf("node %d: %w", candidates[i], err))
+	}
+}
+
+// report sends one report and acts on the answer. again asks for a full one at once.
+func (r *reporter) report() (again bool, err error) {
+	ctx, cancel := r.rt.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
+	report, err := r.compose(ctx)
+	if err != nil {
+		return false, err
+	}
+	result, err := r.submit(ctx, report)
+	if err != nil {
+		return false, err
+	}
+	if result.Meta != nil {
+		r.router.Directory().SetMeta(result.Meta)
+	}
+	r.term = result.Meta.GetTerm()
+	r.learn(func(k *pb.Known) *pb.Known {
+		next := updated(k, result.Update)
+		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })
+		return next
+	})
+	if len(result.Orders) > 0 {
+		r.store.Order(result.Orders)
+		r.busyUntil = r.rt.Mono() + busyFor
+	}
+	if result.Resend {
+		r.resend.Store(true)
+	}
+	return result.Resend && !report.Full, nil
+}
+
+func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
+	if r.term != 0 && (r.resend.Swap(false) || r.rt.Mono() >= r.fullDue) {
+		if report, err = r.fullReport(ctx); err != nil {
+			return nil, err
+		}
+		clear(r.reported)
+		r.note(report.Ranges)
+		r.fullDue = r.rt.Mono() + sched.Jitter(r.rt, fullEvery)
+	} else {
+		report = &pb.Report{Ranges: r.changes, Term: r.term}
+		if report.Status, err = r.status(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.changes = nil
+	known := r.known.Load()
+	report.Edition, report.Lost = known.Edition, known.Unrecorded
+	return report, nil
+}
+
+func (m *member) fullReport(ctx context.Context) (*pb.Report, error) {
+	led, err := m.store.Led(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	leaderless, err := m.store.Leaderless(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range leaderless {
+		led = append(led, &pb.RangeState{Route: route})
+	}
+	status, err := m.status(ctx)
+	return &pb.Report{Status: status, Ranges: led, Full: true}, err
+}
+
+// save writes what is known to disk if it has changed materially. A full disk must not stop the node.
+func (r *reporter) save() {
+	known := r.known.Load()
+	if !worthSaving(r.saved, known) {
+		return
+	}
+	err := r.node.folder.write(knownFile, known)
+	if err == nil {
+		r.saved = known
+	} else if !r.saveFailed {
+		r.log.Warn("cannot save what is known of the cluster", "error", err)
+	}
+	r.saveFailed = err != nil
+}
+
+// waiter is told how a report that has yet to start ends.
+type waiter struct {
+	ended sched.Signal
+	err   error
+}
+
+// awaitReport makes the node report, and returns when the answer is in force.
+func (m *member) awaitReport(ctx context.Context) error {
+	w := &waiter{ended: m.rt.NewSignal()}
+	m.mu.Lock()
+	m.waiting = append(m.waiting, w)
+	m.mu.Unlock()
+	m.wake.Notify()
+	if !w.ended.Wait(ctx, callTimeout) || w.err != nil {
+		return pb.Errorf(pb.Code_UNAVAILABLE, "node %d has not managed to report", m.id)
+	}
+	return nil
+}

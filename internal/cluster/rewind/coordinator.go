@@ -1,0 +1,225 @@
+package rewind
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+const (
+	metaTimeout = 5 * time.Second
+	// The pause after a setback doubles between these.
+	firstPause   = 10 * time.Millisecond
+	longestPause = 500 * time.Millisecond
+)
+
+// coordinator drives one job for as long as its record names this node.
+type coordinator struct {
+	*Jobs
+	log      *slog.Logger
+	job      *pb.Job // the record as last seen; replaced, never changed
+	spans    []*pb.Span
+	orphaned uint64 // an attempt whose fences an earlier coordinator may have left
+
+	// What the last sweep of each kind missed.
+	unarmed, unresolved []*pb.Span
+
+	ranges   int // as of the last round that reached them all
+	setbacks int
+	timeouts int // the attempts that ran out of time to fence
+}
+
+func (c *coordinator) run() {
+	beating, stop := c.rt.WithCancel(c.ctx)
+	defer stop()
+	id := c.job.Id
+	c.tasks.Go(func() { c.beat(beating, id) })
+
+	if !c.persist(c.loadSpans) {
+		return
+	}
+	if c.orphaned != 0 {
+		c.unfence(c.orphaned)
+	}
+	for c.owns(c.job) && c.ctx.Err() == nil {
+		switch c.job.Phase {
+		case pb.Job_RESOLVING:
+			c.finish()
+		case pb.Job_ARMING:
+			if c.arm() {
+				c.attempt()
+			}
+		default: // the record says FENCING, though no attempt is under way here
+			c.withdraw(c.job.Attempt, "the attempt was interrupted")
+		}
+	}
+}
+
+func (j *Jobs) owns(job *pb.Job) bool { return !ended(job) && job.Coordinator == j.cfg.Node }
+
+// beat shows that a job's coordinator is alive. It writes a record of its own, so it never delays a decision.
+func (j *Jobs) beat(ctx context.Context, id uint64) {
+	for sched.Sleep(ctx, j.rt, beatEvery) {
+		ctx, cancel := j.rt.WithTimeout(ctx, orphanAfter)
+		_ = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { // a beat that fails is a beat missed
+			job, err := getJob(tx, id)
+			if err == nil && j.owns(job) {
+				putBeat(tx, id)
+			}
+			return err
+		})
+		cancel()
+	}
+}
+
+func (c *coordinator) loadSpans(ctx context.Context) (err error) {
+	if c.spans == nil {
+		c.spans, err = c.allSpans(ctx, c.job)
+	}
+	return err
+}
+
+// arm reports whether every range has just said that it can be fenced. It blocks nobody.
+// While some cannot, it asks only those.
+func (c *coordinator) arm() bool {
+	whole := len(c.unarmed) == 0
+	r := c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
+		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To}}}
+	})
+	if whole {
+		c.ranges = r.ranges
+	}
+	if r.err != nil {
+		c.setback(r.trouble)
+	}
+	return whole && r.err == nil
+}
+
+// attempt fences the spans and commits, or else leaves them as they were.
+func (c *coordinator) attempt() {
+	attempt := c.job.Attempt
+	if !c.advance(attempt, pb.Job_ARMING, func(job *pb.Job) { job.Phase, job.Ranges = pb.Job_FENCING, uint64(c.ranges) }) {
+		return
+	}
+	began := c.rt.Mono()
+	r := c.fence(attempt)
+	if r.err != nil {
+		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
+		held := c.rt.Mono() - began
+		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.ranges, "cause", r.detail())
+		c.unfence(attempt)
+		c.withdraw(attempt, r.detail())
+		c.setback(r.trouble)
+		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time
+			sched.Sleep(c.ctx, c.rt, held)
+		}
+		return
+	}
+	at := c.cfg.Clock.Stamp() // above every fence's stamp
+	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
+		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, at, uint64(r.ranges), 0, ""
+	})
+	if committed {
+		c.finish()
+		c.log.Info("rewind committed", "at", at, "ranges", r.ranges, "attempt", attempt, "took", c.rt.Mono()-began)
+	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
+		c.unfence(attempt)
+	}
+}
+
+// advance moves an attempt on from a phase, and reports whether it surely did. If the meta range does not say,
+// it withdraws the attempt: the record then shows, for good, whether the attempt committed.
+func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*pb.Job)) (done bool) {
+	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
+	defer cancel()
+	job, err := c.change(ctx, c.job.Id, func(job *pb.Job) {
+		if done = c.owns(job) && job.Phase == from && job.Attempt == attempt; done {
+			edit(job)
+		}
+	})
+	if err != nil {
+		c.withdraw(attempt, err.Error())
+		return false
+	}
+	c.job = job
+	return done
+}
+
+// withdraw aborts an attempt unless it has committed.
+func (c *coordinator) withdraw(attempt uint64, why string) {
+	c.store(func(ctx context.Context) (*pb.Job, error) { return c.abort(ctx, c.job.Id, attempt, why) })
+}
+
+// finish tells the ranges of the commit, and ends the job once they have all heard.
+func (c *coordinator) finish() {
+	if r := c.sweep(&c.unresolved, c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
+		c.setback(r.trouble)
+		return
+	}
+	c.edit(func(job *pb.Job) { job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, "" })
+}
+
+// setback records what the job waits for and pauses, or fails the job if waiting cannot help.
+func (c *coordinator) setback(t trouble) {
+	c.edit(func(job *pb.Job) {
+		if job.Detail != t.detail() {
+			c.noteSetback(job, t.detail())
+		}
+		job.WaitingForRange, job.Detail = t.rangeID, t.detail()
+		if undecided(job) && t.final() {
+			job.Phase, job.WaitingForRange = pb.Job_FAILED, 0
+		}
+	})
+	if c.setbacks == 0 || t.final() {
+		c.log.Warn("rewind held up", "phase", c.job.Phase.String(), "cause", t.detail())
+	}
+	if c.owns(c.job) {
+		c.pause()
+	}
+}
+
+func (c *coordinator) pause() {
+	sched.Sleep(c.ctx, c.rt, sched.Jitter(c.rt, min(firstPause<<min(c.setbacks, 16), longestPause)))
+	c.setbacks++
+}
+
+// edit changes the record if the job is still this node's, and learns its state either way.
+func (c *coordinator) edit(edit func(*pb.Job)) {
+	c.store(func(ctx context.Context) (*pb.Job, error) {
+		return c.change(ctx, c.job.Id, func(job *pb.Job) {
+			if c.owns(job) {
+				edit(job)
+			}
+		})
+	})
+}
+
+// store repeats an idempotent change to the record until the result is known.
+func (c *coordinator) store(change func(context.Context) (*pb.Job, error)) {
+	c.persist(func(ctx context.Context) error {
+		job, err := change(ctx)
+		if err == nil {
+			c.job = job
+		}
+		return err
+	})
+}
+
+// persist repeats a use of the meta range until it succeeds. It reports false if the node closes first.
+func (c *coordinator) persist(use func(context.Context) error) bool {
+	for c.ctx.Err() == nil {
+		ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
+		err := use(ctx)
+		cancel()
+		if err == nil {
+			return true
+		}
+		c.log.Debug("rewind waits for the meta range", "error", err)
+		c.pause()
+	}
+	return false
+}

@@ -1,0 +1,207 @@
+// Package rewind runs rewinds as jobs that outlive both their client and their coordinator.
+//
+// A rewind is a two-phase commit whose participants are spans and whose decision is the job's record in the
+// meta range. Every arrow here is a conditional update of that record, so no two of them can both happen:
+//
+//	           every range is ready            every range is fenced          every fence is a marker
+//	ARMING ---------------------------> FENCING ---------------------> RESOLVING ------------------------> DONE
+//	 |  ^                                 | |     (the commit point)
+//	 |  +------- the next attempt --------+ |
+//	 +--------> CANCELLED or FAILED <-------+
+//
+// An attempt commits only if the record still names it when its fences are all in place. Whoever wants it gone
+// (its coordinator, a successor, or a range whose fence is overdue) moves the record on to the next attempt.
+// Traffic in the spans waits only while they are fenced, and arming makes sure that this will be brief.
+package rewind
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+const (
+	// A coordinator shows that it is alive every beatEvery, and loses its job after orphanAfter without doing so.
+	// Taking a job from a live one costs an attempt and nothing else, so a clock that jumps does no harm.
+	beatEvery   = 400 * time.Millisecond
+	orphanAfter = 1400 * time.Millisecond
+	// stuckAfter is the age at which a job that has met trouble is named in the cluster's status.
+	stuckAfter = 3 * time.Second
+)
+
+// Router reaches the ranges. *route.Router is one.
+type Router interface {
+	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
+	Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error
+}
+
+// Config is what Jobs needs from its node.
+type Config struct {
+	Runtime sched.Runtime
+	Router  Router
+	Meta    *meta.DB
+	Clock   *hlc.Clock
+	Node    uint32
+	Logger  *slog.Logger
+}
+
+// Jobs is one node's part in rewinds. It is safe for concurrent use.
+type Jobs struct {
+	cfg    Config
+	rt     sched.Runtime
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  *sched.Group
+
+	mu      sync.Mutex
+	running map[uint64]bool // the jobs that have a coordinator here
+	waiters []sched.Signal  // notified whenever this node ends a job
+}
+
+// New returns a node's Jobs. It runs nothing until it is asked to start or adopt a job.
+func New(cfg Config) *Jobs {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	j := &Jobs{cfg: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}}
+	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
+	return j
+}
+
+// Close stops this node's coordinators. Their jobs are left for others to adopt.
+func (j *Jobs) Close() {
+	j.mu.Lock()
+	j.cancel()
+	j.mu.Unlock()
+	j.tasks.Wait()
+}
+
+// launch coordinates a job whose record names this node. spans may be nil, to have them read.
+// orphaned is an attempt that an earlier coordinator was fencing, or 0.
+func (j *Jobs) launch(job *pb.Job, spans []*pb.Span, orphaned uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.running[job.Id] || j.ctx.Err() != nil {
+		return
+	}
+	j.running[job.Id] = true
+	j.tasks.Go(func() {
+		c := coordinator{Jobs: j, job: job, spans: spans, orphaned: orphaned, log: j.cfg.Logger.With("rewind", job.Id)}
+		c.run()
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		delete(j.running, job.Id)
+	})
+}
+
+func (j *Jobs) coordinates(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.running[id]
+}
+
+// watch returns a signal that is notified when this node ends a job, and a function that stops that.
+func (j *Jobs) watch() (sched.Signal, func()) {
+	signal := j.rt.NewSignal()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.waiters = append(j.waiters, signal)
+	return signal, func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.waiters = slices.DeleteFunc(j.waiters, func(s sched.Signal) bool { return s == signal })
+	}
+}
+
+func (j *Jobs) wake() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, signal := range j.waiters {
+		signal.Notify()
+	}
+}
+
+// ResolveFence returns the outcome of an overdue fence's attempt, and aborts the attempt if it has none.
+func (j *Jobs) ResolveFence(ctx context.Context, lock *pb.Lock) (*pb.Outcome, error) {
+	fence := lock.GetFence()
+	job, err := j.abort(ctx, fence.GetJob(), fence.GetAttempt(), "a range waited too long for the decision")
+	if err != nil {
+		return nil, err
+	}
+	return outcome(job, fence.GetAttempt()), nil
+}
+
+// abort ends an attempt unless it has committed or ended. Either way the record that it returns settles its outcome.
+func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.Job, error) {
+	return j.change(ctx, id, func(job *pb.Job) {
+		if undecided(job) && job.Attempt == attempt {
+			j.noteSetback(job, why)
+			job.Phase, job.Attempt, job.Detail = pb.Job_ARMING, attempt+1, why
+		}
+	})
+}
+
+// Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck.
+func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
+	beats, err := j.cfg.Meta.List(ctx, beatPrefix)
+	if err != nil {
+		return nil, err
+	}
+	now := j.cfg.Clock.Now()
+	var problems []*pb.Problem
+	for _, beat := range beats {
+		id := decodeID(beat.Value)
+		var job *pb.Job
+		if now-beat.At > orphanAfter.Microseconds() && !j.coordinates(id) {
+			job, err = j.takeOver(ctx, id)
+		} else {
+			job, err = j.read(ctx, id)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !ended(job) && job.Detail != "" && now-job.Requested > stuckAfter.Microseconds() {
+			problems = append(problems, stuck(job, now))
+		}
+	}
+	return problems, nil
+}
+
+func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
+	var orphaned uint64
+	job, err := j.change(ctx, id, func(job *pb.Job) {
+		if orphaned = 0; job.Phase == pb.Job_FENCING {
+			orphaned = job.Attempt
+		}
+		if !ended(job) {
+			j.noteSetback(job, fmt.Sprintf("its coordinator, node %d, went quiet, and node %d took over", job.Coordinator, j.cfg.Node))
+			job.Coordinator = j.cfg.Node
+		}
+		if undecided(job) {
+			job.Phase, job.Attempt = pb.Job_ARMING, job.Attempt+1
+		}
+	})
+	if err == nil && !ended(job) {
+		j.cfg.Logger.Info("taking over a rewind", "rewind", id, "phase", job.Phase.String())
+		j.launch(job, nil, orphaned)
+	}
+	return job, err
+}
+
+func stuck(job *pb.Job, now int64) *pb.Problem {
+	state := "has changed nothing yet and can be cancelled"
+	if job.Phase == pb.Job_RESOLVING {
+		state = "has committed but has not reached every range"
+	}
+	age := time.Duration(now-job.Requested) * time.Microsecond
+	return &pb.Problem{Kind: pb.Problem_REWIND_STUCK, Range: job.WaitingForRange, Node: job.Coordinator,
+		Message: fmt.Sprintf("rewind %d, started %v ago, %s: %s", job.Id, age.Round(time.Second), state, job.Detail)}
+}

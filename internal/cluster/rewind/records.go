@@ -1,0 +1,171 @@
+package rewind
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+// A job's records in the meta range. All but its beat and its pin are kept for ever.
+const (
+	lastIDKey   = "rewind/last"
+	jobPrefix   = "rewind/job/"   // + id: the pb.Job, with only its first spans, since it is rewritten often
+	spansPrefix = "rewind/spans/" // + id + chunk: a pb.Job with nothing but spans, if the first are not all
+	tokenPrefix = "rewind/token/" // + user + token: the id
+	beatPrefix  = "rewind/beat/"  // + id: the id, rewritten by the coordinator until the job ends
+)
+
+const (
+	listedSpans = 4
+	// chunkSpans keeps a record within keys.MaxValue even if every key is of the greatest length.
+	chunkSpans = 256
+	// maxSpanBytes leaves room for the job's pin in the one transaction that records both.
+	maxSpanBytes = keys.MaxTxnBytes * 3 / 4
+	// These keep a record small however long its job struggles.
+	maxSetbacks = 12
+	maxWhy      = 300
+)
+
+func keyOf(prefix string, id uint64) string { return fmt.Sprintf("%s%020d", prefix, id) }
+
+func pinName(id uint64) string { return fmt.Sprint("rewind/", id) }
+
+func encodeID(id uint64) []byte { return strconv.AppendUint(nil, id, 10) }
+
+// decodeID gives 0, which no job has, for an absent record.
+func decodeID(value []byte) uint64 {
+	id, _ := strconv.ParseUint(string(value), 10, 64)
+	return id
+}
+
+func encode(job *pb.Job) []byte {
+	value, _ := job.MarshalVT() // generated marshalling has no failing path
+	return value
+}
+
+func decode(e meta.Entry) (*pb.Job, error) {
+	job := new(pb.Job)
+	if err := job.UnmarshalVT(e.Value); err != nil {
+		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
+	}
+	return job, nil
+}
+
+func undecided(job *pb.Job) bool { return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING }
+
+func ended(job *pb.Job) bool { return !undecided(job) && job.Phase != pb.Job_RESOLVING }
+
+// outcome is what becomes of the fences of an attempt that can no longer be decided.
+func outcome(job *pb.Job, attempt uint64) *pb.Outcome {
+	if job.At != 0 && job.Attempt == attempt {
+		return &pb.Outcome{At: job.At, Succeeded: true}
+	}
+	return &pb.Outcome{}
+}
+
+// noteSetback adds to a job's record why its present attempt and phase went wrong.
+func (j *Jobs) noteSetback(job *pb.Job, why string) {
+	if len(job.Setbacks) >= maxSetbacks {
+		job.Setbacks = slices.Delete(job.Setbacks, 1, 2) // the first is often the cause of the rest
+	}
+	why = strings.ToValidUTF8(why[:min(len(why), maxWhy)], "")
+	job.Setbacks = append(job.Setbacks, &pb.Setback{At: j.cfg.Clock.Now(), Attempt: job.Attempt, Phase: job.Phase, Why: why})
+}
+
+func getJob(tx *meta.Tx, id uint64) (*pb.Job, error) {
+	e, err := tx.Get(keyOf(jobPrefix, id))
+	if err != nil {
+		return nil, err
+	}
+	if e.At == 0 {
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no rewind %d", id)
+	}
+	return decode(e)
+}
+
+// putJob stores a job. A job that runs has a beat and a pin, and one that has ended has neither.
+func putJob(tx *meta.Tx, job *pb.Job) {
+	tx.Put(keyOf(jobPrefix, job.Id), encode(job))
+	if ended(job) {
+		tx.Delete(keyOf(beatPrefix, job.Id))
+		tx.DropPin(pinName(job.Id))
+	} else {
+		putBeat(tx, job.Id)
+	}
+}
+
+func putBeat(tx *meta.Tx, id uint64) { tx.Put(keyOf(beatPrefix, id), encodeID(id)) }
+
+// putSpans gives a new job its spans.
+func putSpans(tx *meta.Tx, job *pb.Job, spans []*pb.Span) error {
+	job.Spans, job.SpanCount = spans[:min(len(spans), listedSpans)], uint64(len(spans))
+	if len(spans) <= listedSpans {
+		return nil
+	}
+	var size, n int
+	for chunk := range slices.Chunk(spans, chunkSpans) {
+		value := encode(&pb.Job{Spans: chunk})
+		tx.Put(fmt.Sprintf("%s/%06d", keyOf(spansPrefix, job.Id), n), value)
+		size, n = size+len(value), n+1
+	}
+	if size > maxSpanBytes {
+		return pb.Errorf(pb.Code_LIMIT, "the rewind's spans have %d bytes; the limit is %d", size, maxSpanBytes)
+	}
+	return nil
+}
+
+// allSpans returns all of a job's spans, which never change.
+func (j *Jobs) allSpans(ctx context.Context, job *pb.Job) ([]*pb.Span, error) {
+	if uint64(len(job.Spans)) == job.SpanCount {
+		return job.Spans, nil
+	}
+	entries, err := j.cfg.Meta.List(ctx, keyOf(spansPrefix, job.Id))
+	if err != nil {
+		return nil, err
+	}
+	var spans []*pb.Span
+	for _, e := range entries {
+		chunk, err := decode(e)
+		if err != nil {
+			return nil, err
+		}
+		spans = append(spans, chunk.Spans...)
+	}
+	if uint64(len(spans)) != job.SpanCount {
+		return nil, fmt.Errorf("rewind %d has %d spans on record, not %d", job.Id, len(spans), job.SpanCount)
+	}
+	return spans, nil
+}
+
+// change applies edit to a job's current record, atomically, and returns the result. edit may run more than once.
+func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (job *pb.Job, err error) {
+	var changed bool
+	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
+		if job, err = getJob(tx, id); err != nil {
+			return err
+		}
+		before := encode(job)
+		edit(job)
+		if changed = !slices.Equal(before, encode(job)); changed {
+			putJob(tx, job)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if changed && ended(job) {
+		j.wake()
+	}
+	return job, nil
+}
+
+func (j *Jobs) read(ctx context.Context, id uint64) (*pb.Job, error) {
+	return j.change(ctx, id, func(*pb.Job) {})
+}

@@ -1,0 +1,188 @@
+package rewind
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+const (
+	// maxRunning bounds the jobs that have not ended, since each pins history and writes to the meta range.
+	maxRunning = 100
+	maxListed  = 200
+	// A wait looks at the record after each tenth of the time that it has lasted, within these bounds.
+	shortestPoll = 5 * time.Millisecond
+	longestPoll  = 100 * time.Millisecond
+	longestWait  = time.Minute
+)
+
+// Handle serves StartRewind, GetRewind, CancelRewind and ListRewinds. The request has passed keys.Check.
+func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	var job *pb.Job
+	var err error
+	switch op := req.GetOp().(type) {
+	case *pb.Request_StartRewind:
+		job, err = j.start(ctx, req.User, op.StartRewind)
+	case *pb.Request_GetRewind:
+		job, err = j.get(ctx, op.GetRewind, time.Duration(req.TimeoutMs)*time.Millisecond)
+	case *pb.Request_CancelRewind:
+		job, err = j.cancelJob(ctx, req.User, op.CancelRewind.GetId())
+	case *pb.Request_ListRewinds:
+		return j.list(ctx, op.ListRewinds)
+	default:
+		err = pb.Errorf(pb.Code_INVALID, "the request is not about rewinds")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Response{Result: &pb.Response_Job{Job: job}}, nil
+}
+
+// start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
+func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb.Job, error) {
+	plan, err := j.plan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	plan.User = user
+	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
+	var job *pb.Job
+	var isNew bool
+	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
+		token, err := tx.Get(tokenKey)
+		if err != nil {
+			return err
+		}
+		if isNew = token.At == 0; !isNew {
+			job, err = getJob(tx, decodeID(token.Value))
+			return err
+		}
+		if job, err = j.record(ctx, tx, plan); err == nil && len(req.Token) > 0 {
+			tx.Put(tokenKey, encodeID(job.Id))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isNew {
+		j.launch(job, plan.Spans, 0)
+	}
+	return job, nil
+}
+
+// plan returns what a request asks for, as a job with all its spans and no id.
+func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
+	if req.Undoes == 0 {
+		return &pb.Job{Spans: req.Spans, To: req.To, OnlyTag: req.OnlyTag, Reason: req.Reason}, nil
+	}
+	undone, err := j.read(ctx, req.Undoes)
+	if err != nil {
+		return nil, err
+	}
+	if undone.At == 0 {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has not committed, so there is nothing to undo", undone.Id)
+	}
+	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
+	spans, err := j.allSpans(ctx, undone)
+	return &pb.Job{Spans: spans, To: undone.At - 1, OnlyTag: pb.RewindTag(undone.Id), Undoes: undone.Id, Reason: req.Reason}, err
+}
+
+// record stores a new job. Its pin has no expiry: the job is never without an owner for long, and drops it as it ends.
+func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job) (*pb.Job, error) {
+	if !j.cfg.Clock.Observe(plan.To) {
+		return nil, pb.Errorf(pb.Code_FUTURE, "cannot rewind to %s, which is in the future; the cluster's time is %s",
+			hlc.Format(plan.To), hlc.Format(j.cfg.Clock.Now()))
+	}
+	// Read outside the transaction, which would otherwise lose a race to every beat.
+	beats, err := j.cfg.Meta.List(ctx, beatPrefix)
+	if err != nil {
+		return nil, err
+	}
+	if len(beats) >= maxRunning {
+		return nil, pb.Errorf(pb.Code_LIMIT, "%d rewinds are running, which is the limit; wait for some or cancel them", len(beats))
+	}
+	last, err := tx.Get(lastIDKey)
+	if err != nil {
+		return nil, err
+	}
+	job := &pb.Job{
+		Id: decodeID(last.Value) + 1, To: plan.To, OnlyTag: plan.OnlyTag, Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
+		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
+	}
+	if err := putSpans(tx, job, plan.Spans); err != nil {
+		return nil, err
+	}
+	tx.Put(lastIDKey, encodeID(job.Id))
+	putJob(tx, job)
+	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: plan.Spans, At: job.To, Owner: job.User})
+}
+
+func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {
+	var patience time.Duration
+	if req.GetWait() {
+		limit := min(j.rt.Remaining(ctx), cmp.Or(timeout, longestWait), longestWait)
+		patience = limit - min(limit/4, time.Second) // the answer needs time to get back
+	}
+	job, err := j.await(ctx, req.GetId(), patience)
+	if err == nil && req.GetAllSpans() {
+		job.Spans, err = j.allSpans(ctx, job)
+	}
+	return job, err
+}
+
+// await returns a job's record once it has ended, or when patience runs out.
+func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*pb.Job, error) {
+	signal, stop := j.watch()
+	defer stop()
+	for began := j.rt.Mono(); ; {
+		job, err := j.read(ctx, id)
+		waited := j.rt.Mono() - began
+		if err != nil || ended(job) || waited >= patience || j.ctx.Err() != nil {
+			return job, err
+		}
+		signal.Wait(ctx, min(max(waited/10, shortestPoll), longestPoll, patience-waited))
+		if ctx.Err() != nil {
+			return job, nil
+		}
+	}
+}
+
+// cancelJob ends a job that has not committed. Its coordinator lifts any fences, or else they lapse.
+func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, error) {
+	job, err := j.change(ctx, id, func(job *pb.Job) {
+		if undecided(job) {
+			job.Phase, job.WaitingForRange, job.Detail = pb.Job_CANCELLED, 0, ""
+			if user != "" {
+				job.Detail = "cancelled by " + user
+			}
+		}
+	})
+	if err == nil && job.At != 0 {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has committed, so it cannot be cancelled; undo it instead", id)
+	}
+	return job, err
+}
+
+func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, error) {
+	opts := []meta.Option{meta.Reverse(), meta.Limit(int(min(cmp.Or(req.GetLimit(), maxListed), maxListed)))}
+	if req.GetBefore() != 0 {
+		opts = append(opts, meta.Below(keyOf(jobPrefix, req.Before)))
+	}
+	entries, err := j.cfg.Meta.List(ctx, jobPrefix, opts...)
+	if err != nil {
+		return nil, err
+	}
+	jobs := make([]*pb.Job, len(entries))
+	for i, e := range entries {
+		if jobs[i], err = decode(e); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: jobs}}}, nil
+}

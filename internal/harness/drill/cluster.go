@@ -1,0 +1,60 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"sync"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
+
+// onOwnCluster starts a cluster, runs the drill on it and stops it. A node that exits by itself fails
+// the drill. The cluster's folder is removed unless the caller named it, or it holds evidence of a bug.
+func (d *drill) onOwnCluster(ctx context.Context) (err error) {
+	options := d.Cluster
+	if options.SplitKeys, err = d.SplitKeys(); err != nil {
+		return err
+	}
+	var crash error
+	if options.Dir == "" {
+		if options.Dir, err = os.MkdirTemp("", "ebb-drill-"); err != nil {
+			return err
+		}
+		defer func() {
+			if crash != nil || d.record.Verdict().Wrong > 0 {
+				d.tell("The nodes' data and logs are kept in %s.", options.Dir)
+			} else {
+				err = errors.Join(err, os.RemoveAll(options.Dir))
+			}
+		}()
+	}
+	d.tell("Starting %s with %s.", text.Count(options.Nodes, "node"), text.Count(len(options.SplitKeys)+1, "range"))
+	if d.cluster, err = devcluster.Start(ctx, options); err != nil {
+		return err
+	}
+	defer d.cluster.Stop()
+	if d.Client, err = client.Open(client.Options{Endpoints: d.cluster.Endpoints(), Timeout: d.Timeout}); err != nil {
+		return err
+	}
+	defer func() { _ = d.Client.Close() }()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finished := make(chan struct{})
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		select {
+		case crash = <-d.cluster.Crashes():
+			cancel()
+		case <-finished:
+		}
+	})
+	err = d.join(ctx)
+	close(finished)
+	watching.Wait()
+	return cmp.Or(crash, err)
+}

@@ -1,0 +1,92 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/drill/team"
+)
+
+// findings is what support learns from Ebb before it rewinds.
+type findings struct {
+	To            client.Timestamp // just before the first bad write
+	Preview, Diff totals
+}
+
+type totals struct {
+	At              int64
+	Keys, Conflicts int64
+}
+
+func totalsOf(s client.Summary) totals {
+	return totals{int64(s.At), int64(s.Total.Keys()), int64(s.Total.Conflicts)}
+}
+
+// find narrows a plan to the bad deploy's writes, using only what Ebb says, and checks what it said.
+func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64) (client.RewindPlan, error) {
+	d.enter(report.Find)
+	plan.OnlyTag = record.BadDeploy.String()
+	found, err := team.Lead(ctx, d.team, func() (findings, error) { return d.investigate(ctx, plan, firstBad) })
+	if err != nil {
+		return plan, err
+	}
+	plan.To = found.To
+	if err := d.decide(ctx, d.data.Damaged, max(found.Preview.At, found.Diff.At)); err != nil {
+		return plan, err
+	}
+	effect, err := d.effect(ctx, record.Rewind{To: int64(found.To), At: found.Preview.At + 1, Only: record.BadDeploy})
+	if err != nil {
+		return plan, err
+	}
+	counts, err := team.Exchange(ctx, d.team, d.record.Differing(int64(found.To), found.Diff.At))
+	if err != nil || !d.team.Leads() {
+		return plan, err
+	}
+	var differing int64
+	for _, n := range counts {
+		differing += n
+	}
+	d.record.Check(found.Preview.Keys == effect.Changed && found.Preview.Conflicts == effect.Conflicts,
+		"the preview counts %d keys and %d conflicts, want %d and %d", found.Preview.Keys, found.Preview.Conflicts, effect.Changed, effect.Conflicts)
+	d.record.Check(found.Diff.Keys == differing, "the diff counts %d keys, want %d", found.Diff.Keys, differing)
+	return plan, nil
+}
+
+func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBad int64) (findings, error) {
+	r := &d.report.Repair
+	activity, err := timed(&r.ActivityS, func() (client.Activity, error) {
+		return d.Client.Activity(ctx, plan.Spans, client.ActivityOptions{From: plan.To})
+	})
+	if err != nil {
+		return findings{}, fmt.Errorf("activity: %w", err)
+	}
+	i := slices.IndexFunc(activity.Tags, func(t client.TagActivity) bool { return t.Tag == plan.OnlyTag })
+	if i < 0 {
+		return findings{}, fmt.Errorf("wrong answer: the activity does not show %s", plan.OnlyTag)
+	}
+	bad := activity.Tags[i]
+	d.record.Check(int64(bad.FirstWrite) == firstBad && bad.Total == uint64(d.data.Harmed()),
+		"the activity shows %d bad writes from %d, want %d from %d", bad.Total, bad.FirstWrite, d.data.Harmed(), firstBad)
+	d.tell("Activity shows %s tagged %s from %s on, in %s.", text.Count(bad.Total, "write"), bad.Tag, bad.FirstWrite.Time().Format("15:04:05.000"), report.Duration(r.ActivityS))
+	plan.To = bad.FirstWrite - 1
+
+	diff, err := timed(&r.DiffS, func() (client.Summary, error) { return d.Client.DiffSummary(ctx, plan.Spans, plan.To, 0) })
+	if err != nil {
+		return findings{}, fmt.Errorf("diff: %w", err)
+	}
+	d.tell("The diff shows %s changed since then, in %s.", text.Count(diff.Total.Keys(), "key"), report.Duration(r.DiffS))
+
+	preview, err := timed(&r.PreviewS, func() (*client.Preview, error) { return d.Client.Preview(ctx, plan) })
+	if err != nil {
+		return findings{}, fmt.Errorf("preview: %w", err)
+	}
+	preview.Close()
+	d.tell("The preview of undoing only that tag shows %s and %s, in %s.",
+		text.Count(preview.Total.Keys(), "key"), text.Count(preview.Total.Conflicts, "conflict"), report.Duration(r.PreviewS))
+	return findings{plan.To, totalsOf(preview.Summary), totalsOf(diff)}, nil
+}

@@ -1,0 +1,207 @@
+// Package report is the result of a drill: its JSON fields, its short text and its plot.
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/drill/latency"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+)
+
+// The phases of a run. The incident is every phase but Warmup, Calm, Checksum, Wait and Verify, which is the drill's own work.
+const (
+	Warmup      = "warmup"
+	Calm        = "calm"
+	Checksum    = "checksum"
+	Deploy      = "deploy"
+	Find        = "find"
+	Read        = "read"
+	Wait        = "wait"
+	Rewind      = "rewind"
+	Settle      = "settle"
+	Verify      = "verify"
+	Undo        = "undo"
+	RewindAgain = "rewind again"
+)
+
+var (
+	rewinding = []string{Rewind, Undo, RewindAgain}
+	repairing = append([]string{Find, Read, Settle}, rewinding...)
+	incident  = append([]string{Deploy}, repairing...)
+)
+
+// Report is the result of a drill, over all its workers. Scripts depend on the JSON names.
+type Report struct {
+	Seed     uint64  `json:"seed,string"`
+	Workers  int     `json:"workers"`
+	Mix      string  `json:"mix"`
+	Invoices int     `json:"invoices"`
+	Corrupt  int     `json:"corrupt"`
+	LoadS    float64 `json:"load_s"`
+
+	record.Verdict
+
+	Offered    float64 `json:"offered_per_s"`
+	DurationS  float64 `json:"duration_s"`
+	Ops        int64   `json:"ops"` // served
+	Failed     int64   `json:"failed"`
+	FirstError string  `json:"first_error,omitempty"`
+	OpsPerS    float64 `json:"ops_per_s"`
+
+	CalmP50       float64 `json:"calm_p50_ms"`
+	CalmP99       float64 `json:"calm_p99_ms"`
+	IncidentP99   float64 `json:"incident_p99_ms"`
+	RepairP99     float64 `json:"repair_p99_ms"`    // the incident without the bad deploy
+	OutsideP99    float64 `json:"outside_p99_ms"`   // during the incident
+	LongestStall  float64 `json:"longest_stall_ms"` // inside the spans, during any of the rewinds
+	CalmOpsPerCPU float64 `json:"calm_ops_per_server_cpu_s"`
+	Usage                 // while traffic ran
+	Nodes         []Node  `json:"nodes"`
+	Repair
+	Kills     []Kill         `json:"kills,omitempty"`
+	Checksums []Sum          `json:"checksums,omitempty"`
+	Peak      float64        `json:"peak_ops_per_s,omitempty"`
+	PeakLimit float64        `json:"peak_p99_limit_ms,omitempty"`
+	Ladder    []traffic.Step `json:"ladder,omitempty"`
+
+	Phases   []Phase  `json:"phases"`
+	Marks    []Mark   `json:"marks"`
+	Timeline []Second `json:"timeline"`
+}
+
+// Usage totals counters that the nodes keep themselves.
+type Usage struct {
+	CPUSeconds float64 `json:"server_cpu_s"`
+	Elections  float64 `json:"elections"`
+	Packets    float64 `json:"packets_sent"`
+	LogSyncs   float64 `json:"log_syncs"`
+}
+
+// Node is one node's footprint.
+type Node struct {
+	ID         uint32 `json:"id"`
+	PeakMemory uint64 `json:"peak_memory_bytes"`
+	DiskBytes  uint64 `json:"disk_bytes"`
+}
+
+// Repair describes the incident. All of it is zero in a run without one.
+type Repair struct {
+	Filtered      bool    `json:"filtered"`
+	DamagedRanges int     `json:"damaged_ranges"`
+	DamagedSpans  int     `json:"damaged_spans"`
+	ActivityS     float64 `json:"activity_s,omitempty"`
+	PreviewS      float64 `json:"preview_s,omitempty"`
+	DiffS         float64 `json:"diff_summary_s,omitempty"`
+	ScanRows      int64   `json:"asof_scan_rows"`
+	ScanS         float64 `json:"asof_scan_s"`
+	RewindS       float64 `json:"rewind_s"`
+	RepairS       float64 `json:"repair_s"`
+	Splits        int64   `json:"splits_during_rewind,omitempty"`
+	SettleS       float64 `json:"settle_s,omitempty"` // zero if the drill stopped waiting
+	UndoS         float64 `json:"undo_s"`
+	RewindAgainS  float64 `json:"rewind_again_s"`
+	// The first rewind's effect by the drill's record. Ebb's own list of it has been checked against that.
+	record.Effect
+}
+
+// Kill is a node killed on purpose.
+type Kill struct {
+	During string `json:"during"`
+	Node   uint32 `json:"node"`
+	Inside bool   `json:"landed_inside"` // false if the work was over before the node died
+	Detail string `json:"detail"`
+}
+
+// Sum is one reading of the whole dataset.
+type Sum struct {
+	At            int64   `json:"at,string"`
+	Replica       int     `json:"replica"` // 0: any
+	Rows          int64   `json:"rows"`
+	Checksum      string  `json:"checksum"`
+	Seconds       float64 `json:"seconds"`
+	OutsideWindow bool    `json:"outside_window"` // only a pin kept it readable
+}
+
+// Mark is the start of a phase, which lasts until the next mark.
+type Mark struct {
+	Phase string  `json:"phase"`
+	AtS   float64 `json:"at_s"`
+}
+
+// Phase describes the requests sent in all the stretches of one phase.
+type Phase struct {
+	Name        string  `json:"name"`
+	Seconds     float64 `json:"seconds"`
+	Reads       int64   `json:"reads"`
+	Writes      int64   `json:"writes"`
+	Failed      int64   `json:"failed"`
+	P99         float64 `json:"p99_ms"`
+	ReadP50     float64 `json:"read_p50_ms"`
+	WriteP50    float64 `json:"write_p50_ms"`
+	ReadP99     float64 `json:"read_p99_ms"`
+	WriteP99    float64 `json:"write_p99_ms"`
+	TransferP50 float64 `json:"transfer_p50_ms"`
+	TransferP99 float64 `json:"transfer_p99_ms"`
+	OutsideP99  float64 `json:"outside_p99_ms"`
+	InsideMax   float64 `json:"inside_max_ms"`
+	Max         float64 `json:"max_ms"`
+}
+
+// Second describes the requests that ended in one second.
+type Second struct {
+	Ops    int64   `json:"ops"`
+	Failed int64   `json:"failed"`
+	P99    float64 `json:"p99_ms"`
+	Max    float64 `json:"max_ms"`
+}
+
+// Seconds gives a duration to the microsecond.
+func Seconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1e6 }
+
+// SetTraffic fills in everything that follows from the latencies. Marks and DurationS must be set.
+func (r *Report) SetTraffic(log *latency.Log) {
+	over := func(phases ...string) *latency.Stats {
+		var sum latency.Stats
+		for _, name := range phases {
+			sum.Add(log.Phases[name])
+		}
+		return &sum
+	}
+	r.CalmP50, r.CalmP99 = over(Calm).All().Millis(50), over(Calm).All().Millis(99)
+	r.IncidentP99, r.OutsideP99 = over(incident...).All().Millis(99), over(incident...).Outside.Millis(99)
+	r.RepairP99, r.LongestStall = over(repairing...).All().Millis(99), over(rewinding...).Inside.Millis(100)
+	for i, mark := range r.Marks {
+		n := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == mark.Phase })
+		if n < 0 {
+			s := over(mark.Phase)
+			n, r.Phases = len(r.Phases), append(r.Phases, describe(mark.Phase, s))
+			r.Ops, r.Failed = r.Ops+s.Served(), r.Failed+s.Failed
+		}
+		r.Phases[n].Seconds = math.Round((r.Phases[n].Seconds+r.end(i)-mark.AtS)*1e6) / 1e6
+	}
+	r.OpsPerS = math.Round(float64(r.Ops) / r.DurationS)
+	for _, s := range log.Seconds {
+		r.Timeline = append(r.Timeline, Second{s.All.Count() - s.Failed, s.Failed, s.All.Millis(99), s.All.Millis(100)})
+	}
+}
+
+// end returns when the phase of the ith mark ended.
+func (r *Report) end(i int) float64 {
+	if i+1 < len(r.Marks) {
+		return r.Marks[i+1].AtS
+	}
+	return r.DurationS
+}
+
+func describe(name string, s *latency.Stats) Phase {
+	return Phase{
+		Name: name, Reads: s.Reads.Count(), Writes: s.Writes.Count(), Failed: s.Failed,
+		P99: s.All().Millis(99), Max: s.All().Millis(100),
+		ReadP50: s.Reads.Millis(50), WriteP50: s.Writes.Millis(50), ReadP99: s.Reads.Millis(99), WriteP99: s.Writes.Millis(99),
+		TransferP50: s.Transfers.Millis(50), TransferP99: s.Transfers.Millis(99),
+		OutsideP99: s.Outside.Millis(99), InsideMax: s.Inside.Millis(100),
+	}
+}

@@ -1,0 +1,92 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// Duration shows seconds to a precision that suits their size.
+func Duration(seconds float64) string {
+	switch {
+	case seconds < 0.01:
+		return fmt.Sprintf("%.1f ms", seconds*1000)
+	case seconds < 1:
+		return fmt.Sprintf("%.0f ms", seconds*1000)
+	}
+	return fmt.Sprintf("%.2f s", seconds)
+}
+
+// Millis is Duration of milliseconds.
+func Millis(ms float64) string { return Duration(ms / 1000) }
+
+// Rate shows a rate as a whole number.
+func Rate(perSecond float64) string { return text.Number(int64(perSecond + 0.5)) }
+
+// String gives the short report, most important figures first.
+func (r *Report) String() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "%-16s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("Wrong answers", "%s of %s checked", text.Number(r.Wrong), text.Number(r.Checked))
+	for _, example := range r.Examples {
+		line("", "%s", example)
+	}
+	if r.Corrupt > 0 {
+		r.repairLines(line)
+	}
+	if len(r.Ladder) > 0 {
+		line("Peak", "%s operations a second at p99 <= %s", Rate(r.Peak), Millis(r.PeakLimit))
+	}
+	line("Traffic", "%s operations, %s a second; %s failed", text.Number(r.Ops), Rate(r.OpsPerS), text.Number(r.Failed))
+	if r.FirstError != "" {
+		line("", "the first failure: %s", r.FirstError)
+	}
+	if r.Corrupt > 0 {
+		line("p99", "%s calm; %s through the incident, %s outside the spans", Millis(r.CalmP99), Millis(r.IncidentP99), Millis(r.OutsideP99))
+	} else {
+		line("Latency", "p50 %s, p99 %s", Millis(r.CalmP50), Millis(r.CalmP99))
+	}
+	var memory uint64
+	for _, n := range r.Nodes {
+		memory = max(memory, n.PeakMemory)
+	}
+	if len(r.Nodes) > 0 {
+		line("Servers", "%.1f CPU-seconds; %s operations a CPU-second when calm; at most %s a node",
+			r.CPUSeconds, Rate(r.CalmOpsPerCPU), text.Bytes(memory))
+	}
+	line("Seed", "%d", r.Seed)
+	return strings.TrimSuffix(b.String(), "\n")
+}
+
+func (r *Report) repairLines(line func(label, format string, args ...any)) {
+	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "invoice"), text.Count(r.DamagedRanges, "range"))
+	line("  as-of read", "%s (%s rows a second)", Duration(r.ScanS), Rate(float64(r.ScanRows)/r.ScanS))
+	if r.UndoS > 0 {
+		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
+	} else {
+		line("  rewind", "%s", Duration(r.RewindS))
+	}
+	line("  longest stall", "%s inside the spans", Millis(r.LongestStall))
+	if r.Filtered {
+		line("Finding it", "activity %s, preview %s, diff summary %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.DiffS))
+		line("Damaged keys", "%s restored, %s listed as conflicts", text.Number(r.Changed), text.Number(r.Conflicts))
+	}
+	if r.GoodDiscarded > 0 && r.Wrong == 0 {
+		line("Good writes", "%s discarded, and Ebb listed every one (--filtered discards none)", text.Number(r.GoodDiscarded))
+	} else {
+		line("Good writes", "%s discarded", text.Number(r.GoodDiscarded))
+	}
+	if r.Splits > 0 {
+		line("Split", "%s during the rewind", text.Count(r.Splits, "range"))
+	}
+	for _, k := range r.Kills {
+		landed := "inside"
+		if !k.Inside {
+			landed = "too late for"
+		}
+		line("Killed", "node %d, %s the %s: %s", k.Node, landed, k.During, k.Detail)
+	}
+}

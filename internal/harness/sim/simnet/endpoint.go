@@ -1,0 +1,150 @@
+package simnet
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
+)
+
+// patience is the longest that a call waits on a silent peer.
+const patience = 400 * time.Millisecond
+
+// Endpoint is one process's attachment to the network. It implements route.Network.
+type Endpoint struct {
+	network *Network
+	address string
+	process *world.Process
+	server  Server
+	closed  bool
+	silent  map[string]bool // peers that failed a call by silence
+}
+
+// Attach connects a process at an address.
+func (n *Network) Attach(address string, p *world.Process) *Endpoint {
+	e := &Endpoint{network: n, address: address, process: p, silent: map[string]bool{}}
+	n.endpoints[address] = e
+	return e
+}
+
+// Listen starts handing requests and packets to s.
+func (e *Endpoint) Listen(s Server) { e.server = s }
+
+// Close disconnects the process for good. What it has already sent may still arrive.
+func (e *Endpoint) Close() {
+	if !e.closed {
+		e.closed = true
+		delete(e.network.endpoints, e.address)
+	}
+}
+
+// SendPacket sends a packet, which may arrive any number of times.
+func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
+	if e.closed {
+		return
+	}
+	n := e.network
+	data, delay, lost := n.launch(e.address, address, p)
+	if lost {
+		return
+	}
+	arrive := func(peer *Endpoint) {
+		copied := &pb.Packet{}
+		must(copied.UnmarshalVT(data))
+		peer.server.Deliver(copied)
+	}
+	n.carry(address, delay, arrive)
+	if n.world.OneIn(n.Weather.DuplicateOdds) {
+		n.carry(address, delay+n.world.Spread(time.Microsecond, max(n.Weather.MaxDelay, time.Second)), arrive)
+	}
+}
+
+// hears reports whether a connection to peer would answer a ping.
+func (e *Endpoint) hears(peer *Endpoint) bool {
+	cut := e.network.cut
+	return !e.closed && !peer.closed && !peer.process.Paused() &&
+		cut[link{e.address, peer.address}] == 0 && cut[link{peer.address, e.address}] == 0
+}
+
+// Send implements route.Network.
+func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	n := e.network
+	peer := n.endpoints[address]
+	if e.closed || peer == nil || peer.server == nil || e.silent[address] && !e.hears(peer) {
+		done(pb.Failure(pb.Errorf(pb.Code_UNREACHABLE, "%s is unreachable", address)))
+		return
+	}
+	delete(e.silent, address)
+	c := &call{from: e, to: peer, done: done}
+	if req.TimeoutMs > 0 {
+		c.deadline = n.world.Now() + time.Duration(req.TimeoutMs)*time.Millisecond
+	}
+	data, delay, lost := n.launch(e.address, address, req)
+	c.broken = lost || !n.Sturdy && delay > patience/8 && n.world.OneIn(2) // then it arrives after the caller has given up
+	c.watchAfter(n.world.Between(patience/20, patience))
+	if lost {
+		return
+	}
+	n.quietAt = max(n.quietAt, n.world.Now()+delay)
+	n.carry(address, delay, func(receiver *Endpoint) { c.serve(receiver, data) })
+}
+
+// call is a request in flight.
+type call struct {
+	from, to *Endpoint
+	deadline time.Duration // 0 if none
+	broken   bool          // the connection has failed, and the caller has yet to notice
+	watch    *world.Event
+	done     func(*pb.Response) // nil once called
+}
+
+func (c *call) serve(receiver *Endpoint, data []byte) {
+	req := &pb.Request{}
+	must(req.UnmarshalVT(data))
+	answered := false
+	receiver.server.Handle(req, func(resp *pb.Response) {
+		if answered {
+			panic("simnet: a request was answered twice")
+		}
+		answered = true
+		if receiver.closed {
+			return
+		}
+		data, delay, lost := receiver.network.launch(receiver.address, c.from.address, resp)
+		if c.broken = c.broken || lost || receiver != c.to; c.broken {
+			return
+		}
+		c.from.process.After(delay, func() {
+			copied := &pb.Response{}
+			must(copied.UnmarshalVT(data))
+			c.finish(copied)
+		})
+	})
+}
+
+// watchAfter checks on the call after d, and from then on until it ends.
+func (c *call) watchAfter(d time.Duration) {
+	w := c.from.network.world
+	if c.deadline > 0 {
+		d = min(d, c.deadline-w.Now())
+	}
+	c.watch = c.from.process.After(d, func() {
+		silent := !c.from.hears(c.to)
+		if silent {
+			c.from.silent[c.to.address] = true
+		}
+		if silent || c.broken || c.deadline > 0 && w.Now() >= c.deadline {
+			c.finish(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "no answer from %s", c.to.address)))
+		} else {
+			c.watchAfter(patience)
+		}
+	})
+}
+
+func (c *call) finish(resp *pb.Response) {
+	if done := c.done; done != nil {
+		c.done = nil
+		c.watch.Stop()
+		done(resp)
+	}
+}

@@ -1,0 +1,127 @@
+// Package simnet is the simulator's network. It does the worst that route.Network and pb.Packet allow.
+//
+// Every message is marshalled, so sender and receiver share nothing.
+package simnet
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
+)
+
+// Weather is how the whole network misbehaves. Each odds is "one message in this many", or 0 for none.
+type Weather struct {
+	Latency time.Duration // a message takes from half to twice this
+	// LossOdds loses packets, requests and replies.
+	LossOdds int
+	// DuplicateOdds repeats packets. Requests are never repeated.
+	DuplicateOdds int
+	// StragglerOdds delays a message by up to MaxDelay, which reorders it and outlasts its sender's patience.
+	StragglerOdds int
+	MaxDelay      time.Duration
+}
+
+// Server is what listens at an address.
+type Server interface {
+	Handle(req *pb.Request, done func(*pb.Response))
+	Deliver(*pb.Packet)
+}
+
+// Network joins addresses.
+type Network struct {
+	Weather Weather
+	// Watch, if set, sees each *pb.Packet, *pb.Request and *pb.Response as it is sent. It must not change it.
+	Watch func(from, to string, message any)
+	// Divert, if set, is asked about each message, and may delay it further or lose it.
+	Divert func(from, to string, message any) (delay time.Duration, lose bool)
+	// Sturdy keeps slow calls from breaking, as half of them otherwise do.
+	Sturdy bool
+
+	world     *world.World
+	wire      *world.Process // carries messages, so they outlive their senders
+	endpoints map[string]*Endpoint
+	cut       map[link]int
+	slow      map[string]time.Duration
+	quietAt   time.Duration
+}
+
+type link struct{ from, to string }
+
+// New returns a network on which nothing listens.
+func New(w *world.World, weather Weather) *Network {
+	return &Network{
+		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
+		endpoints: map[string]*Endpoint{}, cut: map[link]int{}, slow: map[string]time.Duration{},
+	}
+}
+
+// Cut loses all that one address sends to another, until the returned function is called. Cuts may overlap.
+func (n *Network) Cut(from, to string) (mend func()) {
+	cuts, l := n.cut, link{from, to}
+	cuts[l]++
+	return func() { cuts[l]-- }
+}
+
+// Slow delays all that an address sends by d more.
+func (n *Network) Slow(address string, d time.Duration) { n.slow[address] = d }
+
+// Heal mends every cut and slow link, and leaves of the weather only its latency.
+func (n *Network) Heal() {
+	n.cut, n.Divert, n.Weather = map[link]int{}, nil, Weather{Latency: n.Weather.Latency}
+	clear(n.slow)
+}
+
+// QuietAt returns the time by which every request sent so far will have arrived or been lost.
+func (n *Network) QuietAt() time.Duration { return n.quietAt }
+
+type message interface{ MarshalVT() ([]byte, error) }
+
+// launch marshals a message and decides its fate.
+func (n *Network) launch(from, to string, m message) (data []byte, delay time.Duration, lost bool) {
+	data, err := m.MarshalVT()
+	must(err)
+	n.world.Mix(xxhash.Sum64(data))
+	if n.Watch != nil {
+		n.Watch(from, to, m)
+	}
+	if n.Divert != nil {
+		delay, lost = n.Divert(from, to, m)
+	}
+	return data, delay + n.delay(from), lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds)
+}
+
+func (n *Network) delay(from string) time.Duration {
+	d := n.slow[from] + n.world.Between(n.Weather.Latency/2, 2*n.Weather.Latency)
+	if n.world.OneIn(n.Weather.StragglerOdds) {
+		d += n.world.Spread(time.Millisecond, n.Weather.MaxDelay)
+	}
+	return d
+}
+
+// carry hands a message to whoever listens at an address after delay, even a later life of the
+// process that it was sent to. A paused process gets it when it resumes.
+func (n *Network) carry(to string, delay time.Duration, arrive func(*Endpoint)) {
+	n.wire.After(delay, func() {
+		e := n.endpoints[to]
+		switch {
+		case e == nil || e.server == nil:
+		case e.process.Paused():
+			e.process.After(0, func() {
+				if !e.closed {
+					arrive(e)
+				}
+			})
+		default:
+			arrive(e)
+		}
+	})
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

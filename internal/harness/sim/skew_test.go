@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// Nodes talk so much that their clocks seldom differ by as much as a call takes, and timestamps
+// then follow real time by luck. These scenarios take that luck away.
+
+// skew is two ranges that can each commit while the other's clock runs ahead unheard.
+type skew struct {
+	*cluster
+	fastKey, slowKey string
+	fast, slow       *machine // their leaders
+	deaf             []string // a majority of the slow range
+	// limit is the highest timestamp that the deaf may hear, or 0.
+	limit int64
+	// delay holds up chosen messages.
+	delay func(message any) time.Duration
+}
+
+func playSkewed(t *testing.T, script func(*skew)) {
+	s := calm(6)
+	s.splitKeys = []string{"b", "d", "f", "h", "j", "l"}
+	play(t, s, func(c *cluster) {
+		c.driver.Sleep(time.Second)
+		k := findSkew(c)
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			stamped, _ := message.(interface{ GetClock() int64 })
+			return k.delay(message), k.limit > 0 && stamped.GetClock() > k.limit && slices.Contains(k.deaf, to)
+		}
+		k.delay = func(any) time.Duration { return 0 }
+		script(k)
+	})
+}
+
+func findSkew(c *cluster) *skew {
+	for i, fastKey := range c.splitKeys {
+		for _, slowKey := range c.splitKeys[i+1:] {
+			fast, slow := c.replicasOf(fastKey), c.replicasOf(slowKey)
+			for _, follower := range slow[1:] {
+				deaf := []*machine{slow[0], follower}
+				hearing := slices.DeleteFunc(slices.Clone(fast), func(m *machine) bool { return slices.Contains(deaf, m) })
+				if len(hearing) >= 2 && hearing[0] == fast[0] {
+					return &skew{cluster: c, fastKey: fastKey, slowKey: slowKey, fast: fast[0], slow: slow[0], deaf: []string{slow[0].address, follower.address}}
+				}
+			}
+		}
+	}
+	c.fail("scenario", "every two ranges have majorities that meet")
+	return nil
+}
+
+// dragAhead moves the fast leader's clock 240 ms ahead. For the next 200 ms the deaf hear nothing of that.
+func (k *skew) dragAhead() {
+	k.limit = k.witness.clock + 200_000
+	k.driver.After(200*time.Millisecond, func() { k.limit = 0 })
+	k.admin.probe(k.fast, k.fastKey, k.limit+40_000)
+}
+
+// readAcross has a scan reach the fast range at once and the slow one after a wait. Just before it
+// does, one client writes in the fast range, and then another, at a lower timestamp, in the slow one.
+func (k *skew) readAcross(wait time.Duration) {
+	reader, first, second := k.newActor(), k.newActor(), k.newActor()
+	for _, a := range []*actor{reader, first, second} {
+		a.scan(0, 0) // learns the routes
+	}
+	for range 4 {
+		k.driver.Sleep(time.Second)
+		held := false
+		k.delay = func(message any) time.Duration {
+			req, _ := message.(*pb.Request)
+			if !held && keys.Has(slices.Concat(req.GetHold().GetSpans(), req.GetProbe().GetSpans()), []byte(k.slowKey)) {
+				held = true
+				return wait
+			}
+			return 0
+		}
+		reading := sched.NewGroup(k.driver)
+		reading.Go(func() { reader.read(&check.Read{Query: check.Scan, Spans: points(k.fastKey, k.slowKey)}, 0) })
+		k.driver.Sleep(wait - 40*time.Millisecond)
+		k.dragAhead()
+		first.put("", k.fastKey)
+		second.put("", k.slowKey)
+		reading.Wait()
+	}
+}
+
+func TestReadAcrossRangesWhoseClocksDisagree(t *testing.T) {
+	playSkewed(t, func(k *skew) { k.readAcross(50 * time.Millisecond) })
+}
+
+func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
+	playSkewed(t, func(k *skew) { k.readAcross(600 * time.Millisecond) })
+}
+
+// A transaction commits, and is acknowledged, above the clock of a range that has only prepared it.
+func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
+	playSkewed(t, func(k *skew) {
+		k.delay = func(message any) time.Duration {
+			if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
+				k.driver.Go(k.dragAhead)
+				return 10 * time.Millisecond
+			}
+			return 0
+		}
+		k.write(k.fastKey, k.slowKey)
+		a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
+		a.begin(&now.Call)
+		resp := a.ask(k.slow, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.Point([]byte(k.slowKey))}}}})
+		if now.At = resp.At; resp.Error != nil {
+			k.fail("scenario", "as of now: %v", resp.Error)
+		}
+		a.finish(&now.Call, nil)
+		k.record.Instants = append(k.record.Instants, now)
+	})
+}

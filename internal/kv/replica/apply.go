@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// Apply takes a committed entry. Every replica must reach the same state from it.
+func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2) {
+	r := o.Replica
+	r.applied.Index, r.applied.Term, r.unsaved = index, term, true
+	if len(data) == 0 {
+		return
+	}
+	r.stirred = true
+	if r.lead != nil && r.lead.term == term {
+		for _, p := range r.lead.land() {
+			r.applyCommand(p.command, change)
+			p.answer()
+		}
+		return
+	}
+	var entry pb.Commands
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		panic(fmt.Sprintf("replica: entry %d of range %d passed its checksum but does not decode: %v", index, r.desc.Id, err))
+	}
+	for _, c := range entry.Commands {
+		r.applyCommand(c, change)
+	}
+}
+
+func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
+	if c.Stamp <= r.applied.Stamp {
+		panic(fmt.Sprintf("replica: range %d entry %d is stamped %d, after %d", r.desc.Id, r.applied.Index, c.Stamp, r.applied.Stamp))
+	}
+	r.applied.Stamp = c.Stamp
+	r.env.Clock.Forward(c.Stamp)
+	b := r.env.Batch
+
+	r.write(c.Writes, c.Stamp, c.Tag, requestID{c.Client, c.Sequence})
+	switch {
+	case c.Decision != nil:
+		r.addDecision(b, c.Decision)
+	case c.Lock != nil:
+		r.addLock(b, c.Lock)
+		if c.Lock.Fence != nil {
+			r.env.Host.Rewinding()
+		}
+	case c.Resolve != nil:
+		r.applyResolve(c.Resolve)
+	case len(c.Forget) > 0:
+		r.dropDecisions(b, c.Forget)
+	case c.Threshold != 0:
+		r.applyThreshold(c.Threshold)
+	case c.Right != nil:
+		r.applySplit(c)
+	case c.Range != nil:
+		r.applyMembers(c.Range, change)
+	}
+}
+
+func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) {
+	if len(writes) == 0 {
+		return
+	}
+	space, bytes := Space(r.desc.Id), 0
+	for _, w := range writes {
+		bytes += len(w.Key) + len(w.Value)
+	}
+	r.env.Batch.Grow(bytes)
+	for _, w := range writes {
+		exists := w.Kind == pb.Write_PUT
+		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share}
+		r.env.Batch.Write(space, w.Key, at, stored)
+		if r.lead != nil {
+			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, at, exists, tag, w.Value)
+		}
+		r.applied.Bytes += mvcc.Size(w.Key, stored)
+	}
+	r.noteWrite(at)
+}
+
+// commitsBy is false for an abort, and for a late copy of a prepare whose first lock has been resolved.
+func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.Stamp }
+
+func (r *Replica) applyResolve(res *pb.Resolve) {
+	l := r.lock(res.Id)
+	if l == nil {
+		return
+	}
+	r.dropLock(r.env.Batch, l)
+	if !l.commitsBy(res.Outcome) {
+		return
+	}
+	at := res.Outcome.At
+	if f := l.Fence; f != nil {
+		marker := &pb.Marker{Spans: l.Spans, At: at, To: f.To, OnlyTag: f.OnlyTag, Job: f.Job}
+		r.addMarker(r.env.Batch, marker.CloneVT())
+		r.noteWrite(at)
+		if r.lead != nil {
+			r.lead.cacheEpoch = r.env.newEpoch()
+		}
+		r.env.Host.Rewinding()
+		r.checkMaintenance()
+		return
+	}
+	r.write(branch(l.Txn, res.Outcome.Succeeded), at, l.Txn.Tag, requestID{l.Txn.Client, l.Txn.Sequence})
+}
+
+func branch(t *pb.Txn, succeeded bool) []*pb.Write {
+	if succeeded {
+		return t.Then
+	}
+	return t.Otherwise
+}
+
+func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {
+	desc = desc.CloneVT()
+	if consensus.Excludes(desc, r.group.ID()) {
+		r.env.Host.Remove(r, desc)
+		return
+	}
+	r.setRange(r.env.Batch, desc)
+	r.group.ApplyChange(change, desc)
+	r.changed()
+}
+
+// changed follows a new descriptor.
+func (r *Replica) changed() {
+	if r.lead != nil {
+		r.lead.changing, r.lead.splitting = false, nil
+	}
+	r.group.Announce()
+}

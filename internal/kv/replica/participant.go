@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// prepare locks this range's part of a transaction or a rewind.
+func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool) {
+	asked := p.Lock
+	if r.locking(asked.Id) {
+		return q.wait("a write in flight")
+	}
+	if l := r.lock(asked.Id); l != nil {
+		return q.reply(prepareResponse(l.Stamp, !l.Failed))
+	}
+	if ok, answered := r.admit(q, writeAccess(asked.Txn, true, p.Holding)); !ok {
+		return answered
+	}
+
+	e := evaluator{r: r}
+	defer e.close()
+	succeeded, err := e.holds(asked.Txn.GetConditions())
+	if err != nil {
+		return q.fail(err)
+	}
+	if succeeded = r.takeTurn(q, asked.Txn) && succeeded; !succeeded && p.FailFast {
+		if at, ok := r.readTime(q, safe); ok {
+			return q.reply(prepareResponse(at, false))
+		}
+		return q.wait("earlier writes to replicate")
+	}
+
+	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
+	if l.Fence != nil {
+		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
+	} else if err = r.checkRoom(); err == nil {
+		l.Txn, err = e.effects(asked.Txn, succeeded)
+	}
+	if err != nil {
+		return q.fail(err)
+	}
+	l.Stamp = r.env.Clock.Stamp()
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, prepareResponse(l.Stamp, succeeded))
+	return true
+}
+
+// effects returns what a prepared transaction may write, whichever way the other ranges decide.
+func (e *evaluator) effects(t *pb.Txn, succeeded bool) (_ *pb.Txn, err error) {
+	effects := &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag}
+	if succeeded {
+		if effects.Then, err = e.expand(t.Then); err != nil {
+			return nil, err
+		}
+	}
+	effects.Otherwise, err = e.expand(t.Otherwise)
+	return effects, err
+}
+
+func prepareResponse(stamp int64, succeeded bool) *pb.Response {
+	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: stamp, Succeeded: succeeded}}}
+}
+
+// locking reports whether a lock is in flight.
+func (r *Replica) locking(id *pb.LockID) bool {
+	return r.lead.preparing > 0 && slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+		return p.command.Lock != nil && idOf(p.command.Lock.Id) == idOf(id)
+	})
+}
+
+// deciding reports whether a decision is in flight.
+func (r *Replica) deciding(id *pb.LockID) bool {
+	return slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+		return p.command.Decision != nil && idOf(p.command.Decision.Id) == idOf(id)
+	})
+}
+
+func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
+	if r.lock(res.Id) == nil && !r.locking(res.Id) {
+		// A prepare that is still queued would only leave a lock to push.
+		for i, w := range r.waiters {
+			if l := w.GetPrepare().GetLock(); l != nil && idOf(l.Id) == idOf(res.Id) {
+				w.Deadline, r.waiters[i].restUntil = 0, 0
+			}
+		}
+		return q.reply(&pb.Response{})
+	}
+	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
+	r.env.Clock.Forward(res.Outcome.GetAt())
+	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})
+	return true
+}
+
+// decide returns an attempt's outcome, and aborts it if it has none.
+func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
+	if known := r.decided[idOf(d.Id)]; known != nil {
+		return q.reply(&pb.Response{Result: &pb.Response_Outcome{Outcome: known.Outcome}})
+	}
+	if r.deciding(d.Id) {
+		return q.wait("a write in flight")
+	}
+	aborted := &pb.Decision{Id: d.Id, Anchor: d.Anchor, Outcome: &pb.Outcome{}, KeepUntil: d.Deadline}
+	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Decision: aborted}, q, &pb.Response{Result: &pb.Response_Outcome{Outcome: aborted.Outcome}})
+	return true
+}
+
+func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
+	if d := r.decided[idOf(f.Id)]; d != nil {
+		d.resolved = true
+	}
+	return q.reply(&pb.Response{})
+}

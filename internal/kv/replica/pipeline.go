@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// maxEntriesInFlight makes batches: while this many are replicating, commands gather for the next.
+	// An urgent command waits only for maxUrgentInFlight.
+	maxEntriesInFlight = 1
+	maxUrgentInFlight  = 3
+	// entryBytes is the size at which an entry takes no more commands, and goes without waiting its turn.
+	entryBytes = 256 << 10
+	// maxBytesInFlight is how much may be stamped and unapplied before writes are refused.
+	maxBytesInFlight = 32 << 20
+	// A write of bulkBytes waits while bulkInFlight is replicating. Heartbeats and small writes queue
+	// behind those bytes, and each is copied several times on its way.
+	bulkBytes    = 1 << 20
+	bulkInFlight = 4 << 20
+	// maxCommandBytes keeps every entry within a packet (transport.MaxRequest). One that no packet
+	// could carry would never commit, and nor would any after it.
+	maxCommandBytes = 52 << 20
+)
+
+// pipeline is a leader's commands from stamping to applying. Within a term they apply in this
+// order or not at all, so each may rely on those before it.
+type pipeline struct {
+	inflight []proposal
+	// entries has the number of commands in each proposed entry. Those after them are still gathering.
+	entries  []int
+	proposed int
+	// bytes counts all of inflight; gathered, the part not yet proposed.
+	bytes, gathered int
+	// preparing counts the commands that take a lock.
+	preparing int
+	// urgent says that others are likely to be queueing behind a gathered command.
+	urgent bool
+}
+
+type proposal struct {
+	command  *pb.Command
+	bytes    int
+	request  *Request // nil for the leader's own housekeeping
+	response *pb.Response
+	// changed sketches the request's keys if the command changes any. Every read looks through it.
+	changed sketch
+}
+
+func (p proposal) answer() {
+	if p.request != nil {
+		p.request.Done(p.response)
+	}
+}
+
+// log queues a stamped command. response goes to the request when the command has applied.
+// A request whose command is too large is refused.
+func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
+	p, size := &r.lead.pipeline, c.SizeVT()
+	if size > maxCommandBytes && q != nil {
+		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
+		return
+	}
+	if len(p.inflight) == 0 {
+		r.env.Host.Republish(r)
+	}
+	var changed sketch
+	if len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0 {
+		changed = q.sketched()
+	}
+	p.inflight = append(p.inflight, proposal{c, size, q, response, changed})
+	r.env.Stamped += int64(size)
+	p.bytes += size
+	p.gathered += size
+	if c.Lock != nil {
+		p.preparing++
+	}
+	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)
+	r.env.Host.Wake(r)
+}
+
+// isUrgent reports whether more than its own request is likely to be waiting for a command.
+// The meta range has too few writes to gain by gathering them, and one of them decides a rewind.
+func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
+	if c.Resolve != nil {
+		l := r.lock(c.Resolve.Id)
+		return len(r.waiters) > 0 || l != nil && l.Fence != nil
+	}
+	return q.hasTurn() || q.isFence() || q.Meta
+}
+
+// propose passes gathered commands to Raft if it is their turn, and reports whether it did.
+func (r *Replica) propose() (did bool) {
+	if r.lead == nil {
+		return false
+	}
+	p := &r.lead.pipeline
+	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.urgent && len(p.entries) < maxUrgentInFlight || p.gathered >= entryBytes) {
+		if r.env.Gather && !p.urgent && p.gathered < entryBytes {
+			r.env.Host.Gathering(r)
+			break
+		}
+		r.mustPropose(r.group.Propose(p.seal()))
+		did = true
+	}
+	return did
+}
+
+// seal encodes the next entry, of about entryBytes.
+func (p *pipeline) seal() []byte {
+	gathered := p.inflight[p.proposed:]
+	entry, size := pb.Commands{Commands: make([]*pb.Command, 0, len(gathered))}, 0
+	for _, next := range gathered {
+		if size >= entryBytes {
+			break
+		}
+		entry.Commands = append(entry.Commands, next.command)
+		size += next.bytes
+	}
+	p.entries = append(p.entries, len(entry.Commands))
+	p.proposed += len(entry.Commands)
+	p.gathered -= size
+	p.urgent = p.urgent && p.gathered > 0
+	return encode(&entry)
+}
+
+// mustPropose stops the node if Raft drops a leader's entry, since later ones rely on it.
+func (r *Replica) mustPropose(err error) {
+	if err != nil {
+		panic("replica: Raft dropped the leader's proposal: " + err.Error())
+	}
+}
+
+// land removes and returns the commands of the oldest entry.
+func (p *pipeline) land() []proposal {
+	n := p.entries[0]
+	landed := p.inflight[:n:n]
+	p.inflight, p.entries, p.proposed = p.inflight[n:], slices.Delete(p.entries, 0, 1), p.proposed-n
+	if len(p.inflight) == 0 {
+		p.inflight = nil // an idle range keeps no values alive
+	}
+	for _, l := range landed {
+		p.bytes -= l.bytes
+		if l.command.Lock != nil {
+			p.preparing--
+		}
+	}
+	return landed
+}
+
+// abandon answers everything in flight when the leadership ends. What Raft has may yet commit.
+func (p *pipeline) abandon(notLeader *pb.Error) {
+	for i, next := range p.inflight {
+		err := &pb.Error{Code: notLeader.Code, Message: notLeader.Message, Routes: notLeader.Routes}
+		if i < p.proposed {
+			err.Code, err.Message = pb.Code_INTERRUPTED, "the leader changed while the write was replicating"
+		}
+		next.response = &pb.Response{Error: err}
+		next.answer()
+	}
+}

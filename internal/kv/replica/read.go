@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+)
+
+const (
+	// maxMarkers is how many unsettled markers a range may have before rewinds wait.
+	maxMarkers = 16
+	// smallPage is the largest limit with which a page is read alongside gets, not behind scans.
+	smallPage = 256
+	// maxGetBytes bounds the answer to one Get.
+	maxGetBytes = 48 << 20
+)
+
+// readCurrent answers with what has been applied. It does not queue behind writers, and nobody has
+// been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
+func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
+	if l := r.lockBelow(q, math.MaxInt64); l != nil {
+		q.queued, q.rest.lock = true, l
+		return q.wait(describe(l.Lock))
+	}
+	at, ok := r.readTime(q, safe)
+	if !ok {
+		return q.wait("earlier writes to replicate")
+	}
+	if q.GetGet().GetCountClaims() {
+		r.countClaims(q)
+	}
+	return r.read(q, at, true)
+}
+
+// readTime returns a timestamp, no lower than the sender has seen, as of which the request's keys
+// hold what they hold now. That may be above the safe time if the writes in between are to other keys.
+func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
+	if safe >= q.Clock {
+		return safe, true
+	}
+	if bound, _ := r.group.Lease(); bound < q.Clock || r.lead.changing {
+		return 0, false
+	}
+	for i := range r.lead.inflight {
+		if p := &r.lead.inflight[i]; p.changes(q) {
+			if p.command.Stamp > q.Clock {
+				break
+			}
+			q.rest.stamp = p.command.Stamp
+			return 0, false
+		}
+	}
+	return q.Clock, true
+}
+
+func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
+	if err := r.checkHistory(q, at); err != nil {
+		return q.refuse(err)
+	}
+	_, leased := r.safeTime()
+	if leased && at > r.closedTime() && !r.env.Clock.Observe(at) {
+		return r.awaitClock(q, at)
+	}
+	why := "earlier writes to replicate"
+	if l := r.lockBelow(q, at); l != nil {
+		why = describe(l.Lock)
+	} else if at <= r.closedTime() {
+		return r.read(q, at, false)
+	}
+	if !leased {
+		return r.withoutLease(q)
+	}
+	return q.wait(why)
+}
+
+func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
+	if p.Arm == 0 {
+		// Locks taken since the probe arrived belong to transactions that had not been acknowledged.
+		if l := r.lockBelow(q, q.age+1); l != nil {
+			return q.wait(describe(l.Lock))
+		}
+		if safe < q.Clock {
+			return q.wait("earlier writes to replicate")
+		}
+		return q.reply(&pb.Response{At: safe})
+	}
+	if err := r.checkThreshold(p.Arm, r.lead.threshold); err != nil {
+		return q.fail(err)
+	}
+	if len(r.markers) >= maxMarkers {
+		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
+	}
+	r.env.Host.Rewinding()
+	if !r.env.Clock.Observe(p.Arm) {
+		return r.awaitClock(q, p.Arm)
+	}
+	if safe, _ = r.safeTime(); safe < p.Arm {
+		return q.wait("earlier writes to replicate")
+	}
+	return q.reply(&pb.Response{At: safe})
+}
+
+// read answers as of a closed timestamp. current says that nothing later has been applied.
+func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
+	r.env.Reads++
+	if get := q.GetGet(); get != nil {
+		return r.get(q, get.Keys, at, current)
+	}
+	p := q.GetPage()
+	if current {
+		if err := r.checkHistory(q, at); err != nil {
+			return q.refuse(err)
+		}
+	}
+	page := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}
+	if p.GetHistory() != nil {
+		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, r.earliest(q.keys()))}}
+	}
+	return r.offload(q, p.Limit == 0 || p.Limit > smallPage, func(reader *mvcc.Reader) (*pb.Response, error) {
+		result, err := query.Run(reader, page, r.env.PageLimits)
+		return &pb.Response{Result: &pb.Response_Page{Page: result}}, err
+	})
+}
+
+func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answered bool) {
+	// One allocation serves the usual single key.
+	out := &struct {
+		response pb.Response
+		oneof    pb.Response_Get
+		result   pb.GetResult
+		versions [1]*pb.Version
+	}{}
+	out.response.Result, out.oneof.Get, out.result.At = &out.oneof, &out.result, at
+	versions, missed, size := out.versions[:0], false, 0
+	for _, key := range keys {
+		v := r.cached(key)
+		if size += len(v.GetValue()); v == nil || v.At > at || size > maxGetBytes {
+			v, missed = nil, true
+		}
+		versions = append(versions, v)
+	}
+	out.result.Versions = versions
+	if !missed {
+		return q.reply(&out.response)
+	}
+
+	env, epoch, ticket := r.env, uint64(0), r.env.Cache.Ticket()
+	if current {
+		epoch = r.lead.cacheEpoch
+	}
+	return r.offload(q, len(keys) > smallPage, func(reader *mvcc.Reader) (_ *pb.Response, err error) {
+		size := 0
+		for i, key := range keys {
+			if versions[i] == nil {
+				if versions[i], err = reader.Get(key, at); err != nil {
+					return nil, err
+				}
+				if current {
+					env.Host.Later(func() { env.Cache.Fill(ticket, epoch, key, versions[i]) })
+				}
+			}
+			if size += len(versions[i].Value); size > maxGetBytes {
+				return nil, pb.Errorf(pb.Code_LIMIT, "the values of one get are limited to %d MiB in a range: ask for fewer keys", maxGetBytes>>20)
+			}
+		}
+		return &out.response, nil
+	})
+}
+
+// cached returns a key's newest version if the leader has it in memory.
+func (r *Replica) cached(key []byte) *pb.Version {
+	if r.lead == nil {
+		return nil
+	}
+	v := r.env.Cache.Get(r.lead.cacheEpoch, key)
+	if v != nil && !v.Exists && v.At <= r.applied.Threshold {
+		return &pb.Version{}
+	}
+	return v
+}
+
+// offload opens a reader here, where the markers, the threshold and the data agree, and reads outside the loop.
+func (r *Replica) offload(q *Request, bulk bool, read func(*mvcc.Reader) (*pb.Response, error)) (answered bool) {
+	reader, err := r.Reader()
+	if err != nil {
+		return q.fail(err)
+	}
+	host := r.env.Host
+	accepted := host.Offload(bulk, func() {
+		response, err := read(reader)
+		reader.Close()
+		if err == nil {
+			q.reply(response)
+		} else if q.fail(err); pb.AsError(err).Code == pb.Code_INTERNAL {
+			host.Later(func() { host.Fatal(err) })
+		}
+	})
+	if !accepted {
+		reader.Close()
+		r.env.Refused++
+		q.fail(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many reads waiting", r.env.Node))
+	}
+	return true
+}

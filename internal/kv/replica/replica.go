@@ -1,0 +1,275 @@
+// Package replica is one range's state machine: what its log entries mean, and how its leader turns
+// requests into them. It has no clock, task or I/O of its own; a store steps it from one loop.
+//
+// The leader evaluates a request, stamps the effect and logs it, so a range's log is in timestamp
+// order and applying it reads no data. A request that cannot be served yet waits in one queue,
+// oldest first, and is tried again whenever something changes.
+//
+//	        applied             in flight
+//	log ──────────────────┤├──────────────────┤      clock ─▶
+//	                      ▲
+//	                  safe time: nothing more will be stamped at or below it
+package replica
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/closedts"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/cache"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// Env is what a node's replicas share.
+type Env struct {
+	consensus.Env
+	Host   Host
+	Clock  *hlc.Clock
+	Log    *raftlog.Log
+	Batch  *mvcc.Batch
+	Cache  *cache.Cache
+	Window Window
+	// PageLimits bounds the size and the work of one page.
+	PageLimits query.Limits
+	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
+	Gather bool
+	// DiskFull and Overloaded make leaders refuse users' writes.
+	DiskFull, Overloaded bool
+	// Stamped is the size of the commands that leaders have made since the store last advanced them.
+	Stamped int64
+	// Reads, Writes, Refused and Collected (bytes) are counters.
+	Reads, Writes, Refused, Collected uint64
+
+	epochs uint64
+}
+
+// Host is the store, as its replicas see it. Only Later may be called from outside the loop.
+type Host interface {
+	// Wake asks for Advance in this turn, and for Tick until that returns false.
+	Wake(*Replica)
+	// Gathering asks for Advance in the next turn that has Env.Gather unset.
+	Gathering(*Replica)
+	// Republish asks for Publish before the next heartbeat.
+	Republish(*Replica)
+	// Reader opens a view of everything applied so far.
+	Reader(mvcc.View) (*mvcc.Reader, error)
+	// Offload runs a read outside the loop, or reports that too many are waiting.
+	Offload(bulk bool, read func()) bool
+	// Later runs f on the loop, some time.
+	Later(f func())
+
+	// Born adds the right half of a split.
+	Born(*Replica)
+	// Remove destroys a replica that a newer descriptor leaves out.
+	Remove(r *Replica, by *pb.Range)
+	// SendSnapshot copies a replica to a member.
+	SendSnapshot(r *Replica, to uint64)
+	// PushTxn learns an overdue lock's outcome and resolves it, then calls done on the loop.
+	// If patient, it leaves an attempt alone whose coordinator has asked for time.
+	PushTxn(lock *pb.Lock, patient bool, done func())
+	// Finish resolves the locks of a decision whose coordinator has not, then calls done on the loop.
+	Finish(d *pb.Decision, done func())
+	// QueueMaintenance says that the replica has markers to settle or history to collect.
+	QueueMaintenance(*Replica)
+	// Rewinding says that a rewind has taken a step in some range, and that its next is expected.
+	Rewinding()
+	// Fatal stops the node.
+	Fatal(error)
+}
+
+// Replica is one node's copy of one range.
+type Replica struct {
+	// Marks is for the host, to note which of its lists the replica is on.
+	Marks uint8
+
+	env   *Env
+	group *consensus.Group
+	state
+	// stopped is set while a snapshot is installed, and for good once the replica is removed.
+	stopped bool
+	// unsaved says that applied has changed since it was last put in the batch.
+	unsaved bool
+
+	tracker closedts.Tracker
+	// published is the highest time that this replica has closed as leader.
+	published int64
+	// idle is the entry with which the range is in this node's closed set, or nil. idleWith names who was told.
+	idle     *pb.ClosedRange
+	idleWith *pb.Range
+
+	// lead is nil unless this replica leads and has applied an entry of its own term.
+	lead    *leadership
+	waiters []waiter // by age
+	// stirred says that a waiter may now get through.
+	stirred bool
+
+	maintenance maintenance
+	load        load
+}
+
+// leadership is what a leader keeps in memory for one term.
+type leadership struct {
+	term uint64
+	// began is above every timestamp at which an earlier leader wrote or answered.
+	began int64
+	// cacheEpoch names the range's entries in the cache. A new one forgets them all.
+	cacheEpoch uint64
+
+	pipeline
+	holds   []hold
+	retries map[requestID]retry
+	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
+	changing  bool
+	splitting *pb.Span
+	// threshold is the highest proposed.
+	threshold int64
+	move      move
+	nextSweep time.Duration
+}
+
+// Load makes a replica from its records, and starts it.
+func Load(env *Env, records []mvcc.Record) (*Replica, error) {
+	s, err := decodeState(records)
+	if err != nil {
+		return nil, err
+	}
+	return start(env, s, false)
+}
+
+func start(env *Env, s state, fresh bool) (*Replica, error) {
+	r := &Replica{env: env, state: s}
+	r.group = consensus.New(&env.Env, owner{r}, consensus.ID(s.desc.Member(env.Node)), fresh)
+	return r, r.Resume()
+}
+
+// Resume runs a stopped replica from the state that it has.
+func (r *Replica) Resume() error {
+	r.stopped = false
+	r.checkMaintenance()
+	log := r.env.Log.Group(r.desc.Id, r.group.ID(), r.applied.Index, r.applied.Term)
+	return r.group.Start(log, r.desc, r.applied.Index, r.applied.Term)
+}
+
+// Stop ends the replica's work, for good or until Restore or Resume.
+func (r *Replica) Stop() {
+	r.stopped = true
+	r.group.Stop()
+	r.maintenance = maintenance{epoch: r.maintenance.epoch + 1}
+	r.noticeTerm()
+	r.retryWaiters()
+}
+
+// Restore restarts a stopped replica on the records of a snapshot.
+func (r *Replica) Restore(records []mvcc.Record) (err error) {
+	if r.state, err = decodeState(records); err != nil {
+		return err
+	}
+	return r.Resume()
+}
+
+// Range returns the applied descriptor.
+func (r *Replica) Range() *pb.Range { return r.desc }
+
+// Group returns the replica's place in its Raft group.
+func (r *Replica) Group() *consensus.Group { return r.group }
+
+// Index returns the index of the last applied entry.
+func (r *Replica) Index() uint64 { return r.applied.Index }
+
+// Stopped reports whether the replica is removed or is being replaced by a snapshot.
+func (r *Replica) Stopped() bool { return r.stopped }
+
+// Route returns what this replica knows of where the range is served.
+func (r *Replica) Route() *pb.Route {
+	return &pb.Route{Range: r.desc, Leader: r.group.Leader(), Term: r.group.Term()}
+}
+
+// Space returns the key space of a range.
+func Space(rangeID uint64) mvcc.Space {
+	if rangeID == pb.MetaRange {
+		return mvcc.Meta
+	}
+	return mvcc.User
+}
+
+// Reader opens the replica's data as of everything it has applied.
+func (r *Replica) Reader() (*mvcc.Reader, error) {
+	return r.env.Host.Reader(mvcc.View{
+		Space: Space(r.desc.Id), Span: r.desc.Span, Markers: r.markers, Threshold: r.applied.Threshold,
+	})
+}
+
+func (r *Replica) now() time.Duration { return r.env.Leases.Now() }
+
+// Advance does the work that messages, requests and syncs have left, and reports whether there is more.
+func (r *Replica) Advance() (more bool) {
+	r.noticeTerm()
+	r.propose()
+	more = r.group.Advance()
+	if r.stopped {
+		return false
+	}
+	r.save()
+	r.noticeTerm()
+	if r.stirred || len(r.waiters) > 0 && r.waiters[0].awaitsLeader {
+		r.retryWaiters()
+	}
+	if r.lead != nil && r.moving() {
+		r.advanceMove()
+	}
+	return r.propose() || more
+}
+
+// Tick does what time has made due, and reports whether the replica needs more ticks.
+func (r *Replica) Tick() (awake bool) {
+	if r.stopped {
+		return false
+	}
+	awake = r.group.Tick(r.tracker.CoveredIn(r.group.Term()))
+	r.noticeTerm()
+	r.retryWaiters()
+	if r.lead != nil {
+		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
+		r.advanceMove()
+	}
+	return awake || len(r.waiters) > 0
+}
+
+// noticeTerm starts or ends the leadership to match the group.
+func (r *Replica) noticeTerm() {
+	leading := r.group.Leading() && r.applied.Term == r.group.Term()
+	if r.lead != nil && (!leading || r.lead.term != r.group.Term()) {
+		lead := r.lead
+		r.lead, r.stirred = nil, true
+		lead.abandon(r.NotLeader())
+		r.env.Host.Republish(r)
+	}
+	if leading && r.lead == nil {
+		r.lead = &leadership{
+			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(), threshold: r.applied.Threshold,
+		}
+		r.stirred = true
+		r.env.Host.Republish(r)
+	}
+}
+
+func (e *Env) newEpoch() uint64 {
+	e.epochs++
+	return e.epochs
+}
+
+// owner is the replica as its group sees it.
+type owner struct{ *Replica }
+
+func (o owner) Wake()                  { o.env.Host.Wake(o.Replica) }
+func (o owner) SendSnapshot(to uint64) { o.env.Host.SendSnapshot(o.Replica, to) }
+func (o owner) Removed(by *pb.Range)   { o.env.Host.Remove(o.Replica, by) }
+
+func (o owner) Republish() {
+	o.stirred = true
+	o.env.Host.Republish(o.Replica)
+}

@@ -1,0 +1,335 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// maxWaiters bounds a range's queue.
+const maxWaiters = 2048
+
+// Request is an operation on its way through a replica.
+type Request struct {
+	*pb.Request
+	Done func(*pb.Response)
+	// Deadline is when to give up waiting, in monotonic time.
+	Deadline time.Duration
+	// RightID and LeftShare complete a Split.
+	RightID   uint64
+	LeftShare float32
+
+	spans   []*pb.Span
+	outline sketch
+	age     int64
+	arrived time.Duration
+	// why says what the request is waiting for.
+	why string
+	// queued makes conflicting younger requests wait behind this one.
+	queued       bool
+	behindClaim  bool
+	awaitsLeader bool
+	// behind is a request that must leave the queue before this one is worth trying again.
+	behind *Request
+	rest   rest
+}
+
+// rest names a lock that must go, or else the stamp of a command that must apply, before a request is
+// worth trying again.
+type rest struct {
+	lock  *lock
+	stamp int64
+}
+
+func (r *Replica) resting(on rest) bool {
+	if r.lead == nil {
+		return false
+	}
+	return on.lock != nil && !on.lock.dropped || len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
+}
+
+// waiter is a request in a range's queue. Every write looks through the queue, which at a hot key is
+// long, so what tells its keys apart is here and not behind a pointer.
+type waiter struct {
+	*Request
+	sketch
+	claims bool
+	// The waiter is left alone until restUntil, for as long as its rest lasts or, if it follows another,
+	// nobody with its keys leaves the queue.
+	restUntil time.Duration
+	rest      rest
+	follows   bool
+}
+
+func waiterOf(q *Request) waiter {
+	return waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, q.Deadline, q.rest, q.behind != nil}
+}
+
+// FirstKey returns the key whose range serves a request.
+func FirstKey(req *pb.Request) []byte {
+	switch op := req.Op.(type) {
+	case *pb.Request_Get:
+		return op.Get.Keys[0]
+	case *pb.Request_Txn:
+		return keys.Anchor(op.Txn)
+	case *pb.Request_Commit:
+		return op.Commit.Anchor
+	default:
+		return spansOf(req)[0].Start
+	}
+}
+
+func spansOf(req *pb.Request) []*pb.Span {
+	switch op := req.Op.(type) {
+	case *pb.Request_Get:
+		spans := make([]*pb.Span, len(op.Get.Keys))
+		for i, key := range op.Get.Keys {
+			spans[i] = keys.Point(key)
+		}
+		return spans
+	case *pb.Request_Txn:
+		return keys.OfTxn(op.Txn)
+	case *pb.Request_Commit:
+		return keys.OfTxn(op.Commit.Txn)
+	case *pb.Request_Page:
+		return op.Page.Spans
+	case *pb.Request_Prepare:
+		return op.Prepare.Lock.Spans
+	case *pb.Request_Resolve:
+		return op.Resolve.Spans
+	case *pb.Request_Probe:
+		return op.Probe.Spans
+	case *pb.Request_Hold:
+		return op.Hold.Spans
+	case *pb.Request_Release:
+		return op.Release.Spans
+	case *pb.Request_Decide:
+		return []*pb.Span{keys.Point(op.Decide.Anchor)}
+	case *pb.Request_Forget:
+		return []*pb.Span{keys.Point(op.Forget.Anchor)}
+	default:
+		return []*pb.Span{keys.Point(req.GetSplit().GetKey())}
+	}
+}
+
+// keys returns the set of keys that the request touches. Most requests meet no conflict and never need it.
+func (q *Request) keys() []*pb.Span {
+	if q.spans == nil {
+		q.spans = spansOf(q.Request)
+	}
+	return q.spans
+}
+
+// Within reports whether all of a request's keys are in a span.
+func (q *Request) Within(span *pb.Span) bool {
+	if get := q.GetGet(); get != nil {
+		return keys.Contains(span, get.Keys[0]) && keys.Contains(span, get.Keys[len(get.Keys)-1])
+	}
+	if t := q.GetTxn(); t != nil && isBlind(t) && len(t.Then) == 1 {
+		return keys.Contains(span, t.Then[0].Key)
+	}
+	return keys.Encloses(span, keys.Hull(q.keys()))
+}
+
+func (q *Request) isBulk() bool {
+	return q.GetTxn().SizeVT()+q.GetCommit().GetTxn().SizeVT()+q.GetPrepare().GetLock().GetTxn().SizeVT() >= bulkBytes
+}
+
+func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(err)) }
+
+func (q *Request) reply(response *pb.Response) (answered bool) {
+	q.Done(response)
+	return true
+}
+
+// wait leaves a request unanswered.
+func (q *Request) wait(why string) (answered bool) {
+	q.why = why
+	return false
+}
+
+// Submit serves a request, now or when it can.
+func (r *Replica) Submit(q *Request) {
+	r.noticeTerm()
+	q.arrived, q.age = r.now(), ageOf(q.Request, r.env.Clock.Now())
+	r.load.count(q)
+	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
+	if claims {
+		// A turn given to a client that is about to give up is lost, and the oldest go first.
+		q.Deadline -= claimLife
+	}
+	if r.serve(q) {
+		return
+	}
+	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
+	// Claimants keep their age when they try again, so they could fill the queue from its front.
+	crowding := claims && q.behindClaim && (at >= maxClaimants || len(r.waiters) >= maxWaiters/2)
+	if crowding || len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() {
+		r.env.Refused++
+		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
+		return
+	}
+	r.waiters = slices.Insert(r.waiters, at, waiterOf(q))
+	r.env.Host.Wake(r)
+}
+
+// ageOf places a request in the queue. Retries keep their age, so nobody starves.
+func ageOf(req *pb.Request, now int64) int64 {
+	switch op := req.Op.(type) {
+	case *pb.Request_Txn:
+		return op.Txn.Start
+	case *pb.Request_Commit:
+		return op.Commit.Txn.Start
+	case *pb.Request_Prepare:
+		return op.Prepare.Lock.Age
+	case *pb.Request_Hold:
+		return op.Hold.Age
+	case *pb.Request_Get:
+		if c := op.Get.Claim; c.GetHolding() {
+			return c.Age - headStart
+		} else if c != nil {
+			return c.Age
+		}
+	}
+	return now
+}
+
+func (r *Replica) retryWaiters() {
+	r.stirred = false
+	waiting := r.waiters
+	// As each is tried, r.waiters holds just those ahead of it.
+	r.waiters = waiting[:0]
+	// freed has the keys of those that no longer hold anyone up.
+	var freed uint64
+	now := r.now()
+	for _, w := range waiting {
+		if now < w.restUntil && (w.follows && w.mask&freed == 0 || r.resting(w.rest)) {
+			r.waiters = append(r.waiters, w)
+			continue
+		}
+		q := w.Request
+		switch {
+		case (q.behind == nil || !q.behind.queued) && (now < q.Deadline || !q.behindClaim) && r.serve(q):
+		case now >= q.Deadline:
+			q.queued, q.behind = false, nil
+			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
+		default:
+			r.waiters = append(r.waiters, waiterOf(q))
+		}
+		if !q.queued {
+			freed |= w.mask
+		}
+	}
+	clear(waiting[len(r.waiters):])
+}
+
+// serve answers a request or logs its effect, or else reports that it must wait.
+func (r *Replica) serve(q *Request) (answered bool) {
+	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
+	if r.stopped {
+		return q.fail(r.NotLeader())
+	}
+	if !q.Within(r.desc.Span) {
+		err := pb.Errorf(pb.Code_WRONG_RANGE, "range %d holds only %s", r.desc.Id, keys.Format(r.desc.Span))
+		err.Routes = []*pb.Route{r.Route()}
+		return q.fail(err)
+	}
+	if at := max(q.GetGet().GetAt(), q.GetPage().GetAt()); at != 0 {
+		return r.readAsOf(q, at)
+	}
+	safe, leased := r.safeTime()
+	if !leased {
+		return r.withoutLease(q)
+	}
+	if s := r.lead.splitting; s != nil && keys.Overlap(s, keys.Hull(q.keys())) {
+		// The right half may elect a leader of its own before this one has applied the split.
+		return q.wait("a split")
+	}
+	if seen := max(q.Clock, q.GetTxn().GetSent(), q.GetTxn().GetStart()); !r.env.Clock.Observe(seen) {
+		return r.awaitClock(q, seen)
+	}
+	if safe < q.Clock {
+		safe, _ = r.safeTime()
+	}
+	switch op := q.Op.(type) {
+	case *pb.Request_Get, *pb.Request_Page:
+		if c := q.GetGet().GetClaim(); c != nil {
+			return r.claim(q, c, safe)
+		}
+		return r.readCurrent(q, safe)
+	case *pb.Request_Probe:
+		return r.probe(q, op.Probe, safe)
+	case *pb.Request_Release:
+		return r.release(q, op.Release)
+	case *pb.Request_Forget:
+		return r.forget(q, op.Forget)
+	}
+	if r.lead.move.handingOver() {
+		return q.wait("a change of leader")
+	}
+	return r.serveChange(q, safe)
+}
+
+// serveChange serves the requests that would keep a leader from handing over.
+func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
+	// A commit does not queue behind other writes, since it has locks in other ranges.
+	if r.lead.bytes >= bulkInFlight && q.GetCommit() == nil && q.isBulk() {
+		return q.wait("earlier large writes to replicate")
+	}
+	// Even a member that the quorum can do without would have to keep the write in memory. And this
+	// node's next promise is logged behind the large writes of all its ranges.
+	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && q.isBulk() && !r.env.DiskFull {
+		return q.wait("earlier writes to be stored")
+	}
+	switch op := q.Op.(type) {
+	case *pb.Request_Txn:
+		return r.transact(q, op.Txn, safe)
+	case *pb.Request_Commit:
+		return r.commit(q, op.Commit, safe)
+	case *pb.Request_Prepare:
+		return r.prepare(q, op.Prepare, safe)
+	case *pb.Request_Resolve:
+		return r.resolve(q, op.Resolve)
+	case *pb.Request_Decide:
+		return r.decide(q, op.Decide)
+	case *pb.Request_Hold:
+		return r.hold(q, op.Hold)
+	case *pb.Request_Split:
+		return r.split(q, op.Split.Key)
+	default:
+		return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", op))
+	}
+}
+
+// withoutLease keeps a request if this replica is about to get a lease or to learn who has it.
+func (r *Replica) withoutLease(q *Request) (answered bool) {
+	if r.group.Leading() || r.group.Standing() {
+		q.awaitsLeader = true
+		return q.wait("a majority of its replicas")
+	}
+	return q.fail(r.NotLeader())
+}
+
+// awaitClock keeps a request that names a time too far ahead to move the clock to.
+func (r *Replica) awaitClock(q *Request, at int64) (answered bool) {
+	const patience = time.Second
+	if now := r.env.Clock.Now(); at > now+patience.Microseconds() {
+		return q.fail(pb.Errorf(pb.Code_FUTURE, "%s is in the future: the cluster's time is %s", hlc.Format(at), hlc.Format(now)))
+	}
+	return q.wait("its clock to reach the time asked for")
+}
+
+// NotLeader returns the refusal that sends a request to another replica.
+func (r *Replica) NotLeader() *pb.Error {
+	route := r.Route()
+	err := pb.Errorf(pb.Code_NOT_LEADER, "node %d does not lead range %d", r.env.Node, r.desc.Id)
+	if route.Leader == 0 {
+		err.Message = r.WhyLeaderless()
+	}
+	err.Routes = []*pb.Route{route}
+	return err
+}

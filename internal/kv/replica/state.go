@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// The keys of a range's records. The last three are followed by an id.
+const (
+	appliedKey   = "a"
+	rangeKey     = "r"
+	tombstoneKey = "t"
+	decisionKey  = "d"
+	lockKey      = "l"
+	markerKey    = "m"
+)
+
+// state is everything but versions that a replica stores. All of it is also kept in memory.
+type state struct {
+	desc    *pb.Range
+	applied *pb.Applied
+	locks   []*lock
+	// markers is oldest first. Readers share it, so it is replaced and never changed.
+	markers   []*pb.Marker
+	decisions []*decision
+	decided   map[lockID]*decision
+}
+
+type lockID struct{ high, low uint64 }
+
+func idOf(id *pb.LockID) lockID { return lockID{id.GetHigh(), id.GetLow()} }
+
+type lock struct {
+	*pb.Lock
+	sketch
+	// dropped tells the requests that wait for the lock that it has gone.
+	dropped bool
+	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
+	pushed  time.Duration
+	pushing bool
+}
+
+type decision struct {
+	*pb.Decision
+	// resolved says that no lock can still need the decision. It is a leader's knowledge, not logged.
+	resolved  bool
+	finishing bool
+}
+
+type record interface{ MarshalVT() ([]byte, error) }
+
+func encode(m record) []byte {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic("replica: encoding a record: " + err.Error())
+	}
+	return data
+}
+
+func keyOf(kind string, high, low uint64) string {
+	var b strings.Builder
+	b.Grow(len(kind) + 16)
+	b.WriteString(kind)
+	for _, n := range [...]uint64{high, low} {
+		for shift := 56; shift >= 0; shift -= 8 {
+			b.WriteByte(byte(n >> shift))
+		}
+	}
+	return b.String()
+}
+
+func keyOfLock(l *pb.Lock) string         { return keyOf(lockKey, l.Id.GetHigh(), l.Id.GetLow()) }
+func keyOfDecision(d *pb.Decision) string { return keyOf(decisionKey, d.Id.GetHigh(), d.Id.GetLow()) }
+func keyOfMarker(m *pb.Marker) string     { return keyOf(markerKey, uint64(m.At), m.Job) }
+
+// newState returns the state of a range before its first entry. The log starts after a position
+// that no entry has, so that a member without the state cannot be caught up from the log.
+func newState(desc *pb.Range) state {
+	return state{desc: desc, applied: &pb.Applied{Index: 1, Term: 1}}
+}
+
+// Bootstrap puts the records of a new, empty range in a batch.
+func Bootstrap(b *mvcc.Batch, desc *pb.Range) {
+	s := newState(desc)
+	s.setRange(b, desc)
+	s.saveApplied(b)
+}
+
+// WriteTombstone replaces a replica's data with a tombstone: the descriptor that removed it. A restarted
+// member may yet ask this node what it knows.
+func WriteTombstone(b *mvcc.Batch, desc, by *pb.Range) {
+	b.Clear(desc.Id, Space(desc.Id), desc.Span)
+	b.SetRecord(desc.Id, tombstoneKey, encode(by))
+}
+
+// Tombstone returns the descriptor that WriteTombstone left in records, or nil if they are a live replica's.
+func Tombstone(records []mvcc.Record) (*pb.Range, error) {
+	if len(records) != 1 || records[0].Key != tombstoneKey {
+		return nil, nil
+	}
+	by := &pb.Range{}
+	return by, by.UnmarshalVT(records[0].Value)
+}
+
+func decodeState(records []mvcc.Record) (state, error) {
+	s := state{desc: &pb.Range{}, applied: &pb.Applied{}}
+	for _, rec := range records {
+		var err error
+		switch rec.Key[:1] {
+		case appliedKey:
+			err = s.applied.UnmarshalVT(rec.Value)
+		case rangeKey:
+			err = s.desc.UnmarshalVT(rec.Value)
+		case lockKey:
+			l := &pb.Lock{}
+			err = l.UnmarshalVT(rec.Value)
+			s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
+		case decisionKey:
+			d := &pb.Decision{}
+			err = d.UnmarshalVT(rec.Value)
+			s.remember(d)
+		case markerKey:
+			m := &pb.Marker{}
+			err = m.UnmarshalVT(rec.Value)
+			s.markers = append(s.markers, m)
+		}
+		if err != nil {
+			return s, fmt.Errorf("decoding record %q: %w", rec.Key, err)
+		}
+	}
+	if s.desc.Id == 0 || s.applied.Index == 0 {
+		return s, fmt.Errorf("range %d lacks its descriptor or its applied index", s.desc.Id)
+	}
+	return s, nil
+}
+
+func (s *state) saveApplied(b *mvcc.Batch) { b.SetRecord(s.desc.Id, appliedKey, encode(s.applied)) }
+
+func (s *state) setRange(b *mvcc.Batch, desc *pb.Range) {
+	s.desc = desc
+	b.SetRecord(desc.Id, rangeKey, encode(desc))
+}
+
+func (s *state) lock(id *pb.LockID) *lock {
+	for _, l := range s.locks {
+		if idOf(l.Id) == idOf(id) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (s *state) addLock(b *mvcc.Batch, l *pb.Lock) {
+	s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
+	b.SetRecord(s.desc.Id, keyOfLock(l), encode(l))
+}
+
+func (s *state) dropLock(b *mvcc.Batch, l *lock) {
+	l.dropped = true
+	s.locks = slices.DeleteFunc(s.locks, func(other *lock) bool { return other == l })
+	b.DeleteRecord(s.desc.Id, keyOfLock(l.Lock))
+}
+
+func (s *state) addMarker(b *mvcc.Batch, m *pb.Marker) {
+	s.markers = append(slices.Clip(s.markers), m)
+	slices.SortFunc(s.markers, func(a, b *pb.Marker) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Job, b.Job)) })
+	b.SetRecord(s.desc.Id, keyOfMarker(m), encode(m))
+}
+
+func (s *state) dropMarker(b *mvcc.Batch, m *pb.Marker) {
+	s.markers = slices.DeleteFunc(slices.Clone(s.markers), func(other *pb.Marker) bool { return other == m })
+	b.DeleteRecord(s.desc.Id, keyOfMarker(m))
+}
+
+func (s *state) remember(d *pb.Decision) {
+	if s.decided == nil {
+		s.decided = map[lockID]*decision{}
+	}
+	kept := &decision{Decision: d, resolved: len(d.Prepared) == 0}
+	s.decisions = append(s.decisions, kept)
+	s.decided[idOf(d.Id)] = kept
+}
+
+func (s *state) addDecision(b *mvcc.Batch, d *pb.Decision) {
+	s.remember(d.CloneVT()) // d points into its entry, and would keep all of that in memory
+	b.SetRecord(s.desc.Id, keyOfDecision(d), encode(d))
+}
+
+func (s *state) dropDecisions(b *mvcc.Batch, ids []*pb.LockID) {
+	for _, id := range ids {
+		if d := s.decided[idOf(id)]; d != nil {
+			delete(s.decided, idOf(id))
+			b.DeleteRecord(s.desc.Id, keyOfDecision(d.Decision))
+		}
+	}
+	s.decisions = slices.DeleteFunc(s.decisions, func(d *decision) bool { return s.decided[idOf(d.Id)] != d })
+}
+
+// save puts the applied record in the batch that holds the effects it counts.
+func (r *Replica) save() {
+	if r.unsaved {
+		r.saveApplied(r.env.Batch)
+		r.unsaved = false
+	}
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// sweepEvery spaces the entries that drop decisions.
+	sweepEvery = 500 * time.Millisecond
+	// pushEvery spaces the attempts to learn one lock's outcome.
+	pushEvery = 100 * time.Millisecond
+	// pushAfter is how long, in microseconds, a transaction's lock stands before its anchor is asked.
+	pushAfter = 500_000
+)
+
+// sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
+func (r *Replica) sweep() (awake bool) {
+	lead := r.lead
+	r.dropHolds(func(h hold) bool { return r.now() >= h.expires })
+	for _, l := range r.locks {
+		if l.pushing || r.now()-l.pushed < pushEvery {
+			continue
+		}
+		if overdue, patient := r.overdue(l); overdue {
+			l.pushing, l.pushed = true, r.now()
+			r.env.Host.PushTxn(l.Lock, patient, func() { l.pushing = false })
+		}
+	}
+	if r.now() >= lead.nextSweep && r.mayLog() {
+		lead.nextSweep = r.now() + sweepEvery
+		r.sweepDecisions()
+		r.forgetRetries()
+	}
+	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries) > 0
+}
+
+// mayLog reports whether the leader may log a command of its own accord.
+func (r *Replica) mayLog() bool {
+	_, leased := r.safeTime()
+	return leased && !r.lead.changing && !r.lead.move.handingOver()
+}
+
+// overdue reports whether to stop waiting for a lock's coordinator. Asking early is always safe:
+// at worst it aborts an attempt that would have committed. Only a waiting fence leaves no room for patience.
+func (r *Replica) overdue(l *lock) (overdue, patient bool) {
+	now := r.env.Clock.Now()
+	if l.Fence != nil {
+		return now >= l.Deadline, false
+	}
+	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	return fenced || now >= min(l.Stamp+pushAfter, l.Deadline), !fenced
+}
+
+// sweepDecisions drops the decisions that no commit can contradict and no lock can need.
+func (r *Replica) sweepDecisions() {
+	now := r.env.Clock.Now()
+	var spent []*pb.LockID
+	for _, d := range r.decisions {
+		switch {
+		case now <= d.KeepUntil:
+		case d.resolved:
+			spent = append(spent, d.Id)
+		case !d.finishing:
+			d.finishing = true
+			r.env.Host.Finish(d.Decision, func() { d.finishing = false })
+		}
+	}
+	if len(spent) > 0 {
+		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Forget: spent}, nil, nil)
+	}
+}

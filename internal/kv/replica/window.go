@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// metaRetention is the meta range's own history, in microseconds.
+	metaRetention = int64(time.Minute / time.Microsecond)
+	// unknownRetention is what a node serves until it has heard the policy.
+	unknownRetention = int64(5 * time.Second / time.Microsecond)
+	// policySlack allows for the age of a policy's horizon when it arrives.
+	policySlack = 2 * time.Second
+)
+
+// Window is the node's copy of the retention policy.
+type Window struct {
+	Policy *pb.Policy // nil until heard
+	// Heard is when it arrived, in monotonic time.
+	Heard time.Duration
+}
+
+// Earliest returns the start of the retention window. Like the horizon, it moves at most twice as
+// fast as monotonic time, so a clock that jumps ahead does not make history unreadable.
+func (w Window) Earliest(now int64, mono time.Duration) int64 {
+	if w.Policy == nil {
+		return now - unknownRetention
+	}
+	fastest := w.Policy.Horizon + 2*(mono-w.Heard+policySlack).Microseconds()
+	return max(w.Policy.Horizon, min(now-w.Policy.Settings.GetRetention(), fastest))
+}
+
+// earliest returns the oldest time at which all of spans may be read.
+func (r *Replica) earliest(spans []*pb.Span) int64 {
+	if r.desc.Id == pb.MetaRange {
+		return r.applied.Threshold
+	}
+	edge := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
+	return max(pinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.applied.Threshold)
+}
+
+// pinnedFrom returns the oldest time from which pins cover all of spans, if that is before edge, and otherwise edge.
+func pinnedFrom(pins []*pb.Pin, spans []*pb.Span, edge int64) int64 {
+	var old []*pb.Pin
+	for _, pin := range pins {
+		if pin.At < edge && keys.Meet(pin.Spans, spans) {
+			old = append(old, pin)
+		}
+	}
+	slices.SortFunc(old, func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) })
+	last := sort.Search(len(old), func(last int) bool {
+		var held []*pb.Span
+		for _, pin := range old[:last+1] {
+			held = append(held, pin.Spans...)
+		}
+		return len(keys.Subtract(spans, keys.Normalize(held))) == 0
+	})
+	if last == len(old) {
+		return edge
+	}
+	return old[last].At
+}
+
+// checkHistory refuses a read that reaches back further than is promised. The threshold is what
+// keeps answers right. The window is checked too so that a refusal does not depend on how far
+// collection happens to have got.
+func (r *Replica) checkHistory(q *Request, at int64) error {
+	switch query := q.GetPage().GetQuery().(type) {
+	case *pb.Page_Diff:
+		at = min(at, query.Diff.From)
+	case *pb.Page_Plan:
+		at = min(at, query.Plan.To)
+	case *pb.Page_Activity:
+		at = min(at, query.Activity.From)
+	}
+	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
+		return r.checkThreshold(at, r.applied.Threshold)
+	}
+	err := r.checkThreshold(at, r.earliest(q.keys()))
+	if err == nil || at < r.applied.Threshold || r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
+		return err
+	}
+	// Only below the horizon is the node's list of pins sure to be complete.
+	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policySlack {
+		return errHorizon
+	}
+	return pb.Errorf(pb.Code_NOT_LEADER, "%s is outside the retention window, and node %d cannot learn whether a pin holds it", hlc.Format(at), r.env.Node)
+}
+
+// errHorizon says that the next policy will tell whether a read is allowed.
+var errHorizon = errors.New("word of the newest pins")
+
+// refuse answers a read that checkHistory has not allowed.
+func (q *Request) refuse(err error) (answered bool) {
+	if errors.Is(err, errHorizon) {
+		return q.wait(err.Error())
+	}
+	return q.fail(err)
+}
+
+func (r *Replica) checkThreshold(at, threshold int64) error {
+	if at >= threshold {
+		return nil
+	}
+	earliest := max(threshold, r.earliest([]*pb.Span{r.desc.Span}))
+	if threshold > r.applied.Threshold {
+		earliest = threshold
+	}
+	err := pb.Errorf(pb.Code_TOO_OLD, "%s is older than the history kept: the earliest readable time is %s", hlc.Format(at), hlc.Format(earliest))
+	err.Earliest = earliest
+	return err
+}
+
+// collectable returns how far the threshold may rise, and how far it should at least rise at once.
+func (r *Replica) collectable() (limit, step int64) {
+	limit, retention := r.env.Clock.Now()-metaRetention, metaRetention
+	if r.desc.Id != pb.MetaRange {
+		policy := r.env.Window.Policy
+		limit, retention = policy.GetHorizon(), policy.GetSettings().GetRetention()
+		for _, pin := range policy.GetPins() {
+			if pin.At < limit && keys.Meet(pin.Spans, []*pb.Span{r.desc.Span}) {
+				limit = pin.At
+			}
+		}
+	}
+	// A lock will write just above its stamp, and a fence will read at its To.
+	hold := func(l *pb.Lock) {
+		if limit = min(limit, l.Stamp); l.Fence != nil {
+			limit = min(limit, l.Fence.To)
+		}
+	}
+	for _, l := range r.locks {
+		hold(l.Lock)
+	}
+	for _, p := range r.lead.inflight {
+		if p.command.Lock != nil {
+			hold(p.command.Lock)
+		}
+	}
+	return limit, retention / 4
+}
+
+// RaiseThreshold logs a higher threshold if enough writes have left the window.
+// A range that nobody writes never has any.
+func (r *Replica) RaiseThreshold() {
+	if r.noticeTerm(); r.applied.FirstWrite == 0 || !r.mayLog() {
+		return
+	}
+	limit, step := r.collectable()
+	if limit > r.lead.threshold && limit >= min(r.applied.FirstWrite+step, r.applied.LastWrite) {
+		r.env.Clock.Forward(limit)
+		r.lead.threshold = limit
+		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Threshold: limit}, nil, nil)
+	}
+}
+
+func (r *Replica) noteWrite(at int64) {
+	a := r.applied
+	if a.LastWrite = max(a.LastWrite, at); a.FirstWrite == 0 || at < a.FirstWrite {
+		a.FirstWrite = at
+	}
+}
+
+func (r *Replica) applyThreshold(threshold int64) {
+	a := r.applied
+	a.Threshold, a.FirstWrite = threshold, max(a.FirstWrite, threshold)
+	if a.LastWrite <= threshold {
+		a.FirstWrite = 0
+	}
+	r.checkMaintenance()
+}

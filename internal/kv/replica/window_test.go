@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func between(start, end string) []*pb.Span {
+	return []*pb.Span{{Start: []byte(start), End: []byte(end)}}
+}
+
+func TestPinsCoverSpansTogether(t *testing.T) {
+	pins := []*pb.Pin{
+		{At: 30, Spans: between("c", "e")}, {At: 10, Spans: between("a", "c")}, {At: 20, Spans: between("b", "d")},
+		{At: 5, Spans: between("x", "y")}, {At: 200, Spans: between("", "")},
+	}
+	for _, c := range []struct {
+		start, end string
+		want       int64
+	}{{"a", "b", 10}, {"a", "d", 20}, {"a", "e", 30}, {"d", "e", 30}, {"a", "f", 100}, {"x", "y", 5}, {"m", "n", 100}} {
+		if got := pinnedFrom(pins, between(c.start, c.end), 100); got != c.want {
+			t.Errorf("%s..%s is readable from %d, want %d", c.start, c.end, got, c.want)
+		}
+	}
+}
+
+// The node's loop does this for every read that it refuses as too old.
+func BenchmarkThousandPinsInOneRange(b *testing.B) {
+	var pins []*pb.Pin
+	for i := range 1000 {
+		pins = append(pins, &pb.Pin{At: int64(1 + i), Spans: []*pb.Span{keys.Point(fmt.Appendf(nil, "%04d", i))}})
+	}
+	for b.Loop() {
+		pinnedFrom(pins, []*pb.Span{keys.All()}, 5000)
+	}
+}

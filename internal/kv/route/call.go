@@ -1,0 +1,356 @@
+package route
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	// tryTimeout bounds one try, so that a stuck replica is left. It doubles after each try that ran
+	// out, a few times, so that honest slow work gets done in the end.
+	tryTimeout   = 3 * time.Second
+	maxDoublings = 3
+	// longTry bounds a try of an operation that is meant to take long.
+	longTry = 10 * time.Minute
+	// ConnectShare is the time to allow for each of many nodes to which a connection may have to be made.
+	ConnectShare = 4 * time.Millisecond
+	// lastTry is the most time that a write gives up unused; see reserve.
+	lastTry = 150 * time.Millisecond
+
+	// perMiB is added to both for a large write, which queues for a node's memory and is slow to carry.
+	perMiB = 2 * time.Second
+
+	firstPause = 2 * time.Millisecond
+	maxPause   = 500 * time.Millisecond
+	// longPause is the number of doublings that take a pause to a quarter of a second.
+	longPause = 7
+	// maxCauses bounds the nodes named in one error.
+	maxCauses = 5
+)
+
+// target is a node by its id, or an address whose node is not known.
+type target struct {
+	node    uint32
+	address string
+}
+
+func (t target) String() string {
+	if t.node != 0 {
+		return fmt.Sprintf("node %d", t.node)
+	}
+	return t.address
+}
+
+// call is one request and its tries. It lives on the caller's stack, and a first try that succeeds
+// costs no timer, no context and no lock.
+type call struct {
+	r   *Router
+	ctx context.Context
+	// req is the pattern for each try. If txn is set, it is the operation.
+	req pb.Request
+	txn *pb.Txn
+	// began is set while the router's own timeout applies and is not yet part of ctx.
+	began  time.Time
+	cancel context.CancelFunc
+	// age is the router's clock when the call began. It keeps the call's place in a throttle's queue from try to try.
+	age int64
+	// budget is the time that the call had at its start.
+	budget time.Duration
+	// extra is the time that a try needs for its size.
+	extra time.Duration
+
+	// sequence and start identify a transaction, or a change to the cluster's records, across its tries.
+	sequence uint64
+	start    int64
+	// doubts counts the tries that may have had an effect, and doubt is the latest.
+	doubts uint32
+	doubt  cause
+
+	timeouts, backoffs, stales int
+	causes                     []cause
+}
+
+// cause is the latest reason why a target did not serve the call.
+type cause struct {
+	from target
+	err  *pb.Error
+}
+
+func (c cause) String() string { return fmt.Sprintf("%v: %s", c.from, c.err.Message) }
+
+func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
+	c.r, c.ctx, c.txn = r, ctx, req.GetTxn()
+	c.req.Op, c.req.TimeoutMs, c.req.Meta, c.req.Pinned, c.req.User = req.Op, req.TimeoutMs, req.Meta, req.Pinned, req.User
+	c.begin()
+}
+
+func (c *call) begin() {
+	c.age = c.r.clock.Now()
+	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
+	if c.txn != nil || c.needsReceipt() {
+		c.sequence = c.r.sequence.Add(1)
+	}
+	if _, has := c.ctx.Deadline(); !has && c.r.cfg.Timeout > 0 && c.r.rt.Remaining(c.ctx) == sched.Forever {
+		c.began = c.r.rt.Wall()
+	}
+}
+
+// bound puts the router's timeout into ctx. The network times the first try, so this is put off until
+// the call has to wait for anything else. A wall clock that steps can shift it by one try at most.
+func (c *call) bound() {
+	if !c.began.IsZero() {
+		spent := min(max(c.r.rt.Wall().Sub(c.began), 0), c.tryLimit())
+		c.ctx, c.cancel = c.r.rt.WithTimeout(c.ctx, c.r.cfg.Timeout-spent)
+		c.began = time.Time{}
+	}
+}
+
+func (c *call) end() {
+	if c.cancel != nil {
+		c.cancel()
+	}
+}
+
+// timeLeft returns how long the next try may take, or 0 if it is too late for one.
+func (c *call) timeLeft() time.Duration {
+	if c.ctx.Err() != nil {
+		return 0
+	}
+	left := c.r.cfg.Timeout
+	if c.began.IsZero() {
+		left = c.r.rt.Remaining(c.ctx)
+	}
+	if c.budget = max(c.budget, left); left < c.reserve() {
+		return 0
+	}
+	return min(left, c.tryLimit())
+}
+
+// reserve returns the least time worth giving to the retry of a change. A try that time runs out on
+// turns a sure "nothing was written" into "outcome unknown".
+func (c *call) reserve() time.Duration {
+	if c.doubts > 0 || c.timeouts+c.backoffs == 0 || !c.hasEffect() {
+		return 0
+	}
+	return min(c.budget/8, lastTry+c.extra)
+}
+
+func (c *call) tryLimit() time.Duration {
+	switch {
+	case c.req.TimeoutMs != 0:
+		return time.Duration(c.req.TimeoutMs) * time.Millisecond
+	case c.req.GetInit() != nil, c.req.GetBootstrap() != nil, c.req.GetSnapshotChunk() != nil, c.req.GetGetRewind().GetWait():
+		return longTry
+	case c.req.GetInstant() != nil, c.req.GetNow() != nil:
+		// The node may have to connect to every other. Leaving it for a second would start that again.
+		return tryTimeout<<min(c.timeouts, maxDoublings) + 2*ConnectShare*time.Duration(len(*c.r.dir.nodes.Load()))
+	}
+	return tryTimeout<<min(c.timeouts, maxDoublings) + c.extra
+}
+
+// message returns the request for one try. A node may still hold the previous one, so it is never reused.
+func (c *call) message(to target, timeout time.Duration) *pb.Request {
+	now := c.r.clock.Now()
+	var req *pb.Request
+	if c.doubts == 0 {
+		c.start = now
+	}
+	if t := c.txn; t != nil {
+		m := &struct {
+			req pb.Request
+			op  pb.Request_Txn
+			txn pb.Txn
+		}{txn: pb.Txn{
+			Client: c.r.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now,
+			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
+		}}
+		m.op.Txn, m.req.Op, req = &m.txn, &m.op, &m.req
+	} else {
+		req = &pb.Request{Op: c.req.Op}
+		if c.sequence != 0 {
+			req.Call = &pb.Call{Client: c.r.client, Sequence: c.sequence, Start: c.start}
+		}
+	}
+	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
+	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
+	req.Meta, req.Pinned, req.User = c.req.Meta, c.req.Pinned, c.req.User
+	return req
+}
+
+// reply is where one try's response lands. It is reused unless its caller left without it.
+type reply struct {
+	arrived sched.Signal
+	resp    *pb.Response
+	done    func(*pb.Response)
+}
+
+func newReply(rt sched.Runtime) *reply {
+	p := &reply{arrived: rt.NewSignal()}
+	p.done = func(resp *pb.Response) {
+		p.resp = resp
+		p.arrived.Notify()
+	}
+	return p
+}
+
+// errAbandoned is the error of a try whose caller stopped waiting.
+var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
+
+// try sends the request once and waits for the response.
+func (c *call) try(to target, timeout time.Duration) *pb.Response {
+	r := c.r
+	local := r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0
+	if to.node != 0 {
+		to.address = r.dir.Address(to.node)
+	}
+	if !local && to.address == "" {
+		return pb.Failure(pb.Errorf(pb.Code_UNREACHABLE, "its address is not known"))
+	}
+	p := r.replies.Get().(*reply)
+	if local {
+		r.cfg.Local(c.message(to, timeout), p.done)
+	} else {
+		r.cfg.Network.Send(to.address, c.message(to, timeout), p.done)
+	}
+	if !p.arrived.Wait(c.ctx, sched.Forever) {
+		return &pb.Response{Error: errAbandoned}
+	}
+	resp := p.resp
+	p.resp = nil
+	r.replies.Put(p)
+	// Another cluster's time must not enter this one's.
+	if resp.Error.GetCode() != pb.Code_WRONG_NODE {
+		r.clock.Forward(resp.Clock)
+	}
+	return resp
+}
+
+func misaddressed(e *pb.Error) bool {
+	return e.GetCode() == pb.Code_UNREACHABLE || e.GetCode() == pb.Code_WRONG_NODE
+}
+
+// step is what to do after a try has failed.
+type step int
+
+const (
+	stop      step = iota // the error is the answer
+	elsewhere             // try another node
+	again                 // try the same node at once
+	later                 // back off first
+)
+
+// judge learns from a failed try and decides on the next.
+func (c *call) judge(from target, e *pb.Error) step {
+	c.bound()
+	c.note(from, e)
+	c.r.dir.Learn(e.Routes...)
+	switch e.Code {
+	case pb.Code_NOT_LEADER, pb.Code_WRONG_RANGE, pb.Code_UNREACHABLE, pb.Code_WRONG_NODE:
+		return elsewhere
+	case pb.Code_INTERRUPTED, pb.Code_UNKNOWN_OUTCOME, pb.Code_UNAVAILABLE:
+		c.timeouts++
+		if e.Code != pb.Code_UNAVAILABLE && c.hasEffect() {
+			c.doubts, c.doubt = c.doubts+1, cause{from, e}
+		}
+		if c.req.GetCommit() != nil {
+			return stop
+		}
+		return elsewhere
+	case pb.Code_STALE:
+		if c.doubts > 0 && c.needsReceipt() {
+			return stop // its start can no longer move
+		}
+		if c.stales++; c.stales <= 3 {
+			return again
+		}
+		return later
+	case pb.Code_OVERLOADED:
+		if c.req.GetGet().GetClaim() != nil {
+			// Hundreds are ahead in the key's queue, so the short pauses would all be wasted.
+			c.backoffs = max(c.backoffs, longPause)
+		}
+		return later
+	case pb.Code_CONFLICT:
+		if c.txn != nil || c.req.GetGet() != nil || c.req.GetInstant() != nil {
+			return later
+		}
+	default:
+	}
+	return stop
+}
+
+// hasEffect reports whether a user must be told that the request may have been carried out.
+func (c *call) hasEffect() bool {
+	switch c.req.Op.(type) {
+	case *pb.Request_Commit, *pb.Request_StartRewind, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
+		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
+		return true
+	}
+	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
+}
+
+// needsReceipt reports whether a late try could undo what a later call has done to the cluster's records.
+// The pins that readers hold have names that are used once, and expire.
+func (c *call) needsReceipt() bool {
+	switch op := c.req.Op.(type) {
+	case *pb.Request_PutPin:
+		return !op.PutPin.GetNoWait()
+	case *pb.Request_DropPin:
+		return !op.DropPin.GetNoWait()
+	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
+		return true
+	}
+	return false
+}
+
+func (c *call) note(from target, e *pb.Error) {
+	if i := slices.IndexFunc(c.causes, func(old cause) bool { return old.from == from }); i >= 0 {
+		// A last try that was cut short says less than the answer before it.
+		if e.Code == pb.Code_INTERRUPTED && c.timeLeft() < lastTry {
+			return
+		}
+		c.causes = slices.Delete(c.causes, i, i+1)
+	}
+	c.causes = append(c.causes[max(0, len(c.causes)+1-maxCauses):], cause{from, e})
+}
+
+// nextPause returns a jittered pause that doubles each time, up to limit.
+func (c *call) nextPause(limit time.Duration) time.Duration {
+	c.backoffs++
+	return sched.Jitter(c.r.rt, min(firstPause<<min(c.backoffs-1, 16), limit))
+}
+
+func (c *call) backOff(limit time.Duration) { sched.Sleep(c.ctx, c.r.rt, c.nextPause(limit)) }
+
+// fail returns the error that ends the call. A refusal of one try says nothing of an earlier one.
+func (c *call) fail(e *pb.Error) error {
+	switch {
+	case c.doubts == 0:
+		return e
+	case strings.Contains(e.Message, c.doubt.err.Message):
+		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied: %s", e.Message)
+	}
+	return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied (%v), and then: %s", c.doubt, e.Message)
+}
+
+// expire is fail for a call that has run out of time. what names whoever should have answered.
+func (c *call) expire(what string) error {
+	code := pb.Code_UNAVAILABLE
+	var reasons []string
+	for _, cause := range c.causes {
+		reasons = append(reasons, cause.String())
+		if cause.err.Code == pb.Code_OVERLOADED {
+			code = pb.Code_OVERLOADED
+		}
+	}
+	if len(reasons) == 0 {
+		return c.fail(pb.Errorf(code, "%s did not answer in time", what))
+	}
+	return c.fail(pb.Errorf(code, "%s did not answer in time (%s)", what, strings.Join(reasons, "; ")))
+}

@@ -1,0 +1,170 @@
+package route
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// roundNodes is how many nodes, besides the seeds, a call tries before it pauses.
+	roundNodes = 8
+	nodePause  = 100 * time.Millisecond
+)
+
+// Any sends a request that every node serves, trying others until one does or ctx ends.
+// The request must be idempotent, or one that leaves a receipt.
+func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	var c call
+	c.init(ctx, r, req)
+	defer c.end()
+	if c.needsReceipt() {
+		// The first unanswered try fixes the call's start, so a clock that has been idle must catch up before it.
+		c.bound()
+		if _, err := r.Any(c.ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}); err != nil {
+			return nil, err
+		}
+	}
+	for c.timeLeft() > 0 {
+		if resp, err := c.round(false); resp != nil || err != nil {
+			return resp, err
+		}
+		c.bound()
+		c.backOff(nodePause)
+	}
+	return nil, c.expire("the cluster")
+}
+
+// round tries a few nodes once each, and returns nothing if none of them gave an answer.
+func (c *call) round(anyone bool) (*pb.Response, error) {
+	local := c.req.GetLookup() != nil || c.req.GetInstant() != nil
+	for to := range c.r.candidates(local, anyone) {
+		timeout := c.timeLeft()
+		if timeout == 0 {
+			break
+		}
+		resp := c.try(to, timeout)
+		if resp.Error == nil {
+			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
+				c.r.favourite.Store(&to)
+			}
+			return resp, nil
+		}
+		// A favourite that is cut off from the other nodes would use up the time of every later call too.
+		if f := c.r.favourite.Load(); f != nil && *f == to && (resp.Error.Code == pb.Code_UNAVAILABLE || resp.Error.Code == pb.Code_INTERRUPTED) {
+			c.r.favourite.CompareAndSwap(f, nil)
+		}
+		switch c.judge(to, resp.Error) {
+		case stop:
+			return nil, c.fail(resp.Error)
+		case later:
+			c.backOff(maxPause)
+		case elsewhere, again:
+		}
+		// A node that has left the cluster refuses everything but a survey, which names the others.
+		if survey := c.req.GetLookup() != nil && c.req.GetLookup().Span == nil; !survey && resp.Error.Code == pb.Code_WRONG_NODE {
+			c.r.surveySoon()
+		}
+		// The node that answered slowly was most likely waiting for a range. Each other node would too.
+		if resp.Error.Code == pb.Code_UNAVAILABLE {
+			c.backOff(nodePause)
+		}
+	}
+	return nil, nil
+}
+
+// candidates yields the targets of one round. With anyone set it starts with other nodes at random,
+// for a second opinion; otherwise with this node if local is set, and then with the favourite.
+func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
+	return func(yield func(target) bool) {
+		var tried []target
+		offer := func(to target) bool {
+			if slices.Contains(tried, to) {
+				return true
+			}
+			tried = append(tried, to)
+			return yield(to)
+		}
+		if !anyone {
+			if local && r.cfg.Local != nil && r.cfg.Self != 0 && !offer(target{node: r.cfg.Self}) {
+				return
+			}
+			if favourite := r.favourite.Load(); favourite != nil && !offer(*favourite) {
+				return
+			}
+		}
+		for _, to := range r.shuffled(anyone) {
+			if !offer(to) {
+				return
+			}
+		}
+	}
+}
+
+// shuffled returns a few of the known nodes at random, then the seeds that are not among them.
+// With others set, this node comes last.
+func (r *Router) shuffled(others bool) []target {
+	var nodes, seeds, self []target
+	for _, n := range r.dir.Nodes() {
+		switch {
+		case others && n.Id == r.cfg.Self:
+			self = append(self, target{node: n.Id})
+		case !n.Gone():
+			nodes = append(nodes, target{node: n.Id})
+		}
+	}
+	nodes = r.draw(nodes)
+	for _, address := range r.cfg.Seeds {
+		if !slices.ContainsFunc(nodes, func(to target) bool { return r.dir.Address(to.node) == address }) {
+			seeds = append(seeds, target{address: address})
+		}
+	}
+	return slices.Concat(nodes, r.draw(seeds), self)
+}
+
+// draw returns up to roundNodes of targets in random order.
+func (r *Router) draw(targets []target) []target {
+	n := min(len(targets), roundNodes)
+	for i := range n {
+		j := i + int(r.rt.Uint64()%uint64(len(targets)-i))
+		targets[i], targets[j] = targets[j], targets[i]
+	}
+	return targets[:n]
+}
+
+// Node sends a request to one node, once. Its error may be UNREACHABLE or INTERRUPTED.
+func (r *Router) Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error) {
+	if id != r.cfg.Self && r.dir.node(id) == nil {
+		if _, _, err := r.Survey(ctx); err != nil {
+			return nil, err
+		}
+	}
+	resp, err := r.once(ctx, target{node: id}, req)
+	if err != nil && misaddressed(pb.AsError(err)) {
+		r.surveySoon()
+	}
+	return resp, err
+}
+
+// Address is Node for whichever node is at an address.
+func (r *Router) Address(ctx context.Context, address string, req *pb.Request) (*pb.Response, error) {
+	return r.once(ctx, target{address: address}, req)
+}
+
+func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Response, error) {
+	var c call
+	c.init(ctx, r, req)
+	c.timeouts = maxDoublings
+	timeout := c.timeLeft()
+	if timeout == 0 {
+		return nil, c.expire(to.String())
+	}
+	resp := c.try(to, timeout)
+	if resp.Error != nil {
+		return nil, resp.Error
+	}
+	return resp, nil
+}

@@ -1,0 +1,206 @@
+package route
+
+import (
+	"bytes"
+	"context"
+	"iter"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
+
+// Pages answers a query over any spans, as of p.At, or linearizably if that is 0.
+//
+// It yields at least one page, and all have the same At. They come in key order unless the query
+// only adds up or the options say otherwise. p.Limit, if not 0, bounds the rows, versions or changes
+// in all pages together. A page's More and Resume are the router's own business. The sequence ends
+// without an error only if the pages answer the whole query.
+func (r *Router) Pages(ctx context.Context, p *pb.Page, opts ...ReadOptions) iter.Seq2[*pb.PageResult, error] {
+	return func(yield func(*pb.PageResult, error) bool) {
+		s := &scan{r: r, opts: options(opts), query: p, at: p.GetAt(), left: p.GetLimit(), yield: yield}
+		defer func() { s.pin.Release() }()
+		if err := s.run(ctx); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// scan is one run of a query.
+type scan struct {
+	r     *Router
+	opts  ReadOptions
+	query *pb.Page
+	load  scanLoad
+	yield func(*pb.PageResult, error) bool
+	// at and pin do not change once pages are being fetched in parallel.
+	at  int64
+	pin *Pin
+	// left is how many more items are wanted, or 0 for all of them.
+	left uint64
+}
+
+func (s *scan) reverse() bool { return s.query.GetRows().GetReverse() }
+
+// totals reports whether the query's pages are added up, and hold no list of items.
+func (s *scan) totals() bool {
+	q := s.query
+	return q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil
+}
+
+// oldest returns the earliest timestamp that the query reads, or 0 if that is the one yet to be picked.
+func (s *scan) oldest() int64 {
+	q := s.query
+	if past := max(q.GetDiff().GetFrom(), q.GetPlan().GetTo(), q.GetActivity().GetFrom()); past > 0 {
+		return past
+	}
+	return s.at
+}
+
+func (s *scan) run(ctx context.Context) error {
+	if err := keys.Check(&pb.Request{Op: &pb.Request_Page{Page: s.query}}); err != nil {
+		return err
+	}
+	if s.query.GetHistory() != nil {
+		return s.history(ctx)
+	}
+	if s.totals() {
+		s.left = 0
+	}
+	spans := s.query.Spans
+	if oldest := s.oldest(); oldest > 0 && !s.opts.Pinned && s.r.nearEdge(ctx, oldest) {
+		s.pin, _ = s.r.Hold(ctx, "scan", spans, oldest) // without a pin, the ranges decide
+	}
+	// Most scans are one page of one range, and need neither another task nor a timestamp picked for them.
+	var first *pb.PageResult
+	if s.at > 0 || s.opts.Replica == 0 {
+		page, rest, err := s.fetch(ctx, spans, s.left)
+		switch {
+		case err == nil && len(rest) == 0:
+			s.deliver(page)
+			return nil
+		case err == nil:
+			first, spans, s.at = page, rest, page.At
+		case !pb.Is(err, pb.Code_WRONG_RANGE):
+			return err
+		}
+	}
+	if err := s.pickInstant(ctx); err != nil {
+		return err
+	}
+	if s.pin == nil && !s.opts.Pinned {
+		s.pin = s.r.holdLater("scan", s.query.Spans, s.oldest())
+	}
+	if first != nil && !s.deliver(first) {
+		return nil
+	}
+	return s.stream(ctx, spans)
+}
+
+func (s *scan) pickInstant(ctx context.Context) (err error) {
+	if s.at == 0 {
+		s.at, err = s.r.Instant(ctx, s.query.Spans, !s.opts.AsOfNow)
+	}
+	return err
+}
+
+// ask reads one page of spans that should be in one range.
+func (s *scan) ask(ctx context.Context, spans []*pb.Span, at int64, limit uint64) (*pb.PageResult, error) {
+	c := call{r: s.r, ctx: ctx}
+	c.req.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: at, Limit: limit, Query: s.query.Query}}
+	c.req.Pinned = s.opts.Pinned || s.pin.Held()
+	c.begin()
+	resp, err := c.toReplica(s.opts.Replica, &s.load)
+	if err != nil {
+		return nil, err
+	}
+	page := resp.GetPage()
+	if page.GetAt() <= 0 || at > 0 && page.At != at {
+		return nil, pb.Errorf(pb.Code_INTERNAL, "a page as of %d was answered as of %d", at, page.GetAt())
+	}
+	return page, nil
+}
+
+// fetch reads one page, and returns the part of spans that it leaves unanswered.
+func (s *scan) fetch(ctx context.Context, spans []*pb.Span, limit uint64) (page *pb.PageResult, rest []*pb.Span, err error) {
+	if page, err = s.ask(ctx, spans, s.at, limit); err != nil || !page.More {
+		return page, nil, err
+	}
+	advanced := bytes.Compare(page.Resume, spans[0].Start) > 0
+	if !s.reverse() {
+		rest = keys.Clip(spans, &pb.Span{Start: page.Resume})
+	} else if advanced = keys.Below(page.Resume, spans[len(spans)-1].End); len(page.Resume) > 0 {
+		rest = keys.Clip(spans, &pb.Span{End: page.Resume})
+	}
+	if !advanced {
+		return nil, nil, pb.Errorf(pb.Code_INTERNAL, "a page of %s made no progress", keys.Format(keys.Hull(spans)))
+	}
+	return page, rest, nil
+}
+
+// history pages through one key's versions, each page as of just before the last version seen.
+func (s *scan) history(ctx context.Context) error {
+	if s.opts.Replica > 0 {
+		if err := s.pickInstant(ctx); err != nil {
+			return err
+		}
+	}
+	for at := s.at; ; {
+		page, err := s.ask(ctx, s.query.Spans, at, s.left)
+		if at != s.at && pb.Is(err, pb.Code_TOO_OLD) {
+			return nil // the window has moved on, and the last version is the one in force at its edge
+		}
+		if err != nil {
+			return err
+		}
+		if s.at == 0 {
+			s.at = page.At
+		}
+		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions}) || !page.More {
+			return nil
+		}
+		n := len(page.Versions)
+		if n == 0 || page.Versions[n-1].GetAt() > page.At {
+			return pb.Errorf(pb.Code_INTERNAL, "a page of history made no progress")
+		}
+		if at = page.Versions[n-1].GetAt() - 1; at <= 0 {
+			return nil
+		}
+	}
+}
+
+// deliver yields a page, cut to the limit, and reports whether more are wanted.
+func (s *scan) deliver(page *pb.PageResult) bool {
+	if s.left == 0 {
+		return s.yield(page, nil)
+	}
+	n := page.Count
+	if n < s.left {
+		s.left -= n
+		return s.yield(page, nil)
+	}
+	if n > s.left {
+		page = truncate(page, s.left)
+	}
+	s.yield(page, nil)
+	return false
+}
+
+// truncate returns the first n items of a page.
+func truncate(page *pb.PageResult, n uint64) *pb.PageResult {
+	cut := &pb.PageResult{
+		At: page.At, Count: n,
+		Versions: page.Versions[:min(n, uint64(len(page.Versions)))],
+		Changes:  page.Changes[:min(n, uint64(len(page.Changes)))],
+	}
+	for row, err := range rows.All(page.Rows) {
+		if err != nil {
+			return page // whoever unpacks it meets the same error
+		}
+		cut.Rows = rows.Append(cut.Rows, row.Key, row.At, row.Tag, row.Value)
+		if n--; n == 0 {
+			break
+		}
+	}
+	return cut
+}

@@ -1,0 +1,142 @@
+// Package route takes a request to the replica that can answer it, for clients and nodes alike.
+//
+// Nodes never forward a range request. They refuse it with what they know of its keys, and the
+// router corrects its directory and tries again. All that it caches is a hint: a range's own log
+// decides who may answer, so a wrong hint costs time and never a right answer.
+//
+// From the bottom up: directory.go and segment.go are the cache, and lookup.go fills it. call.go
+// is one request's tries, which replicas.go aims at a range and nodes.go at any node. throttle.go
+// holds tries back from a busy node. each.go divides spans among ranges, and get.go and pages.go read across them.
+//
+// The package obeys the rules of package sched, so the simulator runs it unchanged.
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Network carries one request to an address.
+type Network interface {
+	// Send never blocks, and calls done exactly once, perhaps inline and by req.TimeoutMs at the
+	// latest. A failure is a response: UNREACHABLE if the request was surely not delivered, and
+	// INTERRUPTED if it may have been.
+	Send(address string, req *pb.Request, done func(*pb.Response))
+}
+
+// Clock holds the highest timestamp that a process has seen.
+type Clock interface {
+	Now() int64
+	Forward(int64)
+}
+
+// Config is what a Router needs.
+type Config struct {
+	Runtime sched.Runtime
+	Network Network
+	// Seeds are the addresses to ask until the cluster's nodes are known.
+	Seeds []string
+	// Clock is the node's own. Without one, the router keeps the highest timestamp it has seen.
+	Clock Clock
+	// Local, if set, serves requests to node Self without the network. It is also asked first for
+	// a Lookup or an Instant.
+	Local func(*pb.Request, func(*pb.Response))
+	Self  uint32
+	// Timeout bounds each request whose context has no deadline. 0 means no bound.
+	Timeout time.Duration
+}
+
+// Router is safe for concurrent use. Its methods never modify a request, and their errors are *pb.Error.
+type Router struct {
+	cfg   Config
+	rt    sched.Runtime
+	clock Clock
+	dir   *Directory
+
+	// client and sequence name each transaction, so that a range can recognize its retries.
+	client   uint64
+	sequence atomic.Uint64
+
+	// misses finds routes that the directory lacks, and repairs replaces those that have failed.
+	misses, repairs finder
+	// surveyed is when a background survey last started, on the monotonic clock.
+	surveyed atomic.Int64
+	window   atomic.Pointer[window]
+	// favourite last answered a request that any node could. Staying with it saves connections.
+	favourite atomic.Pointer[target]
+	// probers counts the ranges that are being polled for a leader.
+	probers atomic.Int64
+	replies sync.Pool
+	// throttles has one for each node that has been sent a user's request.
+	throttles sync.Map
+}
+
+// New returns a router with an empty directory. It sends nothing until it is used.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg, rt: cfg.Runtime, clock: cfg.Clock, dir: newDirectory(), client: cfg.Runtime.Uint64() | 1}
+	if r.clock == nil {
+		r.clock = new(highest)
+	}
+	r.misses.r = r
+	r.repairs.r, r.repairs.repair = r, true
+	r.replies.New = func() any { return newReply(r.rt) }
+	return r
+}
+
+// Directory returns the router's cache.
+func (r *Router) Directory() *Directory { return r.dir }
+
+// Seen returns the highest timestamp that the router has seen.
+func (r *Router) Seen() int64 { return r.clock.Now() }
+
+// Do sends a request to the range of its first key, and retries until ctx ends. It returns
+// WRONG_RANGE only if the keys no longer fit one range, and the directory then knows the boundary.
+//
+// A Txn applies at most once, and a Commit is never resent once it may have arrived; if the
+// outcome of either cannot be learned the error is UNKNOWN_OUTCOME. Every other operation must be
+// idempotent. A TimeoutMs set in req replaces the usual bound on each try.
+func (r *Router) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	var c call
+	c.init(ctx, r, req)
+	return c.toRange()
+}
+
+// Meta is Do for the meta range. It also carries requests that only that range's leader serves.
+func (r *Router) Meta(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	var c call
+	c.init(ctx, r, req)
+	c.req.Meta = true
+	return c.toRange()
+}
+
+// Txn runs a transaction exactly once. It supplies the fields that identify the attempt.
+func (r *Router) Txn(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
+	c := call{r: r, ctx: ctx, txn: t}
+	c.begin()
+	resp, err := c.toRange()
+	if err != nil {
+		return nil, err
+	}
+	if resp.GetTxn() == nil {
+		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the answer to a transaction has no result")
+	}
+	return resp.GetTxn(), nil
+}
+
+// highest is the Clock of a process that is not a node.
+type highest struct{ seen atomic.Int64 }
+
+func (h *highest) Now() int64 { return h.seen.Load() }
+
+func (h *highest) Forward(t int64) {
+	for {
+		if seen := h.seen.Load(); t <= seen || h.seen.CompareAndSwap(seen, t) {
+			return
+		}
+	}
+}

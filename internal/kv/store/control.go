@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// SetPolicy gives the store a reading of the meta range.
+func (s *Store) SetPolicy(p *pb.Policy) {
+	s.soon(func() {
+		if p.Horizon >= s.env.Window.Policy.GetHorizon() || s.env.Window.Policy == nil {
+			s.env.Window = replica.Window{Policy: p, Heard: s.now()}
+		}
+	})
+}
+
+// Order passes moves to the leaders that they are for.
+func (s *Store) Order(orders []*pb.Order) {
+	if len(orders) == 0 {
+		return
+	}
+	s.soon(func() {
+		for _, o := range orders {
+			if r := s.replicas.byID[o.Range]; r != nil {
+				r.Order(o)
+			}
+		}
+	})
+}
+
+// Drain hands over every leadership that has a transferee, and makes the node slow to take more.
+func (s *Store) Drain(ctx context.Context) error {
+	for {
+		pending := false
+		err := s.onLoop(func() {
+			s.env.Draining = true
+			for r := range s.replicas.all() {
+				pending = r.TransferLeadership() || pending
+			}
+		})
+		if err != nil || !pending {
+			return err
+		}
+		if !sched.Sleep(ctx, s.rt, tickEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// statusSnapshot is the little that is read without going through the loop.
+type statusSnapshot struct {
+	meta        *pb.Route
+	leadingMeta bool
+	silent      []uint32
+}
+
+func (s *Store) renewStatusSnapshot() {
+	g := &statusSnapshot{}
+	if meta := s.replicas.meta; meta != nil {
+		g.meta, g.leadingMeta = meta.Route(), meta.Leading()
+	}
+	for _, p := range s.env.Leases.Peers() {
+		if p.Silent(s.now()) {
+			g.silent = append(g.silent, p.Node)
+		}
+	}
+	s.statusSnapshot.Store(g)
+}
+
+// MetaRoute returns the route of this node's replica of the meta range, or nil, as of the last heartbeat.
+func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
+	g := s.statusSnapshot.Load()
+	return g.meta, g.leadingMeta
+}
+
+// Silent returns the neighbours that have not been heard from lately.
+func (s *Store) Silent() []uint32 { return slices.Clone(s.statusSnapshot.Load().silent) }

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/ballast"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+const (
+	// ceilingSlack is how long the disk may stall before promises can no longer be renewed in full.
+	// The ceiling is logged again each time half as long has passed.
+	ceilingSlack = time.Second
+	// diskReserve is the free space below which users' writes are refused. The rest is for
+	// elections, collection and compaction, which are how a node gets its room back.
+	diskReserve = 512 << 20
+	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
+	buriedLogWait = 10 * time.Second
+	// snapshotLogFactor is how much longer the log may grow for a snapshot's receiver, and
+	// catchUpTime how long the receiver then has to fetch the entries after it.
+	snapshotLogFactor = 8
+	catchUpTime       = 3 * time.Second
+)
+
+// disk tracks what is durable.
+type disk struct {
+	sealed sched.Signal
+	// synced is the log's highest durable sequence number.
+	synced   atomic.Uint64
+	syncs    atomic.Uint64
+	lastSeal uint64
+	// waiting is in order of sequence number. The last unsealed of them have none yet.
+	waiting  []afterSync
+	unsealed int
+
+	ceiling int64 // the highest logged, durable or not
+	free    uint64
+	// ballast is nil in a simulation. It is filled whenever there is room again.
+	ballast *ballast.FS
+	filled  bool
+	opened  atomic.Bool
+
+	flushing bool
+	// buried are the logs of removed replicas. Each must outlive its replica's data on disk.
+	buried      []buriedLog
+	buriedSince time.Duration
+}
+
+type afterSync struct {
+	sequence uint64
+	run      func()
+}
+
+type buriedLog struct {
+	rangeID uint64
+	log     *raftlog.Group
+}
+
+func (s *Store) afterSync(f func()) {
+	s.disk.waiting = append(s.disk.waiting, afterSync{run: f})
+	s.disk.unsealed++
+}
+
+// seal hands the turn's appends to the task that syncs.
+func (s *Store) seal() {
+	d := &s.disk
+	sequence := s.log.Seal()
+	for i := len(d.waiting) - d.unsealed; i < len(d.waiting); i++ {
+		d.waiting[i].sequence = sequence
+	}
+	if sequence != d.lastSeal {
+		d.sealed.Notify()
+	} else if d.unsealed > 0 && sequence <= d.synced.Load() {
+		s.inbox.arrived.Notify()
+	}
+	d.lastSeal, d.unsealed = sequence, 0
+}
+
+// syncLog makes each fsync cover all that was sealed during the one before.
+func (s *Store) syncLog() {
+	for s.disk.sealed.Wait(s.ctx, sched.Forever) {
+		sequence, err := s.log.Sync()
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		s.disk.synced.Store(sequence)
+		s.disk.syncs.Add(1)
+		s.inbox.arrived.Notify()
+	}
+}
+
+func (s *Store) releaseSynced() {
+	d, synced, n := &s.disk, s.disk.synced.Load(), 0
+	for ; n < len(d.waiting)-d.unsealed && d.waiting[n].sequence <= synced; n++ {
+		d.waiting[n].run()
+	}
+	d.waiting = slices.Delete(d.waiting, 0, n)
+}
+
+// raiseCeiling keeps a bound on disk that is ahead of every promise.
+func (s *Store) raiseCeiling() {
+	needed := s.cfg.Clock.Physical() + (lease.Longest + ceilingSlack).Microseconds()
+	if s.disk.ceiling >= needed {
+		return
+	}
+	ceiling := needed + (ceilingSlack / 2).Microseconds()
+	s.disk.ceiling = ceiling
+	s.log.SetCeiling(ceiling)
+	s.afterSync(func() { s.env.Leases.SetCeiling(ceiling) })
+}
+
+func (s *Store) dropLog(rangeID uint64) {
+	if log := s.log.Find(rangeID); log != nil {
+		if len(s.disk.buried) == 0 {
+			s.disk.buriedSince = s.now()
+		}
+		s.disk.buried = append(s.disk.buried, buriedLog{rangeID, log})
+	}
+}
+
+// checkRoom notices a full disk.
+func (s *Store) checkRoom() {
+	d := &s.disk
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	if err != nil {
+		return
+	}
+	full := usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
+	if full && !s.env.DiskFull {
+		s.cfg.Logger.Warn("the disk is nearly full, so writes are refused", "free", usage.AvailBytes)
+	} else if !full && s.env.DiskFull {
+		s.cfg.Logger.Info("the disk has room again", "free", usage.AvailBytes)
+	}
+	d.free, d.filled, s.env.DiskFull = usage.AvailBytes, d.filled && !full, full
+	if !full && d.ballast != nil && (!d.filled || d.ballast.Spent()) {
+		d.filled = true
+		s.tasks.Go(func() {
+			if err := d.ballast.Fill(); err != nil {
+				s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
+			}
+		})
+	}
+}
+
+// checkLog shortens the log when it is due.
+func (s *Store) checkLog() {
+	d := &s.disk
+	if !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
+		s.shortenLog()
+	}
+}
+
+// logFactor keeps the log longer around snapshots. A member that finds the entries after its
+// snapshot gone needs another, and under steady writes would never catch up.
+func (s *Store) logFactor() int64 {
+	if s.now() < s.snapshots.wantLogUntil && !s.env.DiskFull {
+		return snapshotLogFactor
+	}
+	return 1
+}
+
+// shortenLog flushes the engine and then drops old entries. The log is the engine's only
+// write-ahead log, so an entry may go only once its effects are in a table.
+func (s *Store) shortenLog() {
+	s.commit()
+	type mark struct {
+		log   *raftlog.Group
+		index uint64
+	}
+	var marks []mark
+	for r := range s.replicas.all() {
+		marks = append(marks, mark{r.Group().Log(), r.Index()})
+	}
+	buried := s.disk.buried
+	s.disk.flushing, s.disk.buried = true, nil
+	s.tasks.Go(func() {
+		s.fail(s.engine.FlushSeldom())
+		_ = s.onLoop(func() { // a store that has stopped needs no shorter log
+			s.disk.flushing = false
+			for _, m := range marks {
+				m.log.Flushed(m.index)
+			}
+			for _, b := range buried {
+				if s.replicas.byID[b.rangeID] == nil && s.log.Find(b.rangeID) == b.log {
+					s.log.Remove(b.rangeID, b.log.Member())
+				}
+			}
+			s.fail(s.log.Reclaim(s.logFactor() * s.sizes.logKeep))
+		})
+	})
+}

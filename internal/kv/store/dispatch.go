@@ -1,0 +1,146 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/kv/txn"
+)
+
+const (
+	defaultTimeoutMs = 5000
+	// maxCoordinating bounds the transactions across ranges that a node runs at once.
+	maxCoordinating = 2048
+)
+
+// patience returns how long a request may take here. It ends a little before the sender gives up,
+// so that the sender learns that nothing was written rather than nothing at all.
+func patience(req *pb.Request) time.Duration {
+	timeout := time.Duration(cmp.Or(req.TimeoutMs, defaultTimeoutMs)) * time.Millisecond
+	return timeout - min(timeout/5, 100*time.Millisecond)
+}
+
+// Submit serves an operation on a range. It never blocks. done runs once, and must not block either.
+func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
+	var task func(context.Context) (*pb.Response, error)
+	switch op := req.Op.(type) {
+	case *pb.Request_Instant:
+		task = func(ctx context.Context) (*pb.Response, error) {
+			at, err := s.coordinator.Instant(ctx, op.Instant)
+			return &pb.Response{At: at}, err
+		}
+	case *pb.Request_Split:
+		task = func(ctx context.Context) (*pb.Response, error) {
+			return &pb.Response{}, s.split(ctx, op.Split.Key, 0.5)
+		}
+	case *pb.Request_SnapshotChunk:
+		task = func(context.Context) (*pb.Response, error) { return &pb.Response{}, s.receiveChunk(op.SnapshotChunk) }
+	case *pb.Request_Decide:
+		if op.Decide.Patient && s.coordinator.WantsTime(op.Decide.Id) {
+			done(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")))
+			return
+		}
+	case *pb.Request_Txn:
+		if shared := txn.Share(s.rt, op.Txn); shared != op.Txn {
+			req = &pb.Request{Clock: req.Clock, TimeoutMs: req.TimeoutMs, Meta: req.Meta, Op: &pb.Request_Txn{Txn: shared}}
+		}
+	}
+	if task == nil {
+		s.enqueue(&replica.Request{Request: req, Done: done})
+		return
+	}
+	// Only the loop starts tasks, so that none starts after Close has waited for them all.
+	queued := s.soon(func() {
+		s.spawn(patience(req), func(ctx context.Context) {
+			response, err := task(ctx)
+			if err != nil {
+				response = pb.Failure(err)
+			}
+			done(response)
+		})
+	})
+	if !queued {
+		done(s.notServing())
+	}
+}
+
+// call serves a request on this node's replica, and waits for the answer.
+func (s *Store) call(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	return s.await(ctx, &replica.Request{Request: req})
+}
+
+func (s *Store) await(ctx context.Context, q *replica.Request) (*pb.Response, error) {
+	var response *pb.Response
+	answered := s.rt.NewSignal()
+	q.Clock = s.cfg.Clock.Now()
+	q.TimeoutMs = uint32(max(1, min(s.rt.Remaining(ctx), time.Hour).Milliseconds()))
+	q.Done = func(r *pb.Response) {
+		response = r
+		answered.Notify()
+	}
+	s.enqueue(q)
+	if !answered.Wait(ctx, sched.Forever) {
+		return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", s.cfg.Node)
+	}
+	if response.Error != nil {
+		return nil, response.Error
+	}
+	return response, nil
+}
+
+func (s *Store) dispatch(q *replica.Request) {
+	r := s.replicas.meta
+	if !q.Meta {
+		r = s.replicas.find(replica.FirstKey(q.Request))
+	}
+	if r == nil {
+		q.Done(pb.Failure(s.wrongRange(q.Request)))
+		return
+	}
+	q.Deadline = s.now() + patience(q.Request)
+	if home := r.Range().Span; q.GetTxn() != nil && !q.Within(home) {
+		s.coordinate(r, q)
+		return
+	}
+	r.Submit(q)
+}
+
+// wrongRange says what this node knows of a key that it has no replica of.
+func (s *Store) wrongRange(req *pb.Request) *pb.Error {
+	err := pb.Errorf(pb.Code_WRONG_RANGE, "node %d has no replica of that range", s.cfg.Node)
+	directory := s.cfg.Router.Directory()
+	if !req.Meta {
+		err.Routes = directory.Routes(keys.Point(replica.FirstKey(req)), 1)
+	} else if meta := directory.Meta(); meta != nil {
+		err.Routes = []*pb.Route{meta}
+	}
+	return err
+}
+
+// coordinate runs a transaction that reaches beyond its anchor's range.
+func (s *Store) coordinate(r *replica.Replica, q *replica.Request) {
+	if !r.Group().Leading() && !r.Group().Standing() {
+		q.Done(pb.Failure(r.NotLeader()))
+		return
+	}
+	if s.coordinating.Load() >= maxCoordinating {
+		s.env.Refused++
+		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d is coordinating too many transactions", s.cfg.Node)))
+		return
+	}
+	if !s.cfg.Clock.Observe(max(q.Clock, q.GetTxn().Sent, q.GetTxn().Start)) {
+		q.Done(pb.Failure(pb.Errorf(pb.Code_UNAVAILABLE, "the clock of node %d is behind the sender's", s.cfg.Node)))
+		return
+	}
+	s.coordinating.Add(1)
+	home := r.Range().Span
+	s.tasks.Go(func() {
+		defer s.coordinating.Add(-1)
+		s.coordinator.Run(s.ctx, patience(q.Request), q.GetTxn(), home, q.Done)
+	})
+}

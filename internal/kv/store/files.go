@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/ballast"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// What a store's folder holds.
+const (
+	engineFolder  = "data"
+	logFolder     = "raft"
+	ballastFolder = "ballast"
+)
+
+// roomRetry is the pause between tries of a write for which the disk has no room.
+const roomRetry = 100 * time.Millisecond
+
+// openPair opens a log and its engine, and refuses one without the other: starting afresh would hide
+// the loss. An engine is made first, then the log gets a ceiling, and only then the engine any record.
+func openPair(fs vfs.FS, dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvcc.Engine, error) {
+	l.FS, l.Dir = fs, fs.PathJoin(dir, logFolder)
+	log, err := raftlog.Open(l)
+	if err != nil {
+		return nil, nil, err
+	}
+	e.FS, e.Dir, e.MustExist = fs, fs.PathJoin(dir, engineFolder), log.Ceiling() != 0
+	engine, err := mvcc.Open(e)
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	if e.MustExist {
+		return log, engine, nil
+	}
+	records, err := engine.Records()
+	if len(records) > 0 {
+		err = fmt.Errorf("the Raft log in %s is missing", l.Dir)
+	}
+	if err == nil {
+		log.SetCeiling(1)
+		log.Seal()
+		_, err = log.Sync()
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close(), engine.Close())
+	}
+	return log, engine, nil
+}
+
+// Bootstrap durably creates a node's replicas of a new cluster's first ranges.
+func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
+	log, engine, err := openPair(fs, dir, raftlog.Options{}, mvcc.Options{ManualFlush: true})
+	if err != nil {
+		return err
+	}
+	batch := engine.NewBatch()
+	for _, desc := range ranges {
+		replica.Bootstrap(batch, desc)
+	}
+	return errors.Join(batch.Commit(), engine.Close(), log.Close())
+}
+
+func (s *Store) openFiles() (err error) {
+	fs := s.cfg.FS
+	if !s.cfg.Simulated {
+		s.disk.ballast = ballast.New(fs, fs.PathJoin(s.cfg.Dir, ballastFolder), mvcc.IsDataFile, func() bool {
+			// A node that is still starting could not be told to stop, so it fails instead.
+			return s.disk.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
+		})
+		fs = s.disk.ballast
+	}
+	s.log, s.engine, err = openPair(fs, s.cfg.Dir,
+		raftlog.Options{SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
+		mvcc.Options{Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Yield: s.rt.Yield, Fatal: s.cfg.Fatal})
+	s.disk.opened.Store(true)
+	return err
+}

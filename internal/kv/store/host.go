@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// errandLimit bounds one attempt at a job that a replica will ask for again if it fails.
+const errandLimit = 5 * time.Second
+
+// host is the store as its replicas see it.
+type host struct{ *Store }
+
+func (h host) Wake(r *replica.Replica) {
+	h.ready.add(r)
+	h.awake.add(r)
+}
+
+func (h host) Republish(r *replica.Replica) { h.changed.add(r) }
+func (h host) Gathering(r *replica.Replica) { h.batching.gathering.add(r) }
+func (h host) Later(f func())               { h.later(f) }
+func (h host) Fatal(err error)              { h.fail(err) }
+
+func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {
+	h.commit()
+	return h.engine.NewReader(view)
+}
+
+func (h host) Offload(bulk bool, read func()) bool {
+	if bulk {
+		return h.scans.add(read)
+	}
+	return h.gets.add(read)
+}
+
+func (h host) Born(r *replica.Replica) {
+	h.replicas.add(r)
+	h.cfg.Router.Directory().Learn(r.Route())
+}
+
+func (h host) Remove(r *replica.Replica, by *pb.Range) {
+	h.cfg.Logger.Debug("replica removed", "range", by.Id, "generation", by.Generation)
+	r.Stop()
+	replica.WriteTombstone(h.env.Batch, r.Range(), by)
+	h.replicas.remove(r, by)
+	h.dropLog(by.Id)
+	h.cfg.Router.Directory().Learn(&pb.Route{Range: by})
+}
+
+func (h host) SendSnapshot(r *replica.Replica, to uint64) { h.offerSnapshot(r, to) }
+
+func (h host) QueueMaintenance(r *replica.Replica) {
+	h.maintainer.queue.add(r)
+	if hasLongChain(r) {
+		h.maintainer.urgent.add(r)
+	}
+	h.maintainer.work.Notify()
+}
+
+func (h host) Rewinding() { h.engine.StandBy(h.maintainer.standby.extend(h.now())) }
+
+func (h host) PushTxn(lock *pb.Lock, patient bool, done func()) {
+	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) {
+		return h.coordinator.Decide(ctx, l, patient)
+	}
+	if lock.Fence != nil {
+		decide = h.cfg.ResolveFence
+	}
+	h.errand("chasing a lock", done, func(ctx context.Context) error {
+		outcome, err := decide(ctx, lock)
+		if err != nil {
+			return err
+		}
+		return h.coordinator.Resolve(ctx, lock.Id, lock.Spans, outcome)
+	})
+}
+
+func (h host) Finish(d *pb.Decision, done func()) {
+	h.errand("finishing a transaction", done, func(ctx context.Context) error { return h.coordinator.Finish(ctx, d) })
+}
+
+// errand runs a job outside the loop, then done on it.
+func (s *Store) errand(what string, done func(), job func(context.Context) error) {
+	s.spawn(errandLimit, func(ctx context.Context) {
+		if err := job(ctx); err != nil {
+			s.cfg.Logger.Debug(what, "error", err)
+		}
+		s.later(done)
+	})
+}

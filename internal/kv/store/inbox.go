@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+const (
+	// maxQueuedRequests also bounds a turn, so that heartbeats keep their pace under overload.
+	maxQueuedRequests = 8192
+	maxQueuedPackets  = 4096
+	// busyAt is about ten milliseconds of work. With less the node idles whenever its disk is slow; with
+	// more, each step of a commit waits longer with its locks held.
+	busyAt = 1536
+)
+
+// mail is what has arrived for the loop.
+type mail struct {
+	requests []*replica.Request
+	packets  []*pb.Packet
+	calls    []func()
+}
+
+func (m *mail) empty() {
+	clear(m.requests)
+	clear(m.packets)
+	clear(m.calls)
+	m.requests, m.packets, m.calls = m.requests[:0], m.packets[:0], m.calls[:0]
+}
+
+type inbox struct {
+	arrived sched.Signal
+	refused atomic.Uint64
+	busy    atomic.Bool
+	// busyTurns belongs to the loop.
+	busyTurns uint64
+
+	mu sync.Mutex
+	mail
+	// open is set while the loop serves; closed, once it has taken its last mail.
+	open, closed bool
+}
+
+// swap gives the loop the mail, in exchange for emptied buffers.
+func (in *inbox) swap(m *mail) {
+	m.empty()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.mail, *m = *m, in.mail
+}
+
+// noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
+// locks or for other nodes do not count: fewer requests for other keys would not help them.
+func (s *Store) noteBacklog(m *mail) {
+	limit := busyAt
+	if s.cfg.Simulated {
+		limit = 8
+	}
+	busy := len(m.requests)+s.gets.waiting() >= limit
+	if s.inbox.busy.Store(busy); busy {
+		s.inbox.busyTurns++
+		// A loop can be behind while other cores are free for compactions.
+		if s.batching.interval == maxBatchInterval {
+			s.engine.Overloaded()
+		}
+	}
+}
+
+// Busy reports whether callers should be told to keep fewer requests in flight.
+func (s *Store) Busy() bool { return s.inbox.busy.Load() }
+
+func (in *inbox) setState(open, closed bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.open, in.closed = open, closed
+}
+
+// enqueue passes a request to the loop, or refuses it.
+func (s *Store) enqueue(q *replica.Request) {
+	in := &s.inbox
+	// The later steps of a commit release locks, so shedding them would only add to the load.
+	sheddable := !q.Meta && (q.GetGet() != nil || q.GetTxn() != nil || q.GetPage() != nil)
+	in.mu.Lock()
+	open, full := in.open, sheddable && len(in.requests) >= maxQueuedRequests
+	first := len(in.requests) == 0
+	if full {
+		in.refused.Add(1)
+	} else if open {
+		in.requests = append(in.requests, q)
+	}
+	in.mu.Unlock()
+	switch {
+	case !open:
+		q.Done(s.notServing())
+	case full:
+		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many requests waiting", s.cfg.Node)))
+	case first:
+		in.arrived.Notify()
+	}
+}
+
+func (s *Store) notServing() *pb.Response {
+	return pb.Failure(pb.Errorf(pb.Code_NOT_LEADER, "node %d is starting or stopping", s.cfg.Node))
+}
+
+// Deliver takes a packet from a neighbour. It never blocks.
+func (s *Store) Deliver(p *pb.Packet) {
+	if p.Cluster != s.cfg.Cluster || p.To != s.cfg.Node {
+		return
+	}
+	in := &s.inbox
+	in.mu.Lock()
+	if in.open && len(in.packets) < maxQueuedPackets {
+		in.packets = append(in.packets, s.admitEntries(p))
+	}
+	in.mu.Unlock()
+	in.arrived.Notify()
+}
+
+// later queues f for the loop's next turn, and reports whether there will be one.
+func (s *Store) later(f func()) bool {
+	in := &s.inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.closed {
+		in.calls = append(in.calls, f)
+	}
+	return !in.closed
+}
+
+// soon is later, and starts that turn.
+func (s *Store) soon(f func()) bool {
+	defer s.inbox.arrived.Notify()
+	return s.later(f)
+}
+
+// onLoop runs f on the loop and waits for it. It fails, without running f, if the store has stopped.
+func (s *Store) onLoop(f func()) error {
+	done, ran := s.rt.NewSignal(), false
+	queued := s.soon(func() {
+		if ran = s.ctx.Err() == nil; ran {
+			f()
+		}
+		done.Notify()
+	})
+	if queued {
+		done.Wait(context.Background(), sched.Forever)
+	}
+	if !ran {
+		return s.notServing().Error
+	}
+	return nil
+}

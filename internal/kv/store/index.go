@@ -1,0 +1,142 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// index finds replicas by id and by key. No two replicas of users' ranges overlap.
+type index struct {
+	byID map[uint64]*replica.Replica
+	meta *replica.Replica
+	// user is in key order. A range's first key never changes.
+	user []placed
+	// tombstones has the descriptor that removed each replica that this node once had.
+	tombstones map[uint64]*pb.Range
+}
+
+type placed struct {
+	start []byte
+	*replica.Replica
+}
+
+func newIndex() index {
+	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{}}
+}
+
+// after returns the position of the first replica that starts after key.
+func (x *index) after(key []byte) int {
+	return sort.Search(len(x.user), func(i int) bool { return bytes.Compare(x.user[i].start, key) > 0 })
+}
+
+func (x *index) add(r *replica.Replica) {
+	desc := r.Range()
+	x.byID[desc.Id] = r
+	delete(x.tombstones, desc.Id)
+	if desc.Id == pb.MetaRange {
+		x.meta = r
+		return
+	}
+	x.user = slices.Insert(x.user, x.after(desc.Span.GetStart()), placed{desc.Span.GetStart(), r})
+}
+
+func (x *index) remove(r *replica.Replica, by *pb.Range) {
+	delete(x.byID, by.Id)
+	x.tombstones[by.Id] = by
+	if r == x.meta {
+		x.meta = nil
+	}
+	x.user = slices.DeleteFunc(x.user, func(p placed) bool { return p.Replica == r })
+}
+
+// find returns the replica that holds a user's key, or nil.
+func (x *index) find(key []byte) *replica.Replica {
+	if i := x.after(key) - 1; i >= 0 && keys.Below(key, x.user[i].Range().Span.GetEnd()) {
+		return x.user[i].Replica
+	}
+	return nil
+}
+
+// intruder returns a replica of another range that holds some of a range's keys, or nil.
+func (x *index) intruder(desc *pb.Range) *replica.Replica {
+	if desc.Id == pb.MetaRange {
+		return nil
+	}
+	for _, p := range x.user[max(0, x.after(desc.Span.GetStart())-1):] {
+		if !keys.Below(p.start, desc.Span.GetEnd()) {
+			break
+		}
+		if p.Range().Id != desc.Id && keys.Overlap(p.Range().Span, desc.Span) {
+			return p.Replica
+		}
+	}
+	return nil
+}
+
+// all yields every replica in a fixed order. None may be added or removed meanwhile.
+func (x *index) all() iter.Seq[*replica.Replica] {
+	return func(yield func(*replica.Replica) bool) {
+		if x.meta != nil && !yield(x.meta) {
+			return
+		}
+		for _, p := range x.user {
+			if !yield(p.Replica) {
+				return
+			}
+		}
+	}
+}
+
+// worklist is a set of replicas in order of arrival. Each list has its own bit of Replica.Marks.
+type worklist struct {
+	mark            uint8
+	replicas, spare []*replica.Replica
+}
+
+func (w *worklist) add(r *replica.Replica) {
+	if r.Marks&w.mark == 0 {
+		r.Marks |= w.mark
+		w.replicas = append(w.replicas, r)
+	}
+}
+
+// each takes every replica off the list and visits it. Those for which visit returns true go back on.
+func (w *worklist) each(visit func(*replica.Replica) bool) {
+	w.eachWhile(func() bool { return true }, visit)
+}
+
+// eachWhile is each, but stops when more returns false. Those that it did not reach are then first on the list.
+func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool) {
+	taken := w.replicas
+	w.replicas = w.spare[:0]
+	for i, r := range taken {
+		if !more() {
+			w.replicas = slices.Insert(w.replicas, 0, taken[i:]...)
+			break
+		}
+		r.Marks &^= w.mark
+		if visit(r) {
+			w.add(r)
+		}
+	}
+	clear(taken)
+	w.spare = taken
+}
+
+// first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
+func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
+	for len(w.replicas) > 0 {
+		if wanted(w.replicas[0]) {
+			return w.replicas[0]
+		}
+		w.replicas[0].Marks &^= w.mark
+		w.replicas[0], w.replicas = nil, w.replicas[1:]
+	}
+	return nil
+}

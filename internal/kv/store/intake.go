@@ -1,0 +1,93 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// intake bounds the entries that neighbours have sent and the disk has yet to take. Raft bounds them only
+// for each range. Room comes back with a sync or a flush, whatever any other node does.
+type intake struct {
+	// bytes counts the entries of ordinary packets, from Deliver until they are synced.
+	bytes atomic.Int64
+	// large is held by the one large packet that is on its way to disk.
+	large sched.Mutex
+	// postponed are the replicas that have much to apply, and wait for a flush.
+	postponed worklist
+}
+
+func entryBytes(p *pb.Packet) (bytes int64) {
+	for _, m := range p.Messages {
+		for _, e := range m.Entries {
+			bytes += int64(len(e.Data))
+		}
+	}
+	return bytes
+}
+
+// admitEntries counts a packet's entries. If there is no room it takes them out, as a network might
+// have lost them, and leaves the heartbeat and all else.
+func (s *Store) admitEntries(p *pb.Packet) *pb.Packet {
+	if s.intake.bytes.Load() < s.sizes.intake {
+		s.intake.bytes.Add(entryBytes(p))
+		return p
+	}
+	return p.With(slices.DeleteFunc(slices.Clone(p.Messages), func(m *pb.RangeMessage) bool { return len(m.Entries) > 0 }))
+}
+
+// receiveAll takes a turn's packets.
+func (s *Store) receiveAll(packets []*pb.Packet) {
+	var bytes int64
+	for _, p := range packets {
+		bytes += entryBytes(p)
+		s.receive(p)
+	}
+	if bytes > 0 {
+		s.afterSync(func() { s.intake.bytes.Add(-bytes) })
+	}
+}
+
+// advanceOne is Advance, unless the replica would pour much more into a flooded engine. The entries of several
+// leaders can commit at once, however slowly they came. A full disk may never flush, so then nobody waits.
+func (s *Store) advanceOne(r *replica.Replica) (more bool) {
+	if s.engine.Flooded() && !s.env.DiskFull && r.Group().CanPutOff(s.sizes.turn/2) {
+		s.intake.postponed.add(r)
+		return false
+	}
+	return r.Advance()
+}
+
+// resumePostponed gives the postponed replicas another try, in their order.
+func (s *Store) resumePostponed() {
+	if !s.engine.Flooded() || s.env.DiskFull {
+		s.intake.postponed.each(func(r *replica.Replica) bool {
+			host{s}.Wake(r)
+			return false
+		})
+	}
+}
+
+// DeliverLarge takes a large packet, and returns when it is on disk. It drops the packet if ctx ends while it waits.
+//
+// Such packets go one at a time, for the next promise to a neighbour is logged behind them. They also wait
+// while the engine is flooded, since they will soon be applied.
+func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
+	_, _ = sched.WithLock(ctx, s.intake.large, func() (stored bool, _ error) {
+		for s.engine.Flooded() {
+			if !sched.Sleep(ctx, s.rt, tickEvery) {
+				return false, nil
+			}
+		}
+		synced := s.rt.NewSignal()
+		err := s.onLoop(func() {
+			s.receive(p)
+			s.afterSync(synced.Notify)
+		})
+		return err == nil && synced.Wait(s.ctx, sched.Forever), nil
+	})
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+const (
+	// tickEvery is the pace of the replicas that are awake.
+	tickEvery = 20 * time.Millisecond
+	// upkeepEvery is the pace of looking over all replicas for splits, garbage and the like.
+	upkeepEvery = time.Second
+	// maxRounds bounds the Raft work of one turn. A replica with more left gets the next at once.
+	maxRounds = 4
+	// maxCeilingWait is the longest that a starting node waits for its wall clock to pass its ceiling.
+	maxCeilingWait = 4 * time.Second
+)
+
+// timers holds when each periodic job is next due.
+type timers struct{ tick, heartbeat, upkeep time.Duration }
+
+func (s *Store) run() {
+	var m mail
+	s.passCeiling()
+	s.inbox.setState(true, false)
+	for s.ctx.Err() == nil {
+		s.inbox.swap(&m)
+		s.noteBacklog(&m)
+		s.turn(&m)
+		if len(s.ready.replicas) == 0 {
+			s.inbox.arrived.Wait(s.ctx, s.untilDue())
+		}
+	}
+
+	s.inbox.setState(false, true)
+	s.inbox.swap(&m)
+	for _, q := range m.requests {
+		q.Done(s.notServing())
+	}
+	for _, q := range s.batches.held {
+		q.Done(s.notServing())
+	}
+	for _, call := range m.calls {
+		call()
+	}
+	for r := range s.replicas.all() {
+		r.Stop()
+	}
+}
+
+// passCeiling starts the clock above every bound that an earlier life promised. After a quick
+// restart that is still in the future, and jumping there would drag the whole cluster's time along.
+func (s *Store) passCeiling() {
+	ceiling := s.log.Ceiling()
+	if early := time.UnixMicro(ceiling).Sub(s.rt.Wall()); early > 0 && early < maxCeilingWait {
+		sched.Sleep(s.ctx, s.rt, early)
+	}
+	s.cfg.Clock.Tick()
+	s.cfg.Clock.Lift(ceiling)
+	s.disk.ceiling = ceiling
+	s.env.Leases.SetCeiling(ceiling)
+}
+
+func (s *Store) untilDue() time.Duration {
+	due := s.env.Leases.NextLapse(s.timers.heartbeat)
+	if len(s.awake.replicas) > 0 {
+		due = min(due, s.timers.tick)
+	}
+	if len(s.batching.gathering.replicas) > 0 {
+		due = min(due, s.now()+s.untilProposalBatch())
+	}
+	if len(s.batches.held) > 0 {
+		due = min(due, s.batches.due())
+	}
+	return max(0, due-s.now())
+}
+
+// turn reads the clock once, after taking the mail. A lease that holds at that moment therefore
+// held after every request in the mail was sent, however long the turn then takes.
+func (s *Store) turn(m *mail) {
+	s.env.Leases.Advance(s.cfg.Clock.Tick())
+	s.receiveAll(m.packets)
+	for _, call := range m.calls {
+		call()
+	}
+	s.releaseSynced()
+	for _, q := range m.requests {
+		s.admit(q)
+	}
+	s.batches.release(s.now(), s.dispatch)
+	s.runTimers()
+	s.releaseProposals()
+	s.advance()
+	s.receiveStrays()
+	if s.now() >= s.timers.heartbeat {
+		// Neighbours beat at the same moments of cluster time, so an idle node wakes once for them all.
+		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
+		s.timers.heartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
+		s.checkRoom()
+		s.heartbeat()
+		s.adjustBatchInterval()
+		s.measureTraffic()
+	}
+
+	s.seal()
+	s.flushPackets()
+	s.gets.start()
+	s.scans.start()
+	// The turn's packets, answers and sync are queued behind the loop, on its processor. Another would take
+	// them over only if it were idle, and background work sees to it that none is.
+	s.rt.Pass()
+	s.commit()
+}
+
+func (s *Store) runTimers() {
+	now := s.now()
+	if now >= s.timers.upkeep {
+		s.timers.upkeep = now + upkeepEvery
+		s.lookOver()
+	}
+	if now >= s.timers.tick {
+		s.timers.tick = now + tickEvery
+		// Work that has been left for a later turn may need ticks once it is done.
+		s.awake.each(func(r *replica.Replica) bool { return r.Tick() || r.Marks&s.ready.mark != 0 })
+	}
+}
+
+// advance does the turn's Raft work. It leaves the rest for the next turn once it has copied many bytes, or
+// large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
+func (s *Store) advance() {
+	copied := func() int64 { return s.log.Appended() + s.env.Batch.Written() }
+	limit := copied() + s.sizes.turn
+	s.resumePostponed()
+	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
+		s.ready.eachWhile(func() bool { return copied() < limit }, s.advanceOne)
+	}
+	s.env.Stamped = 0
+}
+
+// commit makes what has been applied visible to readers.
+func (s *Store) commit() {
+	if !s.env.Batch.Empty() {
+		s.fail(s.env.Batch.Commit())
+	}
+}

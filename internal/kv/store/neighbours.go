@@ -1,0 +1,221 @@
+package store
+
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/closedts"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+const (
+	// packetBytes is the size past which a neighbour's messages go in a further packet.
+	packetBytes = 1 << 20
+	// swampedAt is the engine's pressure at which a node holds up even the leaders that have a quorum without it.
+	// It leaves two memtables before Pebble would block the loop.
+	swampedAt = 1.5
+)
+
+type neighbours struct {
+	byNode map[uint32]*neighbour
+	// addressed have something to be sent in this turn.
+	addressed []*neighbour
+	// strays are this turn's messages for ranges with no replica here.
+	strays []stray
+	sent   uint64
+}
+
+// neighbour is the store's end of everything that passes between it and one peer.
+type neighbour struct {
+	*lease.Peer
+	closing *closedts.Sender
+	closed  closedts.Set
+	// boot is the life of the peer that closed came from.
+	boot uint64
+
+	packet *pb.Packet // being filled
+	bytes  int
+}
+
+type stray struct {
+	from    *neighbour
+	message *pb.RangeMessage
+}
+
+func (s *Store) newLeases() *lease.Table {
+	s.neighbours.byNode = map[uint32]*neighbour{}
+	return lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
+		for r := range s.replicas.all() {
+			r.Group().PeerChanged(p)
+		}
+	})
+}
+
+func (s *Store) neighbour(node uint32) *neighbour {
+	n := s.neighbours.byNode[node]
+	if n == nil {
+		n = &neighbour{Peer: s.env.Leases.Peer(node), closing: closedts.NewSender(uint64(s.now().Microseconds()))}
+		s.neighbours.byNode[node] = n
+	}
+	return n
+}
+
+// packetFor returns the packet that goes to a neighbour at the end of the turn.
+func (s *Store) packetFor(n *neighbour) *pb.Packet {
+	if n.packet == nil {
+		n.packet = &pb.Packet{Cluster: s.cfg.Cluster, From: s.cfg.Node, To: n.Node, Boot: s.boot}
+		s.neighbours.addressed = append(s.neighbours.addressed, n)
+	}
+	return n.packet
+}
+
+func (s *Store) send(m *pb.RangeMessage) {
+	n := s.neighbour(consensus.NodeOf(m.To))
+	p := s.packetFor(n)
+	p.Messages = append(p.Messages, m)
+	for _, e := range m.Entries {
+		n.bytes += len(e.Data)
+	}
+	if n.bytes >= packetBytes {
+		s.flushPacket(n)
+	}
+}
+
+func (s *Store) flushPackets() {
+	for _, n := range s.neighbours.addressed {
+		s.flushPacket(n)
+	}
+	s.neighbours.addressed = s.neighbours.addressed[:0]
+}
+
+func (s *Store) flushPacket(n *neighbour) {
+	if n.packet != nil && s.ctx.Err() == nil {
+		n.packet.Clock = s.cfg.Clock.Now()
+		s.cfg.Send(n.packet)
+		s.neighbours.sent++
+	}
+	n.packet, n.bytes = nil, 0
+}
+
+func (s *Store) receive(p *pb.Packet) {
+	s.cfg.Clock.Forward(p.Clock)
+	n := s.neighbour(p.From)
+	if h := p.Heartbeat; h != nil {
+		if s.env.Leases.Receive(n.Peer, p.Boot, h) {
+			s.greet(n)
+		}
+		if h.ResendClosed {
+			n.closing.Resend()
+		}
+	}
+	if !n.Is(p.Boot) {
+		return
+	}
+	for _, m := range p.Messages {
+		if r := s.replicas.byID[m.Range]; r != nil {
+			r.Group().Receive(n.Peer, m)
+		} else {
+			s.neighbours.strays = append(s.neighbours.strays, stray{n, m})
+		}
+	}
+	if p.Closed != nil {
+		s.receiveClosed(n, p)
+	}
+}
+
+// receiveStrays runs after the turn's entries have applied, since one of them may be the split
+// that makes the range.
+func (s *Store) receiveStrays() {
+	for _, st := range s.neighbours.strays {
+		m := st.message
+		r, tombstone := s.replicas.byID[m.Range], s.replicas.tombstones[m.Range]
+		switch {
+		case r != nil:
+			r.Group().Receive(st.from.Peer, m)
+		case s.snapshots.installing(m.Range):
+		case m.Kind == pb.RangeMessage_RECALL:
+			s.send(s.env.Witness(m, s.log.Find(m.Range), tombstone, 0))
+		default:
+			if reply := consensus.Missing(m); reply != nil {
+				if tombstone != nil {
+					reply.Descriptors = []*pb.Range{tombstone} // which may show the sender that it has been removed too
+				}
+				s.send(reply)
+			}
+		}
+	}
+	clear(s.neighbours.strays)
+	s.neighbours.strays = s.neighbours.strays[:0]
+}
+
+func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
+	if n.boot != p.Boot {
+		n.boot = p.Boot
+		n.closed.Reset()
+	}
+	n.closed.Receive(p.Closed, func(news *pb.ClosedRange) {
+		if r := s.replicas.byID[news.Range]; r != nil {
+			r.HearClosed(&n.closed, news)
+		}
+	})
+	if p.Closed.Full {
+		// A replica that the new set leaves out must find out why.
+		for r := range s.replicas.all() {
+			if r.Group().Leader() == n.Node {
+				s.awake.add(r)
+			}
+		}
+	}
+}
+
+// greet puts a heartbeat in a neighbour's packet, and reports whether the pair still exchanges them.
+func (s *Store) greet(n *neighbour) bool {
+	h := s.env.Leases.Heartbeat(n.Peer, s.rt.Wall().UnixMicro())
+	if h == nil {
+		return false
+	}
+	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
+	h.DiskFull, h.Overloaded, h.Swamped = s.env.DiskFull, s.env.Overloaded, s.engine.Pressure() >= swampedAt
+	s.packetFor(n).Heartbeat = h
+	return true
+}
+
+// heartbeat renews the promises and closes time. Its cost follows the neighbours and the ranges
+// that have changed, not the ranges held.
+func (s *Store) heartbeat() {
+	leases := s.env.Leases
+	for r := range s.replicas.all() {
+		// Only a running replica gives the node neighbours to check its wall clock against.
+		if !r.Stopped() {
+			leases.Steer(s.rt.Wall().UnixMicro(), lease.Interval, s.env.Lost)
+			break
+		}
+	}
+	s.raiseCeiling()
+	s.env.Overloaded = s.engine.Pressure() >= 1
+
+	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
+	s.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
+	at := min(s.cfg.Clock.Now(), leases.Bound())
+	for _, p := range leases.Peers() {
+		n := s.neighbour(p.Node)
+		set := n.closing.Next(at, func() []*pb.ClosedRange { return s.idleWith(n.Node) })
+		if s.greet(n) {
+			n.packet.Closed = set
+		}
+	}
+	for _, p := range leases.Prune() {
+		delete(s.neighbours.byNode, p.Node)
+	}
+	s.renewStatusSnapshot()
+}
+
+// idleWith lists this node's closed set for one neighbour.
+func (s *Store) idleWith(node uint32) (set []*pb.ClosedRange) {
+	for r := range s.replicas.all() {
+		if r.Idle() != nil && r.Range().Member(node) != nil {
+			set = append(set, r.Idle())
+		}
+	}
+	return set
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+const (
+	maxReceiving = 64
+	// abandonAfter is how long a snapshot may go without its next piece.
+	abandonAfter = 10 * time.Second
+	// simulatedInstall stands for the flush, which takes no simulated time, so that heartbeats and faults can land in it.
+	simulatedInstall = 250 * time.Millisecond
+)
+
+// incoming is a snapshot on its way in.
+type incoming struct {
+	offer *pb.SnapshotChunk
+	data  *mvcc.Incoming
+	next  uint32
+	heard time.Duration
+	// busy is set while a task has data.
+	busy bool
+	// clearing is set while the snapshot is being installed: the span whose data it replaces.
+	clearing *pb.Span
+}
+
+func (n *snapshots) installing(rangeID uint64) bool {
+	return slices.ContainsFunc(n.incoming, func(in *incoming) bool { return in.clearing != nil && in.offer.Range.Id == rangeID })
+}
+
+func (n *snapshots) largeIncoming() (count int) {
+	for _, in := range n.incoming {
+		if in.offer.Large {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
+	var in *incoming
+	if stopped := s.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
+		return cmp.Or(stopped, err)
+	}
+	if err = in.data.Add(chunk.Data); err == nil && chunk.Last {
+		err = s.install(in)
+	}
+	failed := err != nil
+	return cmp.Or(err, s.onLoop(func() {
+		if in.busy, in.heard = false, s.now(); failed || chunk.Last {
+			s.dropIncoming(func(other *incoming) bool { return other == in })
+		}
+	}))
+}
+
+// admitChunk accepts an offer, or a piece that it has had before, or returns the snapshot that a new piece continues.
+func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
+	n := &s.snapshots
+	if chunk.Sequence > 0 {
+		for _, in := range n.incoming {
+			switch {
+			case in.offer.Stream != chunk.Stream:
+			case in.busy:
+				return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d is still at work on an earlier copy of the piece", s.cfg.Node)
+			case chunk.Sequence < in.next:
+				return nil, nil
+			case chunk.Sequence == in.next:
+				in.busy = true
+				in.next++
+				return in, nil
+			}
+		}
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "node %d has given up on the snapshot", s.cfg.Node)
+	}
+	desc := chunk.Range
+	s.dropIncoming(func(in *incoming) bool { return in.offer.Range.Id == desc.Id && !in.busy })
+	if err := s.checkOffer(chunk); err != nil {
+		return nil, err
+	}
+	full := s.env.DiskFull || chunk.Large && n.largeIncoming() >= s.sizes.largeSnapshots
+	if full && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
+		return nil, s.noRoom()
+	}
+	data, err := s.engine.NewIncoming(desc.Id, replica.Space(desc.Id), desc.Span)
+	if err == nil {
+		n.incoming = append(n.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.now()})
+	}
+	return nil, err
+}
+
+func (s *Store) noRoom() error {
+	return pb.Errorf(pb.Code_OVERLOADED, "node %d has no room for a snapshot", s.cfg.Node)
+}
+
+// checkOffer refuses a snapshot that would set a replica back, or overwrite another's keys.
+func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
+	desc := offer.Range
+	refuse := func(why string) error {
+		return pb.Errorf(pb.Code_CONFLICT, "node %d refuses a snapshot of range %d: %s", s.cfg.Node, desc.Id, why)
+	}
+	me := desc.Member(s.cfg.Node)
+	if by := s.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
+		return refuse("it is not a member")
+	}
+	r := s.replicas.byID[desc.Id]
+	if r != nil && !r.Stopped() && consensus.Excludes(desc, r.Group().ID()) {
+		host{s}.Remove(r, desc)
+	} else if r != nil && r.Index() >= offer.Index {
+		return pb.Errorf(pb.Code_STALE, "node %d has no need of a snapshot of range %d", s.cfg.Node, desc.Id)
+	}
+	if s.replicas.intruder(desc) != nil {
+		return refuse("another replica still holds some of the keys")
+	}
+	for _, in := range s.snapshots.incoming {
+		if in.clearing != nil && replica.Space(in.offer.Range.Id) == replica.Space(desc.Id) && keys.Overlap(in.clearing, desc.Span) {
+			return refuse("another snapshot of the keys is being installed")
+		}
+	}
+	return nil
+}
+
+// install replaces the replica. It is stopped meanwhile, so that no read sees the new data under the old threshold.
+func (s *Store) install(in *incoming) (err error) {
+	var old *replica.Replica
+	desc := in.offer.Range
+	stopped := s.onLoop(func() {
+		if err = s.checkOffer(in.offer); err != nil {
+			return
+		}
+		in.clearing = desc.Span
+		if old = s.replicas.byID[desc.Id]; old != nil {
+			in.clearing = old.Range().Span
+			old.Stop()
+		}
+		s.commit()
+	})
+	if stopped != nil || err != nil {
+		return cmp.Or(stopped, err)
+	}
+	records, err := in.data.Commit(in.clearing)
+	if s.cfg.Simulated {
+		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))
+	}
+	var refusal error
+	if errors.Is(err, mvcc.ErrNoRoomForSnapshot) {
+		if refusal, err = s.noRoom(), nil; old != nil {
+			stopped = s.onLoop(func() { err = old.Resume() })
+		}
+	} else if err == nil {
+		stopped = s.onLoop(func() { err = s.restore(old, records) })
+	}
+	s.fail(err)
+	return cmp.Or(stopped, err, refusal)
+}
+
+func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {
+	s.snapshots.installed++
+	if old != nil {
+		return old.Restore(records)
+	}
+	r, err := replica.Load(s.env, records)
+	if err == nil {
+		s.replicas.add(r)
+	}
+	return err
+}
+
+func (s *Store) dropIncoming(drop func(*incoming) bool) {
+	s.snapshots.incoming = slices.DeleteFunc(s.snapshots.incoming, func(in *incoming) bool {
+		if !drop(in) {
+			return false
+		}
+		in.data.Abort()
+		return true
+	})
+}
+
+func (s *Store) expireSnapshots() {
+	s.dropIncoming(func(in *incoming) bool { return !in.busy && s.now()-in.heard > abandonAfter })
+}
+
+func (s *Store) abortSnapshots() { s.dropIncoming(func(*incoming) bool { return true }) }

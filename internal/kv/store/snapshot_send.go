@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+const (
+	// maxSending bounds the snapshots on their way out. Small ones arriving together share a flush.
+	maxSending = 16
+	// snapshotRate, in bytes a second, is shared by all that a node sends, so that traffic does not notice.
+	snapshotRate = 64 << 20
+	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
+	chunkLimit = 20 * time.Second
+	// chunkTries is how often a piece is sent, so that a broken connection does not cost all those before it.
+	chunkTries = 8
+	// snapshotRetry is the pause after a failure, such as an offer made before a split had applied.
+	snapshotRetry = 100 * time.Millisecond
+	// floodPatience is the longest that a snapshot waits for a flush before it begins.
+	floodPatience = 2 * time.Second
+)
+
+type snapshots struct {
+	waiting []transfer
+	// sending has the size of each snapshot that is under way.
+	sending map[transfer]int64
+	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
+	paidUntil time.Duration
+	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
+	wantLogUntil time.Duration
+
+	incoming  []*incoming
+	installed uint64
+}
+
+type transfer struct {
+	replica *replica.Replica
+	to      uint64
+}
+
+func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
+	n, t := &s.snapshots, transfer{r, to}
+	if _, sending := n.sending[t]; !sending && !slices.Contains(n.waiting, t) {
+		n.waiting = append(n.waiting, t)
+		s.soon(s.startSnapshots)
+	}
+}
+
+// startSnapshots starts, in order, the snapshots that fit beside those under way. A receiver needs the log from
+// the moment that its snapshot starts, and they share one rate. So together they may be no larger than the
+// log that is kept for them, or writes at a fraction of that rate would outrun them all, again and again.
+//
+// Small ones may overtake. They can take only a quarter of the room, and none counts for more than the rest, so each gets its turn.
+func (s *Store) startSnapshots() {
+	n, budget := &s.snapshots, snapshotLogFactor*s.sizes.logKeep
+	room, queued, places := budget, false, s.sizes.largeSnapshots
+	take := func(bytes int64) {
+		if room -= bytes; s.isLarge(bytes) {
+			places--
+		}
+	}
+	for _, bytes := range n.sending {
+		take(bytes)
+	}
+	n.waiting = slices.DeleteFunc(n.waiting, func(t transfer) bool {
+		bytes := min(int64(t.replica.Bytes()), budget-budget/4)
+		queued = queued || bytes > room
+		if small := bytes <= budget/(4*maxSending); queued && !small || len(n.sending) >= maxSending || s.ctx.Err() != nil {
+			return false
+		}
+		if s.isLarge(bytes) && places <= 0 {
+			return false
+		}
+		n.sending[t] = bytes
+		take(bytes)
+		s.tasks.Go(func() { s.runTransfer(t) })
+		return true
+	})
+}
+
+// isLarge reports whether a snapshot is of the kind that a node takes part in only a few of at once. Its
+// sender keeps memtables and blocks alive throughout, and its receiver builds tables.
+func (s *Store) isLarge(bytes int64) bool { return bytes > 2*int64(s.sizes.snapshotChunk) }
+
+func (s *Store) runTransfer(t transfer) {
+	index, err := s.sendSnapshot(t)
+	if pb.Is(err, pb.Code_STALE) {
+		err = nil // the member has all that the snapshot would bring
+	} else if err != nil {
+		s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
+		sched.Sleep(s.ctx, s.rt, snapshotRetry)
+	}
+	s.soon(func() {
+		delete(s.snapshots.sending, t)
+		t.replica.Group().SnapshotSent(t.to, index, err == nil)
+		s.startSnapshots()
+	})
+}
+
+// sendSnapshot copies the replica as it is now, and returns the index that it has applied.
+func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
+	// The copy keeps in memory whatever awaits a flush as it begins, until it ends.
+	for end := s.rt.Mono() + floodPatience; s.engine.Flooded() && s.rt.Mono() < end && s.ctx.Err() == nil; {
+		sched.Sleep(s.ctx, s.rt, time.Millisecond)
+	}
+	var out *mvcc.Outgoing
+	var offer *pb.SnapshotChunk
+	stopped := s.onLoop(func() {
+		r := t.replica
+		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
+			err = r.NotLeader()
+		} else {
+			s.commit()
+			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Large: s.isLarge(int64(r.Bytes()))}
+			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
+		}
+	})
+	if stopped != nil {
+		return 0, stopped
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer out.Close()
+	return offer.Index, s.sendChunks(t, offer, out)
+}
+
+func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoing) error {
+	// The offer carries no data, so that a refusal costs nothing.
+	for chunk := offer; ; {
+		err := s.sendChunk(t, chunk)
+		// The last piece may have been installed, and its answer lost. The offer is stale if so.
+		if chunk.Last && pb.Is(err, pb.Code_NOT_FOUND) && pb.Is(s.sendChunk(t, offer), pb.Code_STALE) {
+			return nil
+		}
+		if err != nil || chunk.Last {
+			return err
+		}
+		chunk = &pb.SnapshotChunk{Stream: offer.Stream, Sequence: chunk.Sequence + 1}
+		if chunk.Data, chunk.Last, err = out.Next(s.sizes.snapshotChunk); err != nil {
+			s.fail(err)
+			return err
+		}
+	}
+}
+
+func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
+	var wait time.Duration
+	if err := s.onLoop(func() {
+		n := &s.snapshots
+		wait = max(0, n.paidUntil-s.now())
+		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data))*time.Second/snapshotRate
+		if chunk.Sequence > 0 {
+			n.wantLogUntil = n.paidUntil + catchUpTime
+		}
+		t.replica.Prolong()
+	}); err != nil {
+		return err
+	}
+	if wait > time.Millisecond {
+		sched.Sleep(s.ctx, s.rt, wait)
+	}
+	ctx, cancel := s.rt.WithTimeout(s.ctx, chunkLimit)
+	defer cancel()
+	return s.deliverChunk(ctx, consensus.NodeOf(t.to), chunk)
+}
+
+func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) error {
+	req := &pb.Request{Op: &pb.Request_SnapshotChunk{SnapshotChunk: chunk}}
+	if chunk.Last {
+		req.TimeoutMs = uint32(chunkLimit.Milliseconds())
+	}
+	for try := 1; ; try++ {
+		_, err := s.cfg.Router.Node(ctx, node, req)
+		unanswered := pb.Is(err, pb.Code_INTERRUPTED) || pb.Is(err, pb.Code_UNREACHABLE)
+		if !unanswered || chunk.Sequence == 0 || try == chunkTries || !sched.Sleep(ctx, s.rt, snapshotRetry) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,243 @@
+// Package store runs a node's replicas: it gives them a clock, a disk and a network.
+//
+// One loop owns every replica, so the protocol needs no locks. In each turn it takes all that has
+// arrived, steps the replicas concerned, and ends with one write to the log, one packet to each
+// neighbour and one batch to the engine. The busier the node, the more each of those carries.
+// Whatever can block runs on other tasks and reports back through the inbox:
+//
+//	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
+//	                       ▲        ├─▶ log sync
+//	                       │        ├─▶ reads that miss the cache, scans
+//	                       └────────┴─▶ coordinators, snapshots, settling, collection, splits
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/kv/txn"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/cache"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// Config is what a store needs from its node.
+type Config struct {
+	Runtime sched.Runtime
+	FS      vfs.FS
+	Dir     string
+	Logger  *slog.Logger
+	Cluster uint64
+	Node    uint32
+	// Clock is ticked, lifted and steered by the store.
+	Clock *hlc.Clock
+	// Memory is the node's whole budget, of which the store's caches take a part.
+	Memory int64
+	// Simulated shrinks every size, so that a small run reaches the paths of a large one.
+	Simulated bool
+	Router    *route.Router
+	// Send must not block, and may drop the packet.
+	Send func(*pb.Packet)
+	// Usage, if set, measures the process.
+	Usage func() (cpuSeconds float64, peakMemory uint64)
+	// Fatal is told of a failure after which the store serves nothing.
+	Fatal func(error)
+	// NewRangeID returns an id that no range has had.
+	NewRangeID func(context.Context) (uint64, error)
+	// ResolveFence returns the outcome of an overdue fence's attempt, aborting it if it has none.
+	ResolveFence func(context.Context, *pb.Lock) (*pb.Outcome, error)
+}
+
+// Store is a node's replicas. Its exported methods are safe for concurrent use; all else belongs to the loop.
+type Store struct {
+	cfg    Config
+	rt     sched.Runtime
+	sizes  sizes
+	engine *mvcc.Engine
+	log    *raftlog.Log
+	env    *replica.Env
+	boot   uint64
+	// ctx ends when the store closes or fails.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  *sched.Group
+
+	inbox        inbox
+	intake       intake
+	gets, scans  *lane
+	coordinator  *txn.Coordinator
+	coordinating atomic.Int64
+	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
+	statusSnapshot atomic.Pointer[statusSnapshot]
+
+	replicas index
+	// ready have work for this turn; awake need ticks; changed have news for the closed set.
+	ready, awake, changed worklist
+	timers                timers
+	batching              proposalBatching
+	traffic               traffic
+	batches               batches
+	neighbours            neighbours
+	disk                  disk
+	snapshots             snapshots
+	maintainer            maintainer
+	upkeep                upkeep
+}
+
+// sizes are the quantities that differ between a node and a simulation of one.
+type sizes struct {
+	page                       query.Limits
+	engine, cache              int64
+	segment, logLimit, logKeep int64
+	// logCache has room for the largest entry, which would otherwise be read back once for each use.
+	logCache int64
+	// intake bounds the neighbours' entries that wait for the disk, and turn the bytes that one turn logs and applies.
+	intake, turn                     int64
+	snapshotChunk, maintenanceBudget int
+	getters, scanners                int
+	// batchWrites is how many writes make a transaction a batch.
+	batchWrites int
+	// largeSnapshots is how many may be on their way out, and as many in.
+	largeSnapshots int
+}
+
+// Caches returns the parts of a node's memory that go to the storage engine and to the latest values.
+// A small node gives them less, since the program and a large transaction's copies take the same room in any.
+func Caches(memory int64) (engine, latest int64) {
+	const uncached, least = 160 << 20, 32 << 20
+	both := max(least, min(memory*47/100, (memory-uncached)*60/100))
+	return both * 3 / 4, both / 4
+}
+
+func sizesFor(cfg Config) sizes {
+	if cfg.Simulated {
+		return sizes{
+			page: query.Limits{Bytes: 512, Work: 64}, cache: 64 << 10, logCache: 16 << 10,
+			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
+			getters: 1, scanners: 1, batchWrites: 2,
+			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending,
+		}
+	}
+	engine, latest := Caches(cfg.Memory)
+	return sizes{
+		page: query.NodeLimits, engine: engine, cache: latest,
+		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
+		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
+		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
+	}
+}
+
+// Open loads a node's replicas and starts its loop.
+func Open(cfg Config) (*Store, error) {
+	rt := cfg.Runtime
+	s := &Store{
+		cfg: cfg, rt: rt, sizes: sizesFor(cfg), boot: rt.Uint64() | 1, tasks: sched.NewGroup(rt),
+		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
+		maintainer: maintainer{queue: worklist{mark: 8}, urgent: worklist{mark: 32}, work: rt.NewSignal()}, batching: proposalBatching{gathering: worklist{mark: 16}},
+	}
+	s.ctx, s.cancel = rt.WithCancel(context.Background())
+	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
+	s.intake.large, s.intake.postponed = sched.NewMutex(rt), worklist{mark: 64}
+	s.statusSnapshot.Store(&statusSnapshot{})
+	s.batches.room = max(int(cfg.Memory/128), 1<<20)
+	s.snapshots.sending = map[transfer]int64{}
+	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
+
+	if err := s.openFiles(); err != nil {
+		return nil, err
+	}
+	s.env = s.newEnv()
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
+	}
+	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
+	s.scans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	s.tasks.Go(s.run)
+	s.tasks.Go(s.syncLog)
+	s.tasks.Go(s.maintain)
+	return s, nil
+}
+
+func (s *Store) newEnv() *replica.Env {
+	env := &replica.Env{
+		PageLimits: s.sizes.page,
+		Host:       host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+	}
+	env.Env = consensus.Env{
+		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
+		Send: s.send, AfterSync: s.afterSync,
+		Lost:        func(node uint32) bool { return slices.Contains(env.Window.Policy.GetLost(), node) },
+		HighestNode: func() uint32 { return env.Window.Policy.GetHighestNode() },
+	}
+	return env
+}
+
+func (s *Store) load() error {
+	records, err := s.engine.Records()
+	if err != nil {
+		return err
+	}
+	s.replicas = newIndex()
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		by, err := replica.Tombstone(records[id])
+		if by != nil {
+			s.replicas.tombstones[id] = by
+			s.dropLog(id)
+		} else if err == nil {
+			var r *replica.Replica
+			if r, err = replica.Load(s.env, records[id]); err == nil {
+				s.replicas.add(r)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("loading range %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// Close stops the store and makes its state durable.
+func (s *Store) Close() error {
+	s.cancel()
+	s.engine.StopWaiting()
+	s.tasks.Wait()
+	s.gets.drain()
+	s.scans.drain()
+	s.abortSnapshots()
+	return errors.Join(s.log.Close(), s.engine.Close())
+}
+
+// fail stops the store: it can no longer tell what its disk holds.
+func (s *Store) fail(err error) {
+	if err != nil && s.ctx.Err() == nil {
+		s.cancel()
+		s.cfg.Fatal(err)
+	}
+}
+
+// spawn runs a task that ends with the store, or after timeout.
+func (s *Store) spawn(timeout time.Duration, task func(context.Context)) {
+	s.tasks.Go(func() {
+		ctx, cancel := s.rt.WithTimeout(s.ctx, timeout)
+		defer cancel()
+		task(ctx)
+	})
+}
+
+func (s *Store) now() time.Duration { return s.env.Leases.Now() }

@@ -1,0 +1,83 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// releaseLimit bounds releasing holds. They soon expire by themselves.
+const releaseLimit = 500 * time.Millisecond
+
+// Instant chooses a timestamp at which to read spans.
+func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error) {
+	if !in.Linearizable {
+		return c.highest(ctx, in.Spans, func(part []*pb.Span) *pb.Request {
+			return &pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part}}}
+		}, nil)
+	}
+	age := c.clock.Now()
+	for {
+		n, err := c.router.Count(ctx, in.Spans)
+		if err != nil {
+			return 0, err
+		}
+		if n > keys.MaxCurrentRanges {
+			return 0, pb.Errorf(pb.Code_LIMIT, "a current read may cover at most %d ranges, and this one covers %d: read as of now instead, which includes every acknowledged write", keys.MaxCurrentRanges, n)
+		}
+		at, err := c.freeze(ctx, in.Spans, age)
+		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
+		if !overtaken {
+			return at, err
+		}
+		if !sched.Sleep(ctx, c.rt, sched.Jitter(c.rt, 2*time.Millisecond)) {
+			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "choosing a time to read at: %v", err)
+		}
+	}
+}
+
+// freeze holds writers off all of spans at once, and moves every range's clock past the highest.
+// What the ranges held at that moment is then exactly their state as of that timestamp.
+func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (int64, error) {
+	id := c.newID()
+	var held [][]*pb.Span
+	at, err := c.highest(ctx, spans, func(part []*pb.Span) *pb.Request {
+		return &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: id, Spans: part, Age: age}}}
+	}, &held)
+
+	ctx, cancel := c.rt.WithTimeout(ctx, releaseLimit)
+	defer cancel()
+	errs := make([]error, len(held))
+	sched.Parallel(c.rt, len(held), width, func(i int) {
+		_, errs[i] = c.router.Do(ctx, &pb.Request{Op: &pb.Request_Release{Release: &pb.Release{Id: id, Spans: held[i], At: at}}})
+	})
+	for _, broken := range errs {
+		if err == nil && broken != nil {
+			err = pb.Errorf(pb.Code_CONFLICT, "%v", broken)
+		}
+	}
+	return at, err
+}
+
+// highest asks each range of spans for a timestamp and returns the highest. It notes in answered,
+// if given, the parts that answered.
+func (c *Coordinator) highest(ctx context.Context, spans []*pb.Span, ask func([]*pb.Span) *pb.Request, answered *[][]*pb.Span) (at int64, err error) {
+	var mu sync.Mutex
+	err = c.router.EachByLeader(ctx, spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+		response, err := c.router.Do(ctx, ask(part))
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if at = max(at, response.At); answered != nil {
+			*answered = append(*answered, part)
+		}
+		return nil
+	})
+	return at, err
+}

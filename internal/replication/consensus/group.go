@@ -1,0 +1,208 @@
+// Package consensus is one replica's place in its Raft group: the log, elections, the lease and
+// recovery after a restart. It knows nothing of what the entries mean, and has no clock, task or
+// I/O of its own.
+//
+// Raft's own timers are never used. A follower that supports a leader under a live promise
+// (package lease) needs no timer, and a leader whose followers are all caught up has nothing to
+// say, so an idle group is not ticked at all.
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// messageBytes is the size at which a message takes no more entries.
+const messageBytes = 1 << 20
+
+// Env is what a node's groups share.
+type Env struct {
+	Node   uint32
+	Leases *lease.Table
+	Logger *slog.Logger
+	Random func() uint64
+	// Send queues a message for the node in its To.
+	Send func(*pb.RangeMessage)
+	// AfterSync runs f once everything appended to the log so far is durable.
+	AfterSync func(f func())
+	// Lost reports whether a node's disk is gone for good.
+	Lost func(node uint32) bool
+	// HighestNode returns the highest id of a node that this one has heard of. Ids are given out from 1, without gaps.
+	HighestNode func() uint32
+	// Draining makes this node's replicas slow to stand for election.
+	Draining bool
+	// Elections counts the elections won, and Handovers those of them that a leader asked for.
+	Elections, Handovers uint64
+}
+
+// Owner is the state machine above a group.
+type Owner interface {
+	// Apply takes the next committed entry. change is nil unless the entry changes the membership.
+	Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2)
+	// Wake asks for Advance and then Tick to be called.
+	Wake()
+	// Republish says that the lease or the set of followers may have changed.
+	Republish()
+	// SendSnapshot asks for a copy of the replica to be sent to a member, then for SnapshotSent.
+	SendSnapshot(to uint64)
+	// Removed says that a newer descriptor leaves this replica out.
+	Removed(by *pb.Range)
+}
+
+// Group is one member of one Raft group.
+type Group struct {
+	env   *Env
+	owner Owner
+	id    uint64
+	desc  *pb.Range // as applied
+	log   *raftlog.Group
+	// raw is nil while the group is stopped.
+	raw *raft.RawNode
+
+	applied, appliedTerm uint64
+	// state, term and lead mirror Raft's.
+	state raft.StateType
+	term  uint64
+	lead  uint64
+	// committed is an entry that the leader has said is committed, to act on once the log has it.
+	committed position
+	// probing lets through the empty appends of the next Ready; see send.
+	probing bool
+
+	others   []*follower
+	recall   recall
+	relay    relay
+	election election
+	tenure   tenure
+}
+
+// position names a log entry. Later positions are more up to date.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+// New returns a stopped group. fresh says that the range was born in this life of the node,
+// so that the replica can have forgotten nothing.
+func New(env *Env, owner Owner, id uint64, fresh bool) *Group {
+	g := &Group{env: env, owner: owner, id: id}
+	g.recall = recall{done: fresh, nonce: env.Random() &^ lateAsk}
+	return g
+}
+
+// Start runs the group from a state machine's position: at first, and again after a snapshot.
+func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied, appliedTerm uint64) error {
+	g.log, g.applied, g.appliedTerm = log, applied, appliedTerm
+	g.SetRange(desc)
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID:      g.id,
+		Storage: storage{log, g},
+		Applied: applied,
+		// Only leaders are ticked, to make them send a heartbeat.
+		HeartbeatTick: 1,
+		ElectionTick:  math.MaxInt32,
+		PreVote:       true,
+		// A forwarded proposal would enter the log out of timestamp order.
+		DisableProposalForwarding: true,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             messageBytes,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxInflightMsgs:           64,
+		MaxInflightBytes:          8 << 20,
+		Logger:                    quietLogger,
+	})
+	if err != nil {
+		return fmt.Errorf("starting range %d: %w", desc.Id, err)
+	}
+	g.raw = raw
+	g.observe()
+	g.scheduleElection(0)
+	g.owner.Wake()
+	return nil
+}
+
+// Stop silences the group, for good or until the next Start. Its support and its recall stand.
+func (g *Group) Stop() {
+	g.raw, g.state, g.lead = nil, raft.StateFollower, 0
+	g.setOthers(nil)
+}
+
+// SetRange takes a newly applied descriptor.
+func (g *Group) SetRange(desc *pb.Range) {
+	g.desc = desc
+	g.setOthers(desc.Members)
+}
+
+// ID returns this member's Raft id.
+func (g *Group) ID() uint64 { return g.id }
+
+// Term returns the current term.
+func (g *Group) Term() uint64 { return g.term }
+
+// Log returns the group's log.
+func (g *Group) Log() *raftlog.Group { return g.log }
+
+func (g *Group) now() time.Duration { return g.env.Leases.Now() }
+
+// Tick does what is due, and reports whether the group needs more ticks. covered says that the
+// range is in its leader's closed set, which shows that the leader has not forgotten this replica.
+func (g *Group) Tick(covered bool) (awake bool) {
+	if g.raw == nil {
+		return false
+	}
+	awake = g.tickRecall()
+	g.tickRelay()
+	switch {
+	case !g.recall.done:
+		return true
+	case g.state == raft.StateLeader:
+		return g.tickLeader() || awake
+	default:
+		return g.tickFollower(covered) || awake
+	}
+}
+
+// Propose appends an entry to the leader's log.
+func (g *Group) Propose(data []byte) error { return g.raw.Propose(data) }
+
+// observe copies Raft's state after a step that may have changed it.
+func (g *Group) observe() {
+	s := g.raw.BasicStatus()
+	led := g.state == raft.StateLeader
+	sameTerm := s.GetTerm() == g.term
+	stood := g.state == raft.StateCandidate && sameTerm
+	g.state, g.term, g.lead = s.RaftState, s.GetTerm(), s.Lead
+	switch leads := g.state == raft.StateLeader; {
+	case leads && (!led || !sameTerm):
+		g.beginTenure()
+	case led && !leads:
+		g.owner.Republish()
+		if g.election.likely == 0 { // or else it has just voted for its transferee, and is giving it time to win
+			g.scheduleElection(0)
+		}
+	case g.state == raft.StateCandidate && !stood:
+		g.election.voters = nil
+		g.awaitVotes()
+	}
+}
+
+// raiseTerm makes Raft a follower of nobody in a later term, for which it has no call of its own.
+func (g *Group) raiseTerm(term uint64) {
+	if term > g.term {
+		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+		g.observe()
+	}
+}
+
+// step ignores Raft's errors: they say that a message came from a stranger or was not needed.
+func (g *Group) step(m *raftpb.Message) { _ = g.raw.Step(m) }

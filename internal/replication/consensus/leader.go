@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+const (
+	// leaselessLimit is how long a leader that hears its followers goes without a lease before it
+	// stands down, which sends its clients elsewhere.
+	leaselessLimit = 400 * time.Millisecond
+	// transferLimit is how long a leader that has given up its lease waits for its transferee.
+	transferLimit = 400 * time.Millisecond
+)
+
+// follower is another member of the applied descriptor. The fields below peer are a leader's, for one term.
+type follower struct {
+	id    uint64
+	voter bool
+	peer  *lease.Peer
+
+	epoch uint64 // of the promise under which it supports this leader
+	match uint64 // the highest index that it has acknowledged
+	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
+	owed uint64
+	// answered is the turn in which it last answered a heartbeat.
+	answered time.Duration
+}
+
+// tenure is the state of one term as leader.
+type tenure struct {
+	// leaseless is when the lease was first found missing, or 0.
+	leaseless time.Duration
+	// resigned is when the lease was given up for a transfer, or 0. It is never taken again in the term.
+	resigned time.Duration
+	nextBeat time.Duration
+}
+
+func (g *Group) setOthers(members []*pb.Member) {
+	var others []*follower
+	for _, m := range members {
+		if m.Node == g.env.Node {
+			continue
+		}
+		f := g.other(ID(m))
+		if f == nil {
+			f = &follower{id: ID(m), peer: g.env.Leases.Peer(m.Node)}
+		}
+		f.voter = !m.Learner
+		f.peer.Shared++
+		others = append(others, f)
+	}
+	for _, f := range g.others {
+		f.peer.Shared--
+	}
+	g.others = others
+}
+
+func (g *Group) otherOn(node uint32) *follower {
+	for _, f := range g.others {
+		if NodeOf(f.id) == node {
+			return f
+		}
+	}
+	return nil
+}
+
+func (g *Group) other(id uint64) *follower {
+	if f := g.otherOn(NodeOf(id)); f != nil && f.id == id {
+		return f
+	}
+	return nil
+}
+
+func (g *Group) beginTenure() {
+	g.tenure = tenure{}
+	g.election.support, g.election.candidacies, g.election.likely = support{}, 0, 0
+	for _, f := range g.others {
+		f.epoch, f.match, f.owed = 0, 0, 0
+	}
+	if g.env.Elections++; g.election.invited {
+		g.env.Handovers++
+	}
+}
+
+// Leading reports whether this replica is Raft's leader, with or without a lease.
+func (g *Group) Leading() bool { return g.state == raft.StateLeader }
+
+// Lease reports whether a quorum of the applied membership supports this leader, so that no other
+// can exist. If so, every later leader will stamp above bound.
+func (g *Group) Lease() (bound int64, ok bool) {
+	if g.state != raft.StateLeader || g.tenure.resigned != 0 {
+		return 0, false
+	}
+	bound = min(g.env.Leases.Ceiling(), reached(g.desc, func(node uint32) int64 {
+		if node == g.env.Node {
+			return math.MaxInt64
+		}
+		f := g.otherOn(node)
+		return f.peer.Backs(f.epoch)
+	}))
+	return bound, bound > 0
+}
+
+// Announce sends every follower a heartbeat, and with it the commit index.
+func (g *Group) Announce() {
+	if g.Leading() {
+		g.raw.Tick()
+	}
+}
+
+func (g *Group) tickLeader() (awake bool) {
+	t, now := &g.tenure, g.now()
+	_, leased := g.Lease()
+	switch {
+	case leased:
+		t.leaseless = 0
+	case t.resigned != 0 && now-t.resigned > transferLimit:
+		g.standDown("the transferee did not take over")
+		return true
+	case g.alone() && g.env.Leases.Recovering() == 0:
+		// The followers' promises run out about now, so the clients are better off with them.
+		g.standDown("no quorum is heard from")
+		return true
+	case t.leaseless == 0:
+		t.leaseless = now
+	case now-t.leaseless > leaselessLimit:
+		g.standDown("no quorum supports the lease")
+		return true
+	}
+
+	last, _ := g.log.LastIndex()
+	due, beat := now >= t.nextBeat, false
+	for _, f := range g.others {
+		if !f.peer.Holds() {
+			continue // PeerChanged wakes the group when it is back
+		}
+		unsupported := f.peer.Backs(f.epoch) == 0
+		awake = awake || unsupported || f.match < last
+		if due {
+			beat = beat || unsupported || f.match < f.owed
+			f.owed = last
+		}
+	}
+	if due {
+		t.nextBeat = now + lease.Interval
+	}
+	if beat {
+		g.Announce()
+		g.owner.Wake()
+	}
+	return awake || !leased
+}
+
+// standDown ends the term and stands again, which also releases the followers from their support.
+func (g *Group) standDown(why string) {
+	g.env.Logger.Debug("standing down", "range", g.desc.Id, "term", g.term, "why", why)
+	g.raiseTerm(g.term + 1)
+	g.Stand()
+	g.owner.Wake()
+}
+
+// Supported reports whether the member on a node supports this leader and has all that it has applied,
+// but for the last few entries.
+func (g *Group) Supported(node uint32) bool {
+	const nearly = 16
+	f := g.otherOn(node)
+	return f != nil && f.peer.Backs(f.epoch) != 0 && f.match > 0 && f.match+nearly >= g.applied
+}
+
+// CaughtUp reports whether the member on a node has the whole log.
+func (g *Group) CaughtUp(node uint32) bool {
+	last, _ := g.log.LastIndex()
+	return g.Supported(node) && g.otherOn(node).match == last
+}
+
+// Transfer gives up the lease and hands over to the voter on a node.
+func (g *Group) Transfer(node uint32) {
+	g.tenure.resigned = g.now()
+	g.owner.Republish()
+	g.probing = true
+	g.raw.TransferLeader(g.otherOn(node).id)
+	g.owner.Wake()
+}
+
+// SnapshotSent tells Raft how a snapshot asked for by SendSnapshot ended. If ok, the member has applied index.
+func (g *Group) SnapshotSent(to, index uint64, ok bool) {
+	if !g.Leading() {
+		return
+	}
+	if ok {
+		g.raw.ReportSnapshot(to, raft.SnapshotFinish)
+		// Raft would go on from the index at which it asked, which may have left the log while the
+		// snapshot waited its turn. The entry is committed already, so this commits nothing.
+		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &to, Term: new(g.term), Index: &index})
+		if f := g.other(to); f != nil {
+			f.match = max(f.match, index)
+		}
+		g.Announce()
+	} else {
+		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
+	}
+	g.owner.Wake()
+}

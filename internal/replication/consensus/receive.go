@@ -1,0 +1,187 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// Receive takes a message from the newest life of a peer.
+func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
+	if g.raw == nil {
+		return
+	}
+	if len(m.Descriptors) > 0 && Excludes(m.Descriptors[0], g.id) {
+		g.owner.Removed(m.Descriptors[0])
+		return
+	}
+	g.owner.Wake()
+	switch {
+	case m.Kind == pb.RangeMessage_RECALL:
+		g.env.Send(g.env.Witness(m, g.log, g.desc, g.applied))
+	case m.Kind == pb.RangeMessage_WITNESS:
+		g.hearLogState(peer.Node, m)
+	case m.Kind == pb.RangeMessage_REMOVED:
+	case m.Kind == pb.RangeMessage_RESIGNED: // even from a leader that has since been removed
+		if s := g.election.support; s.leader == m.From && s.term == m.Term {
+			g.withdraw()
+		}
+	case Excludes(g.desc, m.From):
+		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: m.From, Descriptors: []*pb.Range{g.desc}})
+	case m.Kind == pb.RangeMessage_FETCH: // addressed, like a RECALL, to whichever replica the node has
+		g.hearFetch(m)
+	case m.To != g.id:
+		if reply := Missing(m); reply != nil && m.To > g.id {
+			g.env.Send(reply) // the snapshot that this draws replaces this outdated member
+		}
+	case m.Kind == pb.RangeMessage_MISSING:
+		// A member without the range cannot vote, so with no leader to send it one there might never be a leader.
+		if !g.supporting() && g.other(m.From) != nil {
+			g.owner.SendSnapshot(m.From)
+		}
+	case m.Kind == pb.RangeMessage_POKE:
+		g.hearPoke(m)
+	case m.Kind == pb.RangeMessage_RELAY:
+		g.relay.received = m
+	case g.recall.done:
+		g.receiveRaft(peer, m)
+	}
+}
+
+// Missing returns the answer to a message for a replica that the node does not have, or nil.
+func Missing(m *pb.RangeMessage) *pb.RangeMessage {
+	reply := &pb.RangeMessage{Range: m.Range, From: m.To, To: m.From, Term: m.Term}
+	switch kind := raftpb.MessageType(m.Type); {
+	case m.Kind == pb.RangeMessage_POKE && m.Term != 0:
+		reply.Kind = pb.RangeMessage_RESIGNED
+	case m.Kind == pb.RangeMessage_POKE, m.Kind == pb.RangeMessage_RAFT && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
+		reply.Kind = pb.RangeMessage_MISSING
+	default:
+		return nil
+	}
+	return reply
+}
+
+func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
+	kind := raftpb.MessageType(m.Type)
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		g.hearLeader(peer, m)
+		return
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.hearFollower(peer, m)
+		return
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !g.mayVote(m) {
+			return
+		}
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if !peer.Holds() {
+			return // see PeerChanged
+		}
+		if kind == raftpb.MsgVoteResp && !slices.Contains(g.election.voters, peer.Node) {
+			g.election.voters = append(g.election.voters, peer.Node)
+		}
+	case raftpb.MsgTimeoutNow:
+		if m.Term != g.term || m.From != g.lead || !g.mayStand() {
+			return
+		}
+		g.election.support, g.election.began, g.election.invited = support{}, g.now(), true
+	default:
+		return
+	}
+	g.step(toRaft(m))
+	g.observe()
+}
+
+func (g *Group) hearLeader(peer *lease.Peer, m *pb.RangeMessage) {
+	msg := toRaft(m)
+	if msg.GetType() == raftpb.MsgHeartbeat {
+		commit := position{m.LogTerm, m.Commit}
+		if m.Term >= g.term && !g.has(commit) {
+			// This replica acknowledged that entry once, so its disk has gone back.
+			g.post(&pb.RangeMessage{To: m.From, Type: uint32(raftpb.MsgHeartbeatResp), Term: m.Term, Reject: true})
+			return
+		}
+		g.Committed(commit.index, commit.term)
+		msg.Commit = nil
+	}
+	g.step(msg)
+	if m.Term != g.term || m.From != g.lead {
+		g.observe()
+	}
+	if m.Term == g.term && m.From == g.lead {
+		g.back(peer)
+	}
+}
+
+func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
+	if m.Term > g.term {
+		g.raiseTerm(m.Term)
+		return
+	}
+	f := g.other(m.From)
+	if m.Term < g.term || g.state != raft.StateLeader || f == nil || !peer.Holds() {
+		return
+	}
+	heartbeat := raftpb.MessageType(m.Type) == raftpb.MsgHeartbeatResp
+	if heartbeat && m.Reject {
+		// Raft never lowers what it believes a follower has, except in a new term.
+		g.standDown("a follower came back with an old disk")
+		return
+	}
+	if m.Support > f.epoch {
+		f.epoch = m.Support
+		g.owner.Republish()
+	}
+	if m.Reject && m.Index <= f.match {
+		// It is late, or from an old disk, which the next heartbeat will show. Raft would answer with the same append, without end.
+		return
+	}
+	if heartbeat {
+		if f.answered == g.now() {
+			return // answers come in a burst after a delay, and for each Raft would read and send the same entries
+		}
+		f.answered = g.now()
+	}
+	if heartbeat || m.Reject {
+		g.probing = true
+	} else {
+		f.match = max(f.match, m.Index)
+	}
+	g.step(toRaft(m))
+}
+
+// PeerChanged must be called when a promise to or from a peer starts or ends, or its Recent changes.
+//
+// A peer that is not Recent may have restarted from an old disk, and the witnesses that it asks
+// need not include this node. So nothing that it said may count any longer towards a decision
+// still to be made: a candidate gives up its votes, and a leader its uncommitted acks. A promise
+// that has merely lapsed, as in any stall, costs the leader a pause and not its term.
+func (g *Group) PeerChanged(peer *lease.Peer) {
+	f := g.otherOn(peer.Node)
+	if g.raw == nil || f == nil && g.election.support.peer != peer {
+		return
+	}
+	g.owner.Wake()
+	g.recall.next, g.tenure.nextBeat = 0, 0
+	switch {
+	case g.state == raft.StateLeader:
+		g.owner.Republish()
+		if f != nil && !peer.Holds() {
+			f.epoch = 0
+			if !peer.Recent() && f.match > g.raw.BasicStatus().GetCommit() {
+				g.standDown("a follower fell silent with acknowledgements outstanding")
+			}
+		}
+	case g.state == raft.StateCandidate && !peer.Recent() && slices.Contains(g.election.voters, peer.Node):
+		g.raiseTerm(g.term + 1)
+		g.scheduleElection(0)
+	case g.election.support.peer == peer && !g.supporting():
+		g.withdraw()
+	}
+}

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The most up-to-date log of a range may be on a replica that cannot stand: a learner, or a voter
+// that has not heard of its promotion. Raft waits for the old leader then, whose disk may be gone.
+// So replicas that stay without a leader copy the best log among them, and then any voter can win.
+//
+// A log is a prefix of the log of the leader that wrote its last entry. A replica takes entries only
+// if that leader is no older than the writer of its own last entry, and takes them as an append from
+// that leader which arrived late and is never acknowledged. It can lose no committed entry that way,
+// for the leader had all those of earlier terms, and within one term logs only grow.
+
+// fetchAfter is how long a replica goes without a leader before it asks for entries, and asks again.
+// An ordinary election is over well before.
+const fetchAfter = 500 * time.Millisecond
+
+type relay struct {
+	// next is when to ask, or 0 while there is a leader.
+	next time.Duration
+	// received waits for adopt.
+	received *pb.RangeMessage
+}
+
+// tickRelay asks everyone whose log can stand between this replica and a leader: the members, who
+// vote by their logs, and the witnesses, by whose logs this replica votes.
+func (g *Group) tickRelay() {
+	r := &g.relay
+	switch {
+	case g.Led() || !g.recall.done:
+		r.next = 0
+	case r.next == 0:
+		r.next = g.now() + fetchAfter
+	case g.now() >= r.next:
+		r.next = g.now() + fetchAfter
+		for _, f := range g.others {
+			g.fetch(NodeOf(f.id), lastOf(g.log))
+		}
+		for _, w := range g.recall.peers {
+			if g.otherOn(w.node) == nil {
+				g.fetch(w.node, lastOf(g.log))
+			}
+		}
+	}
+}
+
+func (g *Group) fetch(node uint32, after position) {
+	g.post(&pb.RangeMessage{Kind: pb.RangeMessage_FETCH, To: uint64(node), LogTerm: after.term, Index: after.index})
+}
+
+// hearFetch sends entries from the last point at which the two logs may agree.
+//
+// If the log has dropped them, a voter can stand itself, and a learner knows that voters committed them.
+// Only a member that is leaving may have the last copy and no other way to pass it on.
+func (g *Group) hearFetch(m *pb.RangeMessage) {
+	after, last := position{m.LogTerm, m.Index}, lastOf(g.log)
+	if g.Led() || !after.before(last) {
+		return
+	}
+	previous, ok := g.latestUpTo(after)
+	if !ok {
+		if g.leaving() {
+			g.owner.SendSnapshot(m.From)
+		}
+		return
+	}
+	entries, err := g.log.Entries(previous.index+1, last.index+1, messageBytes)
+	if err != nil {
+		return // the log has stopped the node
+	}
+	// With the commit index, a log that holds two changes of members knows the first to be committed, as Raft requires.
+	g.post(&pb.RangeMessage{
+		Kind: pb.RangeMessage_RELAY, To: m.From, Type: uint32(raftpb.MsgApp), Term: last.term,
+		LogTerm: previous.term, Index: previous.index, Entries: fromRaft(entries), Commit: g.log.HardState().GetCommit(),
+	})
+}
+
+// latestUpTo returns the last entry whose term and index are both at most p's, unless the log has dropped it.
+func (g *Group) latestUpTo(p position) (latest position, ok bool) {
+	for index := min(p.index, lastOf(g.log).index); ; index-- {
+		if term, err := g.log.Term(index); err != nil || term <= p.term {
+			return position{term, index}, err == nil
+		}
+	}
+}
+
+// adopt appends relayed entries if they lead to a better log, and reports whether it did.
+// Raft must have no Ready pending, so that its log and g.log agree.
+func (g *Group) adopt() bool {
+	m := g.relay.received
+	g.relay.received = nil
+	if len(m.GetEntries()) == 0 || g.Led() || !g.recall.done || m.Term < lastOf(g.log).term {
+		return false
+	}
+	previous, first, last := position{m.LogTerm, m.Index}, m.Entries[0], m.Entries[len(m.Entries)-1]
+	if previous.index < g.log.HardState().GetCommit() || g.holds(position{first.Term, first.Index}) {
+		return false
+	}
+	if !g.holds(previous) {
+		if earlier, ok := g.latestUpTo(previous); ok {
+			g.fetch(NodeOf(m.From), earlier)
+		}
+		return false
+	}
+	if previous.index < lastOf(g.log).index {
+		// Entries are replaced, which the leader of this term may believe that this replica has.
+		g.raiseTerm(g.term + 1)
+	}
+	g.raiseTerm(m.Term)
+	msg := toRaft(m)
+	msg.From, msg.Term = new(uint64(nobody)), new(g.term)
+	g.step(msg)
+	_ = g.raw.ForgetLeader() // a follower never refuses
+	g.observe()
+	g.fetch(NodeOf(m.From), position{last.Term, last.Index})
+	return true
+}

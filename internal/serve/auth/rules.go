@@ -1,0 +1,214 @@
+package auth
+
+import (
+	"cmp"
+	"reflect"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// rule says when a user may ask for an operation. Nodes may ask for any.
+type rule struct {
+	// check decides from the request alone.
+	check func(u *User, req *pb.Request) error
+	// vet, if set, then answers in the node's place. It may ask the node first, and blocks.
+	vet func(u *User, req *pb.Request, node asker) (*pb.Response, error)
+}
+
+func op[T any]() reflect.Type { return reflect.TypeFor[*T]() }
+
+var rules = map[reflect.Type]rule{
+	op[pb.Request_Get]():     {check: checkGet},
+	op[pb.Request_Page]():    {check: checkPage},
+	op[pb.Request_Txn]():     {check: func(u *User, req *pb.Request) error { return u.NeedTxn(req.GetTxn()) }},
+	op[pb.Request_Instant](): {check: checkInstant},
+	op[pb.Request_Split]():   {check: checkSplit},
+
+	op[pb.Request_Hello]():  {check: anyUser},
+	op[pb.Request_Lookup](): {check: anyUser},
+	op[pb.Request_Now]():    {check: anyUser},
+
+	op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
+	op[pb.Request_PutPin]():    {check: checkPin, vet: vetPinOwner},
+	op[pb.Request_DropPin]():   {check: anyUser, vet: vetPinOwner},
+
+	op[pb.Request_StartRewind]():  {check: checkRewind, vet: vetUndo},
+	op[pb.Request_GetRewind]():    {check: anyUser, vet: vetGetRewind},
+	op[pb.Request_CancelRewind](): {check: anyUser, vet: vetCancel},
+	op[pb.Request_ListRewinds]():  {check: anyUser, vet: vetRewinds},
+
+	op[pb.Request_Init]():          {check: admin},
+	op[pb.Request_Configure]():     {check: admin},
+	op[pb.Request_SetNode]():       {check: admin},
+	op[pb.Request_GetStatus]():     {check: admin},
+	op[pb.Request_GetNodeStatus](): {check: admin},
+	op[pb.Request_ListRanges]():    {check: admin},
+	op[pb.Request_PutUser]():       {check: checkPutUser},
+	op[pb.Request_DropUser]():      {check: admin},
+	op[pb.Request_ListUsers]():     {check: admin},
+
+	op[pb.Request_Prepare]():       {check: nodesOnly},
+	op[pb.Request_Commit]():        {check: nodesOnly},
+	op[pb.Request_Resolve]():       {check: nodesOnly},
+	op[pb.Request_Decide]():        {check: nodesOnly},
+	op[pb.Request_Forget]():        {check: nodesOnly},
+	op[pb.Request_Probe]():         {check: nodesOnly},
+	op[pb.Request_Hold]():          {check: nodesOnly},
+	op[pb.Request_Release]():       {check: nodesOnly},
+	op[pb.Request_SnapshotChunk](): {check: nodesOnly},
+	op[pb.Request_Bootstrap]():     {check: nodesOnly},
+	op[pb.Request_Join]():          {check: nodesOnly},
+	op[pb.Request_Report]():        {check: nodesOnly},
+	op[pb.Request_Control]():       {check: nodesOnly},
+}
+
+// serve passes a request to next, unless it returns an error.
+func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) error {
+	rule, ok := rules[reflect.TypeOf(req.Op)]
+	if !ok || req.Meta {
+		return ErrNotANode
+	}
+	if err := rule.check(u, req); err != nil {
+		return err
+	}
+	req.User = u.Name
+	switch {
+	case rule.vet != nil:
+		go func() {
+			resp, err := rule.vet(u, req, asker{next, req})
+			if err != nil {
+				resp = pb.Failure(err)
+			}
+			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Error: resp.Error, Result: resp.Result})
+		}()
+	case u.needsPermit(req):
+		next(req, func(resp *pb.Response) { done(u.withPermit(resp)) })
+	default:
+		next(req, done)
+	}
+	return nil
+}
+
+func anyUser(*User, *pb.Request) error { return nil }
+
+func admin(u *User, _ *pb.Request) error { return u.Need(pb.Grant_ADMIN, everything) }
+
+var everything = keys.All()
+
+// ErrNotANode refuses a user what only nodes may do.
+var ErrNotANode = pb.Errorf(pb.Code_DENIED, "only a node may make this request")
+
+func nodesOnly(*User, *pb.Request) error { return ErrNotANode }
+
+// rightAt returns the right that reading as of a timestamp needs.
+func (u *User) rightAt(at int64, req *pb.Request) pb.Grant_Right {
+	if at == 0 || req.Permit != 0 && req.Permit == u.permit(at) {
+		return pb.Grant_READ
+	}
+	return pb.Grant_HISTORY
+}
+
+// needsPermit reports whether a request picks a timestamp at which u could not otherwise go on reading.
+func (u *User) needsPermit(req *pb.Request) bool {
+	switch op := req.Op.(type) {
+	case *pb.Request_Page:
+		return op.Page.GetAt() == 0 && !u.Can(pb.Grant_HISTORY, everything)
+	case *pb.Request_Txn:
+		return !u.Can(pb.Grant_HISTORY, op.Txn.GetReads()...)
+	case *pb.Request_Instant, *pb.Request_Now:
+		return !u.Can(pb.Grant_HISTORY, everything)
+	}
+	return false
+}
+
+func (u *User) withPermit(resp *pb.Response) *pb.Response {
+	at := cmp.Or(resp.GetTxn().GetReadAt(), resp.GetPage().GetAt(), resp.At)
+	if resp.Error != nil || at == 0 {
+		return resp
+	}
+	return &pb.Response{Id: resp.Id, Clock: resp.Clock, At: resp.At, Result: resp.Result, Permit: &pb.Permit{At: at, Signature: u.permit(at)}}
+}
+
+func checkGet(u *User, req *pb.Request) error {
+	get := req.GetGet()
+	right := u.rightAt(get.GetAt(), req)
+	for _, key := range get.GetKeys() {
+		if err := u.NeedKey(right, key); err != nil {
+			return err
+		}
+		// A claim holds up other writers.
+		if get.Claim != nil {
+			if err := u.NeedKey(pb.Grant_WRITE, key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkPage(u *User, req *pb.Request) error {
+	page, right := req.GetPage(), pb.Grant_HISTORY
+	if page.GetRows() != nil {
+		right = u.rightAt(page.At, req)
+	}
+	return u.Need(right, page.GetSpans()...)
+}
+
+func checkInstant(u *User, req *pb.Request) error {
+	return u.Need(pb.Grant_READ, req.GetInstant().GetSpans()...)
+}
+
+func checkSplit(u *User, req *pb.Request) error {
+	return u.NeedKey(pb.Grant_ADMIN, req.GetSplit().GetKey())
+}
+
+// NeedTxn returns a DENIED error unless u may read a transaction's conditions and reads, and write both its branches.
+func (u *User) NeedTxn(t *pb.Txn) error {
+	for _, c := range t.GetConditions() {
+		if err := u.needKeys(pb.Grant_READ, c.GetKey(), c.GetEnd(), c.GetTarget() == pb.Condition_UNCHANGED_SINCE); err != nil {
+			return err
+		}
+	}
+	for _, branch := range [][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
+		for _, w := range branch {
+			if err := u.needKeys(pb.Grant_WRITE, w.GetKey(), w.GetEnd(), w.GetKind() == pb.Write_DELETE_SPAN); err != nil {
+				return err
+			}
+		}
+	}
+	return u.Need(pb.Grant_READ, t.GetReads()...)
+}
+
+func (u *User) needKeys(right pb.Grant_Right, key, end []byte, isSpan bool) error {
+	if isSpan {
+		return u.Need(right, &pb.Span{Start: key, End: end})
+	}
+	return u.NeedKey(right, key)
+}
+
+// maxScanPin is the longest that a user without HISTORY may pin for at a time, as a long scan does.
+const maxScanPin = time.Hour
+
+func checkPin(u *User, req *pb.Request) error {
+	put, right := req.GetPutPin(), pb.Grant_HISTORY
+	if put.GetPin().GetAt() > 0 && put.Ttl > 0 && put.Ttl <= maxScanPin.Microseconds() {
+		right = u.rightAt(put.Pin.At, req)
+	}
+	if put.GetPin() != nil {
+		put.Pin.Owner = u.Name
+	}
+	return u.Need(right, put.GetPin().GetSpans()...)
+}
+
+func checkRewind(u *User, req *pb.Request) error {
+	return u.Need(pb.Grant_REWIND, req.GetStartRewind().GetSpans()...)
+}
+
+func checkPutUser(u *User, req *pb.Request) error {
+	if err := admin(u, req); err != nil || req.GetPutUser().GetUser().GetName() != Root {
+		return err
+	}
+	return pb.Errorf(pb.Code_INVALID, "the user %q comes with the certificates; `ebb certs --new-token` replaces its token", Root)
+}

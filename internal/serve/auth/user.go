@@ -1,0 +1,110 @@
+// Package auth decides who a caller is and what it may do.
+//
+// A node proves itself with a certificate, and may do anything. A user proves itself with a token,
+// and has rights by key prefix. Every operation of the native protocol has one rule, in rules.go,
+// and one without a rule is refused.
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Root is the administrator whose token comes with the certificates. It needs no record in the
+// cluster, so it can start one, and works while the meta range is down.
+const Root = "root"
+
+// User is a caller and its rights at one moment. It is immutable.
+type User struct {
+	// Name is empty for a node, and for every caller of a cluster without logins.
+	Name string
+
+	node      bool
+	spans     [pb.Grant_ADMIN + 1][]*pb.Span // the set of keys for each right
+	permitKey []byte
+}
+
+// trusted may do anything, even in another's name.
+var trusted = &User{node: true}
+
+func newUser(record *pb.User, secret []byte) *User {
+	u := &User{Name: record.Name}
+	for _, grant := range record.Grants {
+		for _, granted := range grant.Rights {
+			for right := range pb.Grant_ADMIN + 1 {
+				// Reading as of now is reading, so HISTORY cannot help including READ.
+				if granted == right || granted == pb.Grant_ADMIN || granted == pb.Grant_HISTORY && right == pb.Grant_READ {
+					u.spans[right] = append(u.spans[right], keys.Prefix(grant.Prefix))
+				}
+			}
+		}
+	}
+	for right, spans := range u.spans {
+		u.spans[right] = keys.Normalize(spans)
+	}
+	// The key depends on the grants, so that an old permit does not open the past of a new prefix.
+	encoded, _ := record.MarshalVT() // it cannot fail
+	u.permitKey = sign(secret, encoded)
+	return u
+}
+
+// Can reports whether u has a right over every key of spans.
+func (u *User) Can(right pb.Grant_Right, spans ...*pb.Span) bool { return u.lacks(right, spans) == nil }
+
+// Need returns a DENIED error unless u has a right over every key of spans.
+func (u *User) Need(right pb.Grant_Right, spans ...*pb.Span) error {
+	span := u.lacks(right, spans)
+	switch {
+	case span == nil:
+		return nil
+	case len(span.Start) == 0 && len(span.End) == 0:
+		return u.denied(right, "every key")
+	}
+	return u.denied(right, "all of "+keys.Format(span))
+}
+
+// NeedKey is Need for one key.
+func (u *User) NeedKey(right pb.Grant_Right, key []byte) error {
+	if u.node || keys.Has(u.spans[right], key) {
+		return nil
+	}
+	return u.denied(right, fmt.Sprintf("%.200q", key))
+}
+
+// lacks returns the first of spans that the right does not cover, or nil. It assumes nothing of
+// their order, since requests are validated only afterwards.
+func (u *User) lacks(right pb.Grant_Right, spans []*pb.Span) *pb.Span {
+	if u.node {
+		return nil
+	}
+	for _, span := range spans {
+		if span == nil {
+			span = keys.All()
+		}
+		if !keys.Covers(u.spans[right], span) {
+			return span
+		}
+	}
+	return nil
+}
+
+func (u *User) denied(right pb.Grant_Right, what string) error {
+	return pb.Errorf(pb.Code_DENIED, "user %q does not have the %s right over %s", u.Name, strings.ToLower(right.String()), what)
+}
+
+// permit returns the signature that lets u read as of a timestamp.
+func (u *User) permit(at int64) uint64 {
+	return binary.BigEndian.Uint64(sign(u.permitKey, binary.BigEndian.AppendUint64(nil, uint64(at))))
+}
+
+func sign(key, message []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(message)
+	return mac.Sum(nil)
+}

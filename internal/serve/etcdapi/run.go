@@ -1,0 +1,160 @@
+package etcdapi
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// tagHeader is the request metadata that tags a call's writes.
+const tagHeader = "ebb-tag"
+
+// run carries out a plan, and leaves the answers in the queries of the branch taken.
+func (c *call) run(p *plan) (*pb.TxnResult, error) {
+	t := &pb.Txn{Conditions: p.conditions}
+	if tags := metadata.ValueFromIncomingContext(c.ctx, tagHeader); len(tags) > 0 {
+		t.Tag = tags[len(tags)-1]
+	}
+	// In etcd, a revision that cannot be read fails the call before its branch writes, but only if that
+	// branch is taken. So the past is read first, and a branch that failed to read it is sent empty.
+	thenErr, otherwiseErr := c.readPast(p.then), c.readPast(p.otherwise)
+	if thenErr == nil {
+		addBranch(t, &t.Then, p.then)
+	}
+	if otherwiseErr == nil {
+		addBranch(t, &t.Otherwise, p.otherwise)
+	}
+	if len(t.Reads) > 1 {
+		t.Reads = keys.Normalize(t.Reads)
+	}
+
+	if len(t.Conditions)+len(t.Then) == 0 {
+		if thenErr != nil {
+			return nil, thenErr
+		}
+		return c.readOnly(p.then, t.Reads)
+	}
+	result, err := c.commit(t)
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Succeeded && thenErr != nil:
+		return nil, thenErr
+	case !result.Succeeded && otherwiseErr != nil:
+		return nil, otherwiseErr
+	}
+	if len(t.Reads) > 0 {
+		_, err = c.readPresent(p.branch(result.Succeeded), result.ReadAt, result.At)
+	}
+	if err != nil && result.At != result.ReadAt {
+		err = &lostAnswer{result.At, err}
+	}
+	return result, err
+}
+
+// readOnly is run for a plan that neither compares nor writes, and so needs no transaction.
+func (c *call) readOnly(ops []op, spans []*pb.Span) (_ *pb.TxnResult, err error) {
+	// The first read may pick the timestamp only if it is the only one: a single query, or one batch of keys.
+	var at int64
+	scans := slices.ContainsFunc(ops, func(o op) bool { return o.query.span != nil })
+	if len(spans) > 0 && len(ops) > 1 && (scans || len(ops) > batchKeys) {
+		if at, err = c.router.Instant(c.ctx, spans, true); err != nil {
+			return nil, err
+		}
+	}
+	if len(spans) == 0 {
+		at = c.router.Seen()
+	}
+	at, err = c.readPresent(ops, at, 0)
+	return &pb.TxnResult{Succeeded: true, At: at, ReadAt: at}, err
+}
+
+// addBranch adds what ops write, and what they read of the present, to a transaction.
+func addBranch(t *pb.Txn, writes *[]*pb.Write, ops []op) {
+	deleted := map[string]bool{}
+	for _, o := range ops {
+		if o.query.current() {
+			t.Reads = append(t.Reads, o.query.keys())
+		}
+		if o.write == nil {
+			continue
+		}
+		// etcd lets a branch delete a key twice.
+		if o.write.Kind == pb.Write_DELETE {
+			if deleted[string(o.write.Key)] {
+				continue
+			}
+			deleted[string(o.write.Key)] = true
+		}
+		*writes = append(*writes, o.write)
+	}
+}
+
+func (c *call) commit(t *pb.Txn) (*pb.TxnResult, error) {
+	result, err := c.router.Txn(c.ctx, t)
+	// The router's other errors all say that nothing was written. A bug's does not.
+	if pb.Is(err, pb.Code_INTERNAL) && len(t.Then)+len(t.Otherwise) > 0 {
+		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "%v", err)
+	}
+	return result, err
+}
+
+// readPast answers the queries that name a revision.
+func (c *call) readPast(ops []op) error {
+	for _, o := range ops {
+		if q := o.query; q != nil && !q.current() {
+			if _, err := c.read(q, q.revision, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// batchKeys bounds the keys read at once, whose values arrive before they can be counted against memory.
+const batchKeys = 16
+
+// readPresent answers the other queries as of at, each seeing the writes before it, which were
+// committed at written. If at is 0 there are no writes, and it returns the timestamp that it picked.
+func (c *call) readPresent(ops []op, at, written int64) (_ int64, err error) {
+	over := &overlay{at: written}
+	for batch := range slices.Chunk(ops, batchKeys) {
+		if at, err = c.prefetch(batch, at); err != nil {
+			return 0, err
+		}
+		for _, o := range batch {
+			if o.query.current() {
+				if at, err = c.read(o.query, at, over); err != nil {
+					return 0, err
+				}
+			}
+			over.add(o.write)
+		}
+	}
+	return at, nil
+}
+
+// prefetch reads the current single keys of ops in one round.
+func (c *call) prefetch(ops []op, at int64) (int64, error) {
+	var points []*query
+	var names [][]byte
+	for _, o := range ops {
+		if q := o.query; q.current() && q.span == nil {
+			points, names = append(points, q), append(names, q.key)
+		}
+	}
+	if len(points) < 2 {
+		return at, nil
+	}
+	got, err := c.router.Get(c.ctx, names, at)
+	if err != nil {
+		return 0, err
+	}
+	for i, q := range points {
+		q.version = got.Versions[i]
+	}
+	return got.At, nil
+}

@@ -1,0 +1,151 @@
+// Package etcdapi serves etcd's v3 KV protocol over a node's router, for clients in any language.
+//
+// A revision is a timestamp. Every KV call is compiled to a plan (plan.go), which checks it, and
+// its caller's rights, before anything runs. The plan's writes and compares are one pb.Txn (run.go).
+// Its reads follow, as of the timestamp that the transaction saw, with the writes that come before
+// them in the branch laid over the top (read.go). What cannot be done as etcd does it is refused
+// by name. docs/etcd.md lists the differences.
+package etcdapi
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+const (
+	// defaultTimeout bounds a call without a deadline. It outlasts a failover many times.
+	defaultTimeout = 15 * time.Second
+	// maxMargin is the most time kept back from a deadline so that the answer arrives before it. A
+	// client that times out by itself learns nothing, and the npm one then sends its write again.
+	maxMargin = 250 * time.Millisecond
+
+	// quietFor is how long there must have been no call for every client to have left, and
+	// finishLimit is the longest wait for that.
+	quietFor    = 50 * time.Millisecond
+	finishLimit = 3 * time.Second
+)
+
+// Node is what the service needs of the node that it runs on.
+type Node interface {
+	Handle(req *pb.Request, done func(*pb.Response))
+	// Router is nil until the node has joined a cluster.
+	Router() *route.Router
+	Status(ctx context.Context) (*pb.NodeStatus, error)
+}
+
+// Service is the part of etcd's API that a node offers.
+type Service struct {
+	node   Node
+	guard  *auth.Guard
+	memory *transport.Service
+
+	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
+	begun, ended atomic.Uint64
+}
+
+// Register adds the service to memory's server. The server must check each call's login, and put its auth.Session in its context.
+func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Service) *Service {
+	s := &Service{node: node, guard: guard, memory: memory}
+	for name, methods := range map[string][]grpc.MethodDesc{
+		etcd.KV_ServiceDesc.ServiceName: {
+			method(s, "Range", (*call).get),
+			method(s, "Put", (*call).put),
+			method(s, "DeleteRange", (*call).deleteRange),
+			method(s, "Txn", (*call).txn),
+			method(s, "Compact", (*call).compact),
+		},
+		etcd.Cluster_ServiceDesc.ServiceName:     {method(s, "MemberList", (*call).memberList)},
+		etcd.Maintenance_ServiceDesc.ServiceName: {method(s, "Status", (*call).status), method(s, "Alarm", (*call).alarm)},
+		etcd.Auth_ServiceDesc.ServiceName:        {method(s, "Authenticate", (*call).authenticate)},
+	} {
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: name, Methods: methods}, nil)
+	}
+	return s
+}
+
+// Finish waits a short while for calls to stop coming and for those in progress to end.
+func (s *Service) Finish() {
+	var seen uint64
+	for limit := time.Now().Add(finishLimit); time.Now().Before(limit); time.Sleep(quietFor) {
+		if s.begun.Load() == seen {
+			return
+		}
+		seen = s.ended.Load()
+	}
+}
+
+// call is one RPC in progress.
+type call struct {
+	*Service
+	ctx    context.Context
+	router *route.Router
+	user   *auth.User // nil if the caller has not logged in, which only Authenticate allows
+	loan   *transport.Loan
+}
+
+// method wraps a handler in what every RPC needs: memory, a deadline, and etcd's words for errors.
+func method[T any, Req interface {
+	*T
+	proto.Message
+}, Resp proto.Message](s *Service, name string, serve func(*call, Req) (Resp, error)) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		s.begun.Add(1)
+		defer s.ended.Add(1)
+		req, c := Req(new(T)), &call{Service: s, router: s.node.Router()}
+		_, anonymous := any(req).(*etcd.AuthenticateRequest)
+		var err error
+		if c.user, err = auth.SessionOf(ctx).User(); err != nil && !anonymous {
+			return nil, Refusal(err)
+		}
+		c.loan, err = s.memory.Receive(ctx, req, c.user != nil)
+		defer c.loan.Repay()
+		if err != nil {
+			return nil, report(ctx, err)
+		}
+		if c.router == nil {
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
+		var cancel context.CancelFunc
+		c.ctx, cancel = context.WithTimeout(ctx, timeAllowed(ctx))
+		defer cancel()
+		resp, err := serve(c, req)
+		if err != nil {
+			return nil, report(ctx, err)
+		}
+		return c.loan.Answer(resp)
+	}
+	return grpc.MethodDesc{MethodName: name, Handler: handler}
+}
+
+func timeAllowed(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return defaultTimeout
+	}
+	left := time.Until(deadline)
+	return left - min(left/10, maxMargin)
+}
+
+// header returns the header of a whole response.
+func (c *call) header(revision int64) *etcd.ResponseHeader {
+	hello := c.hello.Load()
+	if hello == nil {
+		answer := make(chan *pb.Response, 1)
+		c.node.Handle(&pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}}, func(resp *pb.Response) { answer <- resp })
+		if hello = (<-answer).GetHello(); hello.GetCluster() != 0 {
+			c.hello.Store(hello)
+		}
+	}
+	return &etcd.ResponseHeader{ClusterId: hello.GetCluster(), MemberId: uint64(hello.GetNode().GetId()), Revision: revision}
+}

@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/serve/etcdapi"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// backend is what the front needs of a node.
+type backend interface {
+	Handle(req *pb.Request, done func(*pb.Response))
+	Deliver(*pb.Packet)
+	DeliverLarge(context.Context, *pb.Packet)
+	Router() *route.Router
+	Ready() bool
+	Users() []*pb.User
+	Status(ctx context.Context) (*pb.NodeStatus, error)
+}
+
+type frontConfig struct {
+	node     backend
+	peers    route.Network // the node's own connections, on which it may do anything
+	address  string        // as advertised
+	certs    *auth.Certs   // nil without TLS
+	memory   int64
+	loopback bool
+	version  string
+	logger   *slog.Logger
+}
+
+// front is everything between the port and the node.
+type front struct {
+	frontConfig
+	guard    *auth.Guard
+	native   *transport.Service
+	etcd     *etcdapi.Service
+	port     *port
+	rpc      *grpc.Server
+	web      *http.Server
+	draining atomic.Bool
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+}
+
+func openFront(listener net.Listener, config frontConfig) *front {
+	f := &front{frontConfig: config, guard: auth.NewGuard(config.certs, config.node.Users)}
+	ctx, stop := context.WithCancel(context.Background())
+	f.stop = stop
+	var secure *tls.Config
+	if f.certs != nil {
+		secure = f.certs.ServerTLS()
+		f.tasks.Go(func() { f.refresh(ctx) })
+	}
+	f.port = newPort(listener, secure, f.logger)
+	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
+	// These return only once close has been called.
+	f.tasks.Go(f.port.serve)
+	f.tasks.Go(func() { _ = f.rpc.Serve(f.port.rpc) })
+	f.tasks.Go(func() { _ = f.web.Serve(f.port.web) })
+	return f
+}
+
+func (f *front) close() {
+	f.stop()
+	_ = f.port.listener.Close()
+	_ = f.web.Close()
+	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
+	// elsewhere, and their calls finish. Native streams never do, so Stop has to end them.
+	f.tasks.Go(f.rpc.GracefulStop)
+	f.etcd.Finish()
+	f.rpc.Stop()
+	f.tasks.Wait()
+}
+
+const certsEvery = 2 * time.Second
+
+// refresh keeps the credential files current.
+func (f *front) refresh(ctx context.Context) {
+	ticker := time.NewTicker(certsEvery)
+	defer ticker.Stop()
+	for failing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		err := f.certs.Reload()
+		if err != nil && !failing {
+			f.logger.Warn("keeping the credentials read before", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// ready reports whether clients should be sent here.
+func (f *front) ready() bool { return f.node.Ready() && !f.draining.Load() }
+
+// ask puts a request of the front's own to the node. A failure is a response with no result.
+func (f *front) ask(ctx context.Context, req *pb.Request) *pb.Response {
+	if deadline, ok := ctx.Deadline(); ok {
+		req.TimeoutMs = uint32(max(1, time.Until(deadline).Milliseconds()))
+	}
+	answer := make(chan *pb.Response, 1)
+	f.node.Handle(req, func(resp *pb.Response) { answer <- resp })
+	select {
+	case resp := <-answer:
+		return resp
+	case <-ctx.Done():
+		return pb.Failure(ctx.Err())
+	}
+}
+
+// networkFor returns the cluster as a session may use it, for a Go client inside this process (client.Over).
+func (f *front) networkFor(session auth.Session) route.Network {
+	return &userNetwork{peers: f.peers, session: session}
+}
+
+// userNetwork checks each request here, and sends it on as the node, in the user's name.
+type userNetwork struct {
+	peers   route.Network
+	session auth.Session
+	permits transport.Permits
+}
+
+func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	send := n.session.Restrict(func(req *pb.Request, done func(*pb.Response)) { n.peers.Send(address, req, done) })
+	send(n.permits.Attach(req.CloneVT()), func(resp *pb.Response) {
+		n.permits.Learn(resp)
+		done(resp)
+	})
+}

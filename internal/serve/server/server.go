@@ -1,0 +1,176 @@
+// Package server runs a node as a process: its folder, its memory, and the one port that serves every protocol.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/node"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/storage/blocking"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// Config is the flags of `ebb node`.
+type Config struct {
+	Dir       string
+	Listen    string
+	Advertise string // the default is the address listened on
+	Join      []string
+	Zone      string
+	Certs     string // a node's folder from auth.Issue; without it there is no TLS and no login
+	Insecure  bool   // allows listening beyond loopback without Certs
+	Memory    int64  // for the whole process; the default is DefaultMemory
+	Version   string
+	Logger    *slog.Logger
+	// Fatal is told of a failure, such as a disk's, after which the node must do nothing more. It should end the process.
+	Fatal func(error)
+}
+
+// Server is a running node.
+type Server struct {
+	logger *slog.Logger
+	folder *os.File // locked
+	pool   *transport.Pool
+	node   *node.Node
+	front  *front
+}
+
+// Start starts a node. It also sets the process's memory limit, so a process should start only one.
+// A mistake in the configuration is an INVALID error.
+func Start(config Config) (_ *Server, err error) {
+	config.Memory = cmp.Or(config.Memory, DefaultMemory)
+	address, err := config.check()
+	if err != nil {
+		return nil, err
+	}
+	peers := transport.Config{Node: true, LargePackets: requestMemory(config.Memory) / 2}
+	if !address.IP.IsUnspecified() {
+		peers.Source = address.IP
+	}
+	var certs *auth.Certs
+	if config.Certs != "" {
+		if certs, err = auth.LoadCerts(config.Certs); err != nil {
+			return nil, pb.Errorf(pb.Code_INVALID, "--certs: %v", err)
+		}
+		peers.TLS = certs.ClientTLS()
+	}
+	s := &Server{logger: config.Logger, pool: transport.NewPool(peers)}
+	if s.folder, err = lockFolder(config.Dir); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, errors.Join(err, s.folder.Close())
+	}
+	limitHeap(config.Memory)
+	advertise := cmp.Or(config.Advertise, listener.Addr().String())
+	s.node, err = node.Start(node.Config{
+		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
+		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory,
+		Network: s.pool, SendPacket: s.pool.SendPacket, Usage: usage, Fatal: config.Fatal,
+	})
+	if err != nil {
+		s.pool.Close()
+		return nil, errors.Join(err, listener.Close(), s.folder.Close())
+	}
+	s.front = openFront(listener, frontConfig{
+		node: s.node, peers: s.pool, address: advertise, certs: certs, memory: requestMemory(config.Memory),
+		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
+	})
+	s.logger.Info("listening", "address", listener.Addr().String(), "advertise", advertise, "tls", certs != nil, "version", config.Version)
+	if certs == nil && !address.IP.IsLoopback() {
+		s.logger.Warn("running without TLS or logins: anyone who can reach this port can read, change and rewind everything")
+	}
+	return s, nil
+}
+
+// check returns the address to listen on.
+func (c Config) check() (*net.TCPAddr, error) {
+	invalid := func(format string, args ...any) error { return pb.Errorf(pb.Code_INVALID, format, args...) }
+	for _, address := range append([]string{c.Listen, cmp.Or(c.Advertise, c.Listen)}, c.Join...) {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return nil, invalid("%q is not an address such as 10.0.0.1:7100", address)
+		}
+	}
+	address, err := net.ResolveTCPAddr("tcp", c.Listen)
+	if err != nil {
+		return nil, invalid("cannot listen on %s: %v", c.Listen, err)
+	}
+	if address.IP == nil {
+		address.IP = net.IPv6unspecified
+	}
+	advertised, _, _ := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
+	switch {
+	case c.Dir == "":
+		return nil, invalid("a node needs a folder: give --data")
+	case c.Certs != "" && c.Insecure:
+		return nil, invalid("--certs and --insecure contradict each other")
+	case c.Certs == "" && !c.Insecure && !address.IP.IsLoopback():
+		return nil, invalid("listening on %s, beyond this machine, needs TLS and logins: make them with `ebb certs` and give --certs, "+
+			"or give --insecure to let anyone who can reach it do anything", c.Listen)
+	case advertised == "" || net.ParseIP(advertised).IsUnspecified():
+		return nil, invalid("other nodes cannot dial %s: give --advertise with this machine's address", cmp.Or(c.Advertise, c.Listen))
+	case c.Memory < MinMemory:
+		return nil, invalid("--memory must be at least %d MiB", MinMemory>>20)
+	}
+	return address, nil
+}
+
+// lockFolder makes dir and keeps other nodes out of it until the file is closed or the process ends.
+func lockFolder(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another ebb process is using it")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot lock the data folder %s: %w", dir, err), folder.Close())
+	}
+	return folder, nil
+}
+
+const (
+	drainTimeout = 10 * time.Second
+	// lingerFor is how long a drained node goes on answering, so that the requests in progress
+	// finish and clients are redirected, not cut off.
+	lingerFor = 300 * time.Millisecond
+)
+
+// Drain hands the node's leaderships to others, so that closing it interrupts nobody.
+func (s *Server) Drain() {
+	s.logger.Info("handing over leaderships")
+	s.front.draining.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := s.node.Drain(ctx); err != nil {
+		s.logger.Warn("not every leadership was handed over", "error", err)
+	} else {
+		s.logger.Info("handed over every leadership")
+	}
+	time.Sleep(lingerFor)
+}
+
+// Close stops the node.
+func (s *Server) Close() error {
+	s.front.close()
+	s.pool.Close()
+	err := errors.Join(s.node.Close(), s.folder.Close())
+	s.logger.Info("stopped")
+	return err
+}

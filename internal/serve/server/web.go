@@ -1,0 +1,122 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/serve/metrics"
+)
+
+// webRoute is an HTTP route, which cannot exist without an audience.
+type webRoute struct {
+	pattern  string
+	audience audience
+	handler  http.Handler
+}
+
+func (f *front) webRoutes() []webRoute {
+	return append(f.consoleRoutes(), []webRoute{
+		{"GET /healthz", anyone, probe(func() bool { return true })},
+		{"GET /readyz", anyone, probe(f.ready)},
+		{"GET /metrics", users, metrics.Handler(f.measure)},
+		{"GET /debug/pprof/", administrators, http.HandlerFunc(pprof.Index)},
+		{"GET /debug/pprof/profile", administrators, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/trace", administrators, http.HandlerFunc(pprof.Trace)},
+	}...)
+}
+
+type connKey struct{}
+
+func (f *front) newWebServer() *http.Server {
+	mux := http.NewServeMux()
+	for _, route := range f.webRoutes() {
+		mux.Handle(route.pattern, f.admitWeb(route))
+	}
+	return &http.Server{
+		Handler: http.NewCrossOriginProtection().Handler(mux),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ReadHeaderTimeout: greetTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// admitWeb checks a request against its route's audience, and puts the caller's session in its context.
+func (f *front) admitWeb(route webRoute) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.Clone(r.Context())
+		r.TLS = r.Context().Value(connKey{}).(*sortedConn).tls
+		session, login := f.guard.LoginHTTP(r)
+		err := route.audience.admit(session, login)
+		if err == nil && route.audience != anyone && f.loopback {
+			err = f.checkHost(r.Host)
+		}
+		switch {
+		case err == nil:
+			route.handler.ServeHTTP(w, r.WithContext(auth.WithSession(r.Context(), session)))
+		case r.TLS == nil && f.guard.Secure():
+			// No challenge, which would have a browser send the password in the clear.
+			http.Error(w, "this node serves this page only over https", http.StatusForbidden)
+		case pb.Is(err, pb.Code_UNAUTHENTICATED):
+			w.Header().Set("WWW-Authenticate", `Basic realm="Ebb", charset="UTF-8"`)
+			http.Error(w, "give a bearer token, or a user's name with its token as the password", http.StatusUnauthorized)
+		case pb.Is(err, pb.Code_DENIED):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// checkHost protects a node without logins from a web page whose own name has been pointed at the node.
+func (f *front) checkHost(host string) error {
+	name := strings.ToLower((&url.URL{Host: host}).Hostname())
+	if f.guard.Secure() || host == f.address || name == "localhost" || net.ParseIP(name) != nil {
+		return nil
+	}
+	return pb.Errorf(pb.Code_DENIED, "without certificates, this node answers only to localhost, IP addresses and the address that it advertises")
+}
+
+func probe(ok func() bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if ok() {
+			_, _ = fmt.Fprintln(w, "ok")
+		} else {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// measure gathers the metrics. Only the meta range's leader speaks for the cluster, so that a
+// scrape of every node does not ask it once for each.
+func (f *front) measure(ctx context.Context) metrics.State {
+	state := metrics.State{
+		Version: f.version, Ready: f.ready(),
+		Connections: f.port.open.Load(), HeldBytes: f.native.Held(), Refused: f.native.Refused(),
+	}
+	if f.certs != nil {
+		state.CertExpires = f.certs.Expires()
+	}
+	status, err := f.node.Status(ctx)
+	if err != nil || status.GetNode().GetId() == 0 {
+		return state
+	}
+	known := f.ask(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: new(pb.Lookup)}})
+	state.Store, state.Now, state.Retention = status.Store, known.Clock, known.GetLookup().GetRetention()
+	if known.GetLookup().GetMeta().GetLeader() == status.Node.Id {
+		state.Cluster = f.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: new(pb.GetStatus)}}).GetStatus()
+	}
+	return state
+}

@@ -1,0 +1,139 @@
+// Package cache holds the latest versions of recently used keys, in front of the storage engine.
+//
+// Entries are packed into chunks of plain bytes and found through a map of integers, so the
+// garbage collector has nothing to trace. Chunks are allocated as they are needed. Once the limit
+// is reached they are reused in turn: an entry that has been read since the last turn stays, and
+// the others make room (the CLOCK policy).
+package cache
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	chunkBytes    = 64 << 10
+	maxEntryBytes = chunkBytes / 4
+	// indexBytes is what one entry costs in the map, at its average load.
+	indexBytes = 32
+	// maxSweeps bounds the work of one insertion when every entry has been read.
+	maxSweeps = 4
+	putSlots  = 4096
+)
+
+// Cache maps (epoch, key) to a version. It is not safe for concurrent use.
+type Cache struct {
+	limit  int
+	chunks [][]byte
+	head   int // the chunk being filled
+	// index maps a hash to chunk*chunkBytes+offset. Two keys with one hash evict each other.
+	index map[uint64]int
+	// puts counts calls of Put, and lastPut has the count at the latest one for each class of hashes.
+	puts    uint64
+	lastPut [putSlots]uint64
+}
+
+// New returns a cache that grows to about the given size.
+func New(bytes int) *Cache {
+	return &Cache{limit: bytes, index: map[uint64]int{}}
+}
+
+func hash(epoch uint64, key []byte) uint64 { return xxhash.Sum64(key) ^ epoch*0x9e3779b97f4a7c15 }
+
+func (c *Cache) entry(position int) entry {
+	return entry(c.chunks[position/chunkBytes][position%chunkBytes:])
+}
+
+// Get returns a copy of the key's version, or nil if it is not held.
+func (c *Cache) Get(epoch uint64, key []byte) *pb.Version {
+	position, ok := c.index[hash(epoch, key)]
+	if !ok {
+		return nil
+	}
+	e := c.entry(position)
+	if e.epoch() != epoch || !bytes.Equal(e.key(), key) {
+		return nil
+	}
+	e[flagsAt] |= flagRead
+	return e.version()
+}
+
+// Put records a write. If the version is too large to hold, the key is forgotten instead.
+func (c *Cache) Put(epoch uint64, key []byte, at int64, exists bool, tag string, value []byte) {
+	h := hash(epoch, key)
+	c.puts++
+	c.lastPut[h%putSlots] = c.puts
+	c.set(h, epoch, key, at, exists, tag, value)
+}
+
+// Ticket returns a token for Fill. Take it no later than the view of storage that will be read.
+func (c *Cache) Ticket() uint64 { return c.puts }
+
+// Fill records a version read from storage, unless the key may have been Put since the ticket was taken.
+func (c *Cache) Fill(ticket, epoch uint64, key []byte, v *pb.Version) {
+	if h := hash(epoch, key); c.lastPut[h%putSlots] <= ticket {
+		c.set(h, epoch, key, v.At, v.Exists, v.Tag, v.Value)
+	}
+}
+
+func (c *Cache) set(h, epoch uint64, key []byte, at int64, exists bool, tag string, value []byte) {
+	size := entrySize(len(key) + len(tag) + len(value))
+	if position, ok := c.index[h]; ok {
+		e := c.entry(position)
+		if size <= e.size() && e.size() <= 2*size {
+			e.fill(epoch, key, at, exists, tag, value)
+			return
+		}
+		e[flagsAt] = flagDead
+		delete(c.index, h)
+	}
+	if size > maxEntryBytes || c.limit <= 0 {
+		return
+	}
+	position := c.allocate(size)
+	c.index[h] = position
+	e := c.entry(position)
+	e.init(size)
+	e.fill(epoch, key, at, exists, tag, value)
+}
+
+// allocate returns the position of size free bytes.
+func (c *Cache) allocate(size int) int {
+	for sweeps := 1; len(c.chunks) == 0 || len(c.chunks[c.head])+size > chunkBytes; sweeps++ {
+		if len(c.chunks) == 0 || (len(c.chunks)+1)*chunkBytes+len(c.index)*indexBytes <= c.limit {
+			c.head = len(c.chunks)
+			c.chunks = append(c.chunks, make([]byte, 0, chunkBytes))
+		} else {
+			c.head = (c.head + 1) % len(c.chunks)
+			c.sweep(sweeps < maxSweeps)
+		}
+	}
+	used := len(c.chunks[c.head])
+	c.chunks[c.head] = c.chunks[c.head][:used+size]
+	return c.head*chunkBytes + used
+}
+
+// sweep empties the head chunk. With spare, entries read since the last sweep move to its front instead.
+func (c *Cache) sweep(spare bool) {
+	chunk, kept := c.chunks[c.head], 0
+	for offset := 0; offset < len(chunk); {
+		e := entry(chunk[offset:])
+		size := e.size()
+		offset += size
+		if e[flagsAt]&flagDead != 0 {
+			continue
+		}
+		h := hash(e.epoch(), e.key())
+		if !spare || e[flagsAt]&flagRead == 0 {
+			delete(c.index, h)
+			continue
+		}
+		e[flagsAt] &^= flagRead
+		c.index[h] = c.head*chunkBytes + kept
+		kept += copy(chunk[kept:], e[:size])
+	}
+	c.chunks[c.head] = chunk[:kept]
+}

@@ -1,0 +1,126 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Batch is a set of changes that take effect, and survive a crash, together. It is for one goroutine.
+type Batch struct {
+	engine    *Engine
+	batch     *pebble.Batch
+	dead      []deadSpan
+	scratch   []byte
+	committed int64 // bytes
+	err       error // reported by Commit
+}
+
+// NewBatch returns an empty batch.
+func (e *Engine) NewBatch() *Batch { return &Batch{engine: e, batch: e.db.NewBatch()} }
+
+func (b *Batch) check(err error) {
+	if err != nil {
+		b.err = errors.Join(b.err, err)
+	}
+}
+
+// Grow makes room for so many more bytes, if they are many. Pebble would get there by doubling,
+// and keep the whole buffer until its next flush.
+func (b *Batch) Grow(bytes int) {
+	const many = 1 << 20
+	if bytes < many {
+		return
+	}
+	if data := b.batch.Repr(); cap(data)-len(data) < bytes {
+		b.check(b.batch.SetRepr(append(make([]byte, 0, len(data)+bytes+many/4), data...)))
+	}
+}
+
+// Write adds a version. It copies its arguments.
+func (b *Batch) Write(s Space, key []byte, at int64, v Stored) {
+	b.check(putVersion(b.batch, s, key, at, &v))
+}
+
+func putVersion(batch *pebble.Batch, s Space, key []byte, at int64, v *Stored) error {
+	if at <= 0 {
+		return fmt.Errorf("version of %q has timestamp %d", key, at)
+	}
+	op := batch.SetDeferred(len(key)+keyOverhead, v.size())
+	appendSuffix(appendPrefix(op.Key[:0], s.region(), key), at)
+	v.encode(op.Value)
+	return op.Finish()
+}
+
+// SetRecord adds or replaces one of a range's records.
+func (b *Batch) SetRecord(rangeID uint64, key string, value []byte) {
+	b.Grow(len(value))
+	b.scratch = appendRecordKey(b.scratch[:0], rangeID, key)
+	b.check(b.batch.Set(b.scratch, value, nil))
+}
+
+// DeleteRecord removes one of a range's records, if it is there.
+func (b *Batch) DeleteRecord(rangeID uint64, key string) {
+	b.scratch = appendRecordKey(b.scratch[:0], rangeID, key)
+	b.check(b.batch.Delete(b.scratch, nil))
+}
+
+// Clear removes all of a range's records and every version in span.
+func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
+	lower, upper := recordBounds(rangeID)
+	b.check(b.batch.DeleteRange(lower, upper, nil))
+	b.clearVersions(s.bounds(span))
+}
+
+func (b *Batch) clearVersions(lower, upper []byte) {
+	b.check(b.batch.DeleteRange(lower, upper, nil))
+	b.dead = append(b.dead, deadSpan{lower: lower, upper: upper, cleared: true})
+}
+
+// Apply adds the changes of a step of settling or collection.
+func (b *Batch) Apply(edits *Edits) {
+	if edits.Empty() {
+		return
+	}
+	b.check(b.batch.Apply(&edits.batch, nil))
+	if edits.Freed > 0 {
+		b.dead = append(b.dead, deadSpan{lower: edits.lower, upper: edits.upper, bytes: edits.Freed})
+	}
+}
+
+// Empty reports whether Commit has nothing to do.
+func (b *Batch) Empty() bool { return b.batch.Empty() && b.err == nil }
+
+// Written returns the size of all the changes that the batch has been given, committed or not.
+func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
+
+// Commit makes the changes visible to new readers, and empties the batch. They are durable after
+// the next flush.
+func (b *Batch) Commit() error {
+	err := b.err
+	if err == nil && !b.batch.Empty() {
+		size := uint64(b.batch.Len())
+		err = b.batch.Commit(pebble.NoSync)
+		b.committed += int64(size)
+		b.engine.commits.Add(1)
+		b.engine.upkeep.committed(size, b.dead)
+	}
+	b.batch.Reset()
+	b.dead, b.err = b.dead[:0], nil
+	return err
+}
+
+// Edits is the outcome of one step of settling or collection.
+type Edits struct {
+	// Added and Freed are the sizes of the versions written and deleted.
+	Added, Freed uint64
+
+	batch        pebble.Batch
+	lower, upper []byte // the replica's bounds
+}
+
+// Empty reports whether the step found nothing to change.
+func (e *Edits) Empty() bool { return e == nil || e.batch.Empty() }

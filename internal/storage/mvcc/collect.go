@@ -1,0 +1,127 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// longRun is the number of one key's versions from which one range deletion replaces point
+// deletions. Readers skip the first with a seek, but must step over each of the others.
+const longRun = 128
+
+// Collect takes one step towards deleting the versions that no read at or above upTo can see.
+// A pass starts with from nil and goes on from resume, with the same since and upTo, until resume
+// is nil. A step reads about budget stored versions. A pass may be abandoned after any step.
+//
+// since is the upTo of the last finished pass, or 0: only a key written after it can have new
+// garbage. upTo must not be above the threshold, nor above the To of a marker, which still needs
+// the versions from there on.
+func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edits, resume []byte, err error) {
+	if limit := min(r.view.Threshold, r.key.oldestTo); upTo > limit {
+		return nil, nil, fmt.Errorf("cannot collect up to %d: history is needed from %d", upTo, limit)
+	}
+	start, err := decodePlace(from)
+	if err != nil {
+		return nil, nil, err
+	}
+	edits = &Edits{}
+	edits.lower, edits.upper = r.view.Space.bounds(r.view.Span)
+	k := collector{edits: edits}
+	var stopped place
+	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget}
+	stopped.key, err = r.Each(walk, func(c *Cursor) bool {
+		below := int64(math.MaxInt64)
+		if start.below != 0 && string(start.key) == string(c.Key()) {
+			below = start.below
+		}
+		stopped.below = k.collectKey(c, below)
+		return stopped.below == 0
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return edits, stopped.encode(), nil
+}
+
+// place is where a pass resumes: at key, and if below is set, at its versions below that.
+type place struct {
+	key   []byte
+	below int64
+}
+
+func (p place) encode() []byte {
+	if p.key == nil {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(p.key, uint64(p.below))
+}
+
+func decodePlace(buf []byte) (place, error) {
+	if len(buf) == 0 {
+		return place{}, nil
+	}
+	n := len(buf) - 8
+	if n < 0 || int64(binary.BigEndian.Uint64(buf[n:])) < 0 {
+		return place{}, errors.New("malformed place to resume collection")
+	}
+	return place{buf[:n], int64(binary.BigEndian.Uint64(buf[n:]))}, nil
+}
+
+type collector struct {
+	edits      *Edits
+	run        []garbage
+	start, end []byte
+}
+
+// garbage is a version to delete.
+type garbage struct {
+	at        int64
+	valueSize int
+}
+
+// collectKey deletes the present key's garbage that is older than below. It returns 0 if it has
+// finished, or else where to go on.
+//
+// The newest version at or below upTo hides all the others. If it is a deletion it is garbage too,
+// but it goes last, so that stopping never uncovers an older version.
+func (k *collector) collectKey(c *Cursor, below int64) int64 {
+	newest := c.Newest()
+	exists := c.Load(newest).Exists
+	if c.err != nil {
+		return 0
+	}
+	cover := garbage{newest.At, valueSize(c.it)}
+	k.run = k.run[:0]
+	for at := c.find(min(below, newest.At) - 1); at != 0; at = c.find(at - 1) {
+		if len(k.run) > 0 && c.work >= c.walk.Budget {
+			k.deleteRun(c)
+			return k.run[len(k.run)-1].at
+		}
+		k.run = append(k.run, garbage{at, valueSize(c.it)})
+	}
+	k.deleteRun(c)
+	if !exists {
+		k.run = append(k.run[:0], cover)
+		k.deleteRun(c)
+	}
+	return 0
+}
+
+func (k *collector) deleteRun(c *Cursor) {
+	for _, g := range k.run {
+		k.edits.Freed += uint64(len(c.prefix) + suffixBytes + g.valueSize)
+		if len(k.run) < longRun {
+			k.start = appendSuffix(append(k.start[:0], c.prefix...), g.at)
+			c.fail(k.edits.batch.DeleteSized(k.start, uint32(g.valueSize), nil))
+		}
+	}
+	if len(k.run) >= longRun {
+		k.start = appendSuffix(append(k.start[:0], c.prefix...), k.run[0].at)
+		k.end = appendSuffix(append(k.end[:0], c.prefix...), k.run[len(k.run)-1].at-1)
+		c.fail(k.edits.batch.DeleteRange(k.start, k.end, nil))
+	}
+}

@@ -1,0 +1,136 @@
+package mvcc
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestCollectionStopsAtAnUnsettledMarker(t *testing.T) {
+	f := newFixture(t)
+	f.put("k", 5, "older", "")
+	f.put("k", 10, "old", "")
+	f.put("k", 20, "new", "")
+	f.rewind(40, 15, "")
+	f.view.Threshold = 50
+	f.read(func(r *Reader) {
+		if _, _, err := r.Collect(nil, 0, 16, 100); err == nil {
+			t.Error("collected past the marker's To")
+		}
+	})
+	f.collect(0, 15, 100, func() {})
+	f.throughSettling(func() { f.want("k", 50, "old@40 rewind:40") })
+	f.collect(15, 50, 100, func() {})
+	f.want("k", 50, "old@40 rewind:40")
+	if stored := f.stored(); stored != 1 {
+		t.Errorf("%d versions are left", stored)
+	}
+}
+
+func TestTombstoneAtTheThresholdReadsAsNeverWritten(t *testing.T) {
+	f := newFixture(t)
+	f.put("deleted", 10, "v", "")
+	f.put("deleted", 30, gone, "tag")
+	f.put("rewound", 10, "v", "")
+	f.view.Markers = []*pb.Marker{{Spans: []*pb.Span{keys.Prefix([]byte("r"))}, At: 30, To: 5}}
+	f.view.Threshold = 29
+	f.want("deleted", latest, "(gone)@30 tag")
+	f.view.Threshold = 30
+	check := func() {
+		f.want("deleted", latest, "never")
+		f.want("rewound", latest, "never")
+	}
+	f.throughSettling(check)
+	f.collect(0, 30, 1, check)
+	if stored := f.stored(); stored != 0 {
+		t.Errorf("%d versions are left", stored)
+	}
+}
+
+// Whether a marker makes a version depends on a tombstone that readers no longer see.
+func TestMarkerSeesTombstonesBelowTheThreshold(t *testing.T) {
+	f := newFixture(t)
+	f.put("k", 10, "v", "")
+	f.put("k", 20, gone, "")
+	f.rewind(40, 15, "")
+	f.view.Threshold = 30
+	f.throughSettling(func() {
+		f.want("k", 35, "never")
+		f.want("k", 40, "v@40 rewind:40")
+	})
+}
+
+func TestDroppingATombstoneNeverUncoversOlderVersions(t *testing.T) {
+	for _, budget := range []int{1, 50, 4 * longRun} {
+		f := newFixture(t)
+		for at := range int64(700) {
+			f.put("k", at+1, "v", "")
+		}
+		f.put("k", 3000, gone, "")
+		f.put("k", 4000, "again", "")
+		f.put("l", 1, "next", "")
+		f.view.Threshold = 3000
+		steps := f.collect(0, 3000, budget, func() { f.want("k", 3500, "never") })
+		f.want("k", latest, "again@4000")
+		if stored := f.stored(); stored != 2 || steps < 700/(budget+1) {
+			t.Errorf("budget %d: %d steps left %d versions", budget, steps, stored)
+		}
+	}
+}
+
+func TestReadsBelowTheThresholdAreRefused(t *testing.T) {
+	f := newFixture(t)
+	f.view.Threshold = 30
+	f.read(func(r *Reader) {
+		_, getErr := r.Get([]byte("k"), 29)
+		_, sinceErr := r.ChangedSince(keys.All(), 29, 100)
+		for _, err := range []error{getErr, sinceErr} {
+			if !pb.Is(err, pb.Code_TOO_OLD) || pb.AsError(err).Earliest != 30 {
+				t.Errorf("got %v", err)
+			}
+		}
+		if _, _, err := r.Collect(nil, 0, 31, 100); err == nil {
+			t.Error("collected past the threshold")
+		}
+	})
+}
+
+func TestCollectionWorkFollowsTheGarbage(t *testing.T) {
+	f := newFixture(t)
+	f.fill("k", 50_000, 10, 100)
+	f.must(f.engine.Flush())
+	for i := range 5 {
+		f.put(fmt.Sprintf("k%06d", 10_000*i+5000), 20, "new", "")
+	}
+	f.must(f.engine.Flush())
+	f.view.Threshold = 20
+	if steps := f.collect(10, 20, 1000, func() {}); steps != 1 || f.stored() != 50_000 {
+		t.Errorf("%d steps of 1,000 left %d versions", steps, f.stored())
+	}
+}
+
+func TestSpaceComesBackWithoutFurtherWrites(t *testing.T) {
+	for name, remove := range map[string]func(*fixture){
+		"collected": func(f *fixture) { f.collect(0, 20, 5000, func() {}) },
+		"cleared":   func(f *fixture) { f.commit(func(b *Batch) { b.Clear(2, User, keys.All()) }) },
+	} {
+		engine, err := Open(Options{FS: vfs.NewMem(), Dir: "data", Memory: 512 << 20})
+		f := &fixture{t: t, engine: engine, view: View{Threshold: 20}}
+		f.must(err)
+		f.fill("k", 5000, 10, 2000)
+		f.fill("k", 5000, 20, 0)
+		f.must(engine.compactAll())
+		before := engine.db.Metrics().Total().TablesSize
+		remove(f)
+		f.must(engine.upkeep.reclaim(context.Background()))
+		if after := engine.db.Metrics().Total().TablesSize; before < 10e6 || after > before/20 {
+			t.Errorf("%s: tables went from %d to %d bytes", name, before, after)
+		}
+		f.must(engine.Close())
+	}
+}

@@ -1,0 +1,291 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Walk describes a pass over keys.
+type Walk struct {
+	Spans []*pb.Span // a set
+	// From leaves out the keys below it.
+	From []byte
+	// The pass visits the keys that have a logical version in (After, UpTo]. It may not see later ones.
+	After, UpTo int64
+	Reverse     bool
+	// Budget ends the pass early, after about this many steps from one stored version to the next.
+	// The pass always gets past at least one key or span.
+	Budget int
+}
+
+// Cursor is a Walk in progress, and the History of the key that it is on.
+type Cursor struct {
+	History
+	walk Walk
+	// spans are those not yet begun. The first and the last may reach beyond bounds.
+	spans  []*pb.Span
+	bounds *pb.Span
+	inSpan bool
+	upper  []byte // of the present span
+	newest Version
+	// resume is set when the pass has ended early.
+	resume []byte
+	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
+	passed, held []byte
+
+	// timeFilteredIter skips the blocks that have nothing in the window.
+	timeFilteredIter *pebble.Iterator
+	scouting         bool // it has been given the present span
+	misses           int
+
+	// sieving means that the iterator itself skips the blocks that have only versions above UpTo.
+	sieving bool
+	// newer counts the keys that had such a version.
+	newer int
+
+	yield   func()
+	yieldAt int // in work
+}
+
+// The filtered iterator costs two seeks, so it is sent only when the keys sought seem sparse: when misses, less
+// hitWeight for each hit, reach scoutAfter.
+const (
+	scoutAfter = 16
+	hitWeight  = 6
+)
+
+// Sieving costs a seek to begin, so it waits for sieveAfter keys that have newer versions. It also makes
+// every seek dear, since each level passes again over all that it skips, so it ends after sieveSeeks.
+const (
+	sieveAfter = 16
+	sieveSeeks = 32
+)
+
+// yieldWork is the work between yields: about a quarter of a millisecond.
+const yieldWork = 512
+
+// Each calls visit for every key of a pass, until it returns false or the budget is spent.
+// If the pass ends early, resume is not nil, and the pass has covered only the keys below it
+// (in reverse, at or above it). A key for which visit returned false is not covered.
+func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err error) {
+	it, err := r.clone(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
+	c := &Cursor{walk: w, yield: r.yield, yieldAt: yieldWork}
+	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
+		c.bounds = keys.Intersect(from, r.view.Span)
+		c.spans = keys.Overlapping(w.Spans, c.bounds)
+	}
+	c.init(it, &r.view)
+	for c.next() {
+		if !visit(c) {
+			c.stop()
+		}
+	}
+	if c.timeFilteredIter != nil {
+		c.fail(c.timeFilteredIter.Close())
+	}
+	c.fail(it.Close())
+	r.ration -= c.work
+	return c.resume, c.err
+}
+
+// Newest returns the present key's version as of Walk.UpTo.
+func (c *Cursor) Newest() Version { return c.newest }
+
+// next moves to the next key of the pass. It returns false at the end, once the budget is
+// spent, or after a failure.
+func (c *Cursor) next() bool {
+	for c.err == nil && c.resume == nil {
+		if c.work >= c.yieldAt {
+			c.yieldAt = c.work + yieldWork
+			c.yield()
+		}
+		spent := c.work >= c.walk.Budget
+		if !c.inSpan && (len(c.spans) == 0 || spent) {
+			c.stopBetweenSpans()
+			return false
+		}
+		prefix, at := c.position(c.it, c.advance())
+		if c.inSpan = prefix != nil; !c.inSpan {
+			continue
+		}
+		c.enter(prefix, at)
+		if spent {
+			c.stop()
+			return false
+		}
+		if c.newest = c.AsOf(c.walk.UpTo); c.newest.At > c.walk.After {
+			c.misses = max(c.misses-hitWeight, 0)
+			return c.err == nil
+		}
+		c.misses++
+	}
+	return false
+}
+
+// stop ends the pass early, leaving the present key for the next one.
+func (c *Cursor) stop() {
+	if c.walk.Reverse {
+		c.resume = append([]byte{}, c.passed...)
+	} else {
+		c.resume = bytes.Clone(c.Key())
+	}
+}
+
+func (c *Cursor) stopBetweenSpans() {
+	switch {
+	case len(c.spans) == 0:
+	case c.walk.Reverse:
+		c.resume = c.spans[len(c.spans)-1].End
+	default:
+		c.resume = c.spans[0].Start
+	}
+}
+
+// advance moves the iterator to the next key of the present span, or to the first of the next span.
+// Going forward it lands on the key's newest version, and in reverse on its oldest.
+func (c *Cursor) advance() bool {
+	c.work++
+	switch {
+	case !c.inSpan:
+		return c.beginSpan()
+	case c.walk.Reverse:
+		c.passed = append(c.passed[:0], c.Key()...)
+		if c.detached {
+			return c.it.Valid()
+		}
+		c.work += seekWork
+		return c.it.SeekLT(c.prefix)
+	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks):
+		return c.switchSieve()
+	case c.misses >= scoutAfter:
+		c.misses = scoutAfter - 2
+		return c.followScout()
+	case c.at == 0:
+		return c.it.Valid()
+	default:
+		return c.it.NextPrefix()
+	}
+}
+
+func (c *Cursor) beginSpan() bool {
+	var span *pb.Span
+	if last := len(c.spans) - 1; c.walk.Reverse {
+		span, c.spans = c.spans[last], c.spans[:last]
+	} else {
+		span, c.spans = c.spans[0], c.spans[1:]
+	}
+	lower, upper := c.view.Space.bounds(keys.Intersect(span, c.bounds))
+	c.work += seekWork
+	c.upper, c.scouting, c.misses = upper, false, 0
+	c.it.SetBounds(lower, upper)
+	if c.walk.Reverse {
+		c.passed = append(c.passed[:0], span.End...)
+		return c.it.Last()
+	}
+	return c.it.SeekGE(lower)
+}
+
+// switchSieve starts or stops sieving, and moves to the next key. It changes no answer: a skipped block
+// may hold a deletion, but only of a version that is itself above UpTo.
+func (c *Cursor) switchSieve() bool {
+	c.seekKey = comparer.ImmediateSuccessor(c.seekKey[:0], c.prefix)
+	options := &pebble.IterOptions{LowerBound: c.prefix, UpperBound: c.upper}
+	if c.sieving = !c.sieving; c.sieving {
+		options.PointKeyFilters = timeFilter(0, c.walk.UpTo)
+	}
+	c.work += seekWork
+	c.it.SetOptions(options)
+	return c.it.SeekGE(c.seekKey)
+}
+
+func (c *Cursor) enter(prefix []byte, at int64) {
+	c.prefix = append(c.prefix[:0], prefix...)
+	c.at, c.clear, c.decodedAt, c.detached = at, math.MaxInt64, 0, false
+	c.serial++
+	if at > c.walk.UpTo {
+		c.newer++
+	}
+	if c.walk.Reverse {
+		c.climb(at)
+	}
+}
+
+// climb steps back through a key's versions from the oldest, keeping a copy of the last one at or
+// below UpTo. That spares a short history two seeks. A long one is left to them.
+func (c *Cursor) climb(at int64) {
+	c.at, c.clear = 0, -1
+	for range maxSteps {
+		if at <= c.walk.UpTo {
+			if c.at = at; !c.decode() {
+				return
+			}
+			c.held = append(c.held[:0], c.decoded.Value...)
+			c.decoded.Value = c.held
+		}
+		c.work++
+		var prefix []byte
+		if prefix, at = c.position(c.it, c.it.Prev()); !bytes.Equal(prefix, c.prefix) {
+			c.clear, c.detached = c.walk.UpTo, true
+			return
+		}
+	}
+}
+
+// storedAfter returns a timestamp such that each key of the pass has a stored version between it
+// and UpTo. A marker's versions come from keys written after its To.
+func (c *Cursor) storedAfter() int64 {
+	after := c.walk.After
+	for _, m := range slices.Backward(c.view.Markers) {
+		if after < m.At && m.At <= c.walk.UpTo {
+			after = min(after, m.To)
+		}
+	}
+	return after
+}
+
+// followScout moves the iterator to the next key that may belong to the pass, or as far towards it
+// as the budget allows. What the filtered iterator sees outside the window may be out of date, since the
+// deletions there are skipped too, so it is used only to choose where to look.
+func (c *Cursor) followScout() bool {
+	after, upTo := c.storedAfter(), c.walk.UpTo
+	if c.timeFilteredIter == nil {
+		var err error
+		c.timeFilteredIter, err = c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{PointKeyFilters: timeFilter(after, upTo)}})
+		if err != nil {
+			c.fail(err)
+			return false
+		}
+	}
+	if !c.scouting {
+		c.timeFilteredIter.SetBounds(c.prefix, c.upper)
+		c.scouting = true
+	}
+	c.work += 2 * seekWork
+	c.seeks++
+	c.seekKey = comparer.ImmediateSuccessor(c.seekKey[:0], c.prefix)
+	prefix, at := c.position(c.timeFilteredIter, c.timeFilteredIter.SeekGE(c.seekKey))
+	for steps := 0; prefix != nil && (at <= after || at > upTo) && c.work < c.walk.Budget; c.work++ {
+		var valid bool
+		switch steps++; {
+		case at <= after:
+			valid, steps = c.timeFilteredIter.NextPrefix(), 0
+		case steps <= maxSteps:
+			valid = c.timeFilteredIter.Next()
+		default:
+			c.seekKey = appendSuffix(append(c.seekKey[:0], prefix...), upTo)
+			valid, steps = c.timeFilteredIter.SeekGE(c.seekKey), 0
+		}
+		prefix, at = c.position(c.timeFilteredIter, valid)
+	}
+	return prefix != nil && c.it.SeekGE(prefix)
+}

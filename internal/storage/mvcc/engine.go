@@ -1,0 +1,160 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// formatVersion is the layout of keys and values that this package reads and writes.
+const formatVersion = "1"
+
+var errNoRoom = errors.New("the disk is full")
+
+var formatKey = appendPrefix(nil, regionFormat, []byte("format"))
+
+// Engine is a node's storage. It is safe for concurrent use.
+type Engine struct {
+	db      *pebble.DB
+	options Options
+	pebble  *pebble.Options
+	upkeep  *upkeep
+	tables  atomic.Uint64 // names the tables of incoming snapshots
+
+	sharedIterators sharedIterators
+	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible
+	flushMu         sync.Mutex
+	flushed         uint64 // the commits that are durable; under flushMu
+}
+
+// Open opens the engine in a folder, creating it if need be.
+func Open(o Options) (*Engine, error) {
+	o = o.withDefaults()
+	e := &Engine{options: o, upkeep: newUpkeep(o)}
+	e.pebble = o.pebble(e.upkeep)
+	e.pebble.EventListener = e.upkeep.listener()
+	e.pebble.EnsureDefaults()
+	var err error
+	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, err)
+	}
+	if err := errors.Join(e.checkFormat(), e.checkBlobs(), o.FS.RemoveAll(e.incomingDir())); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close()))
+	}
+	e.upkeep.start(e.db, e.pebble.MemTableSize)
+	return e, nil
+}
+
+// checkFormat stamps a new database. The stamp needs no flush: nothing later can survive without it.
+func (e *Engine) checkFormat() error {
+	version, closer, err := e.db.Get(formatKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return e.db.Set(formatKey, []byte(formatVersion), pebble.NoSync)
+	}
+	if err != nil {
+		return err
+	}
+	if string(version) != formatVersion {
+		err = fmt.Errorf("it has disk format %q, and this version of Ebb reads format %s", version, formatVersion)
+	}
+	return errors.Join(err, closer.Close())
+}
+
+// Flush returns once every batch committed before the call is durable. Concurrent calls share the work.
+func (e *Engine) Flush() error { return e.flush(true) }
+
+// FlushSeldom is Flush for a caller too rare to crowd level 0, which therefore does not wait for compaction.
+func (e *Engine) FlushSeldom() error { return e.flush(false) }
+
+func (e *Engine) flush(frequent bool) error {
+	need := e.commits.Load()
+	e.flushMu.Lock()
+	defer e.flushMu.Unlock()
+	if e.flushed >= need {
+		return nil
+	}
+	e.upkeep.awaitingFlush.Store(true)
+	defer e.upkeep.awaitingFlush.Store(false)
+	e.upkeep.paceFlush(frequent)
+	covered := e.commits.Load()
+	if err := e.upkeep.flush(); err != nil {
+		return fmt.Errorf("flush storage: %w", err)
+	}
+	e.flushed = covered
+	if e.options.ManualFlush && e.db.Metrics().Levels[0].Sublevels >= 8 {
+		return e.compactAll()
+	}
+	return nil
+}
+
+func (e *Engine) compactAll() error {
+	_, end := User.bounds(nil)
+	return e.db.Compact(context.Background(), formatKey, end, false)
+}
+
+// StopWaiting makes flushes fail on a full disk, where they would otherwise wait for room.
+func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
+
+// Close flushes and closes the engine. Its readers and snapshots must have been closed.
+// After StopWaiting, it does without a flush that there is no room for, as a crash would.
+func (e *Engine) Close() error {
+	e.upkeep.stop()
+	err := e.Flush()
+	if errors.Is(err, errNoRoom) {
+		err = nil
+	}
+	return errors.Join(err, e.db.Close())
+}
+
+// Pressure says how far flushes and compactions are behind. From 1 up, writes should be refused.
+func (e *Engine) Pressure() float64 { return e.upkeep.pressure() }
+
+// Flooded reports whether so much awaits a flush that no large batch should be added: it would take memory,
+// and soon Pebble would block its Commit. Unlike Pressure, it counts a batch as soon as that is committed.
+func (e *Engine) Flooded() bool {
+	u := e.upkeep
+	memtable := int64(u.memtable)
+	return int64(u.written.Load())-u.flushed.Load() >= memtable+min(softMemtables*memtable, e.options.Memory/3)
+}
+
+// Behind reports whether level 0 is deep enough to slow reads, so that writes which can wait should.
+func (e *Engine) Behind() bool { return e.upkeep.sublevels.Load() >= easySublevels }
+
+// DiskBytes returns the size of the engine's files.
+func (e *Engine) DiskBytes() uint64 {
+	if e.options.ManualFlush {
+		// Obsolete files are deleted in the background, so counting them would not be repeatable.
+		return uint64(e.db.Metrics().Total().TablesSize)
+	}
+	return e.upkeep.diskBytes.Load()
+}
+
+// Record is a small piece of a range's state, opaque to this package.
+type Record struct {
+	Key   string
+	Value []byte
+}
+
+// Records returns every range's records, sorted by key.
+func (e *Engine) Records() (map[uint64][]Record, error) {
+	it, err := e.db.NewIter(&pebble.IterOptions{
+		LowerBound: appendPrefix(nil, regionRecords, nil), UpperBound: appendPrefix(nil, regionRecords+1, nil),
+	})
+	if err != nil {
+		return nil, err
+	}
+	records := map[uint64][]Record{}
+	for it.First(); it.Valid(); it.Next() {
+		id, key, ok := splitRecordKey(it.Key())
+		if !ok {
+			return nil, errors.Join(fmt.Errorf("storage holds a malformed record %q", it.Key()), it.Close())
+		}
+		records[id] = append(records[id], Record{key, bytes.Clone(it.Value())})
+	}
+	return records, it.Close()
+}

@@ -1,0 +1,170 @@
+package mvcc
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Version names one logical version of a History's key. The zero Version is "never written".
+type Version struct {
+	At int64
+	// source is the timestamp of the stored version that has its value, or 0 if there is none.
+	source int64
+	// marker is one more than the index of the marker that makes it, or 0 if it is stored.
+	marker int
+}
+
+// History reads the logical versions of one key at a time. After a failure it finds no versions,
+// and its owner reports the error.
+type History struct {
+	stored
+	view *View
+	// oldestTo is the lowest To of any marker. A key last written at or below it is not rewound.
+	oldestTo int64
+	memos    []memo // one for each marker
+	serial   uint64 // of the present key
+	loaded   Stored
+	// The versionCache is kept only for a key that has met one of several markers. This is its serial.
+	trailing     uint64
+	versionCache versionCache
+}
+
+// memo is what is known of one marker and one key.
+type memo struct {
+	serial   uint64 // of that key
+	covers   bool
+	resolved bool
+	version  Version // the key's logical version as of the marker's timestamp
+	tag      string  // the marker's, whatever the key
+}
+
+func (h *History) init(it *pebble.Iterator, view *View) {
+	h.it, h.view, h.oldestTo = it, view, math.MaxInt64
+	h.memos = make([]memo, len(view.Markers))
+	for _, m := range view.Markers {
+		h.oldestTo = min(h.oldestTo, m.To)
+	}
+}
+
+// Key returns the present key. It is valid until the history moves to another.
+func (h *History) Key() []byte { return nameOf(h.prefix) }
+
+// AsOf returns the newest logical version at or below ts.
+func (h *History) AsOf(ts int64) Version {
+	at, _ := h.locate(ts)
+	if at > h.oldestTo {
+		// Markers that cover one key are listed in timestamp order.
+		for i := len(h.memos) - 1; i >= 0; i-- {
+			if m := h.view.Markers[i]; at < m.At && m.At <= ts && h.covered(i) {
+				return h.asOfMarker(i)
+			}
+		}
+	}
+	return Version{At: at, source: at}
+}
+
+// locate returns the timestamp of the newest stored version at or below ts, or 0.
+// It moves the iterator there, unless it can return the version's cachedVersion.
+func (h *History) locate(ts int64) (int64, *cachedVersion) {
+	if h.trailing == h.serial && (ts < h.at || ts > h.clear) && h.err == nil {
+		if l := h.versionCache.asOf(ts); l != nil {
+			return l.at, l
+		}
+		h.versionCache.mark(&h.stored)
+	}
+	return h.find(ts), nil
+}
+
+// Before returns the logical version that v replaced.
+func (h *History) Before(v Version) Version { return h.AsOf(v.At - 1) }
+
+func (h *History) covered(i int) bool {
+	memo := &h.memos[i]
+	if memo.serial != h.serial {
+		memo.serial, memo.resolved = h.serial, false
+		memo.covers = keys.Has(h.view.Markers[i].Spans, h.Key())
+	}
+	return memo.covers
+}
+
+// asOfMarker returns the logical version as of marker i, which covers the key and is not stored for it.
+// Without the memo, a stack of undos would take exponential time.
+func (h *History) asOfMarker(i int) Version {
+	memo, m := &h.memos[i], h.view.Markers[i]
+	if !memo.resolved {
+		if h.trailing != h.serial && len(h.memos) > 1 {
+			h.trailing, h.versionCache = h.serial, h.versionCache[:0]
+		}
+		memo.version, memo.resolved = h.AsOf(m.At-1), true
+		if target := h.target(memo.version, m); target != memo.version {
+			memo.version = Version{At: m.At, source: target.source, marker: i + 1}
+		}
+	}
+	return memo.version
+}
+
+// target returns the version that a marker goes back to from v: v itself, if it leaves the key alone.
+func (h *History) target(v Version, m *pb.Marker) Version {
+	if v.At > m.To && m.OnlyTag == "" {
+		return h.AsOf(m.To)
+	}
+	for v.At > m.To && h.tag(v) == m.OnlyTag {
+		v = h.Before(v)
+	}
+	return v
+}
+
+func (h *History) tag(v Version) string {
+	if v.marker == 0 {
+		return h.Load(v).Tag
+	}
+	memo := &h.memos[v.marker-1]
+	if memo.tag == "" {
+		memo.tag = pb.RewindTag(h.view.Markers[v.marker-1].Job)
+	}
+	return memo.tag
+}
+
+// Load returns what a version holds. The result is valid until the next call on h.
+func (h *History) Load(v Version) *Stored {
+	if source := h.source(v); source == nil {
+		h.loaded = Stored{}
+	} else if v.marker == 0 {
+		return source
+	} else {
+		h.loaded = Stored{Exists: source.Exists, Value: source.Value}
+	}
+	if v.marker != 0 {
+		h.loaded.Tag = h.tag(v)
+	}
+	return &h.loaded
+}
+
+// source returns the stored version that has v's value, or nil.
+func (h *History) source(v Version) *Stored {
+	if v.source == 0 {
+		return nil
+	}
+	switch at, cachedVersion := h.locate(v.source); {
+	case at != v.source:
+	case cachedVersion != nil && cachedVersion.copied:
+		return &cachedVersion.Stored
+	case h.find(at) == at && h.decode():
+		return &h.decoded
+	}
+	return nil
+}
+
+// Copy returns a version as users see it. A deletion at or below the threshold reads as never
+// written, because another replica may have collected it.
+func (h *History) Copy(v Version) *pb.Version {
+	s := h.Load(v)
+	if !s.Exists && v.At <= h.view.Threshold {
+		return &pb.Version{}
+	}
+	return &pb.Version{At: v.At, Exists: s.Exists, Tag: s.Tag, Value: append([]byte(nil), s.Value...)}
+}

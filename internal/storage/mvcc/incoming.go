@@ -1,0 +1,241 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
+
+// A snapshot up to smallSnapshot is applied as a batch, and shares a flush with its contemporaries.
+// A larger one is written to tables of its own as it arrives.
+const smallSnapshot = 2 << 20
+
+var errSnapshotEnded = errors.New("the snapshot has already ended")
+
+// ErrNoRoomForSnapshot says that Commit found no room on the disk, and changed nothing.
+var ErrNoRoomForSnapshot = errors.New("the disk has no room for the snapshot")
+
+// Incoming is a replica arriving from another node. It is for one goroutine at a time, and must
+// end in Commit or Abort.
+type Incoming struct {
+	engine       *Engine
+	rangeID      uint64
+	space        Space
+	span         *pb.Span
+	lower, upper []byte
+
+	last    []byte // the last key added
+	scratch Stored
+	records []Record
+	// The versions are in small until they outgrow it, and from then on in the tables at paths.
+	small pebble.Batch
+	paths []string
+	table *sstable.Writer // the last of them, while it is open
+	err   error
+}
+
+// NewIncoming prepares to receive what an Outgoing of the same range and span sends.
+func (e *Engine) NewIncoming(rangeID uint64, s Space, span *pb.Span) (*Incoming, error) {
+	in := &Incoming{engine: e, rangeID: rangeID, space: s, span: span}
+	in.lower, in.upper = s.bounds(span)
+	if compare(in.lower, in.upper) >= 0 {
+		return nil, pb.Errorf(pb.Code_INVALID, "snapshot of the empty span %s", keys.Format(span))
+	}
+	return in, nil
+}
+
+func (e *Engine) incomingDir() string { return e.options.FS.PathJoin(e.options.Dir, "incoming") }
+
+// Add takes the next piece. After an error the snapshot can only be aborted.
+func (in *Incoming) Add(data []byte) error {
+	for len(data) > 0 && in.err == nil {
+		key, rest, _ := rows.CutField(data)
+		value, rest, ok := rows.CutField(rest)
+		if !ok {
+			in.err = pb.Errorf(pb.Code_INVALID, "snapshot of range %d has a truncated entry", in.rangeID)
+			break
+		}
+		in.err, data = in.add(key, value), rest
+	}
+	return in.err
+}
+
+func (in *Incoming) add(key, value []byte) error {
+	id, name, isRecord := splitRecordKey(key)
+	_, _, isVersion := splitVersion(key)
+	isRecord = isRecord && id == in.rangeID
+	isVersion = isVersion && compare(in.lower, key) <= 0 && compare(key, in.upper) < 0 && in.scratch.decode(value)
+	if !isRecord && !isVersion || compare(in.last, key) >= 0 {
+		return pb.Errorf(pb.Code_INVALID, "snapshot of range %d has a malformed or misplaced entry %.64q", in.rangeID, key)
+	}
+	in.last = append(in.last[:0], key...)
+	if isRecord {
+		in.records = append(in.records, Record{name, bytes.Clone(value)})
+		return nil
+	}
+	if len(in.paths) > 0 {
+		return in.addToTable(key, value)
+	}
+	if err := in.small.Set(key, value, nil); err != nil || in.small.Len() <= smallSnapshot {
+		return err
+	}
+	return in.spill()
+}
+
+// spill moves the versions from memory to a table.
+func (in *Incoming) spill() error {
+	defer func() { in.small = pebble.Batch{} }()
+	for reader := in.small.Reader(); ; {
+		_, key, value, ok, err := reader.Next()
+		if !ok {
+			return err
+		}
+		if err := in.addToTable(key, value); err != nil {
+			return err
+		}
+	}
+}
+
+func (in *Incoming) addToTable(key, value []byte) error {
+	sizes := in.engine.pebble.TargetFileSizes
+	if in.table == nil || in.table.Raw().EstimatedSize() >= uint64(min(sizes[len(sizes)-1], 64<<20)) {
+		if err := in.nextTable(); err != nil {
+			return err
+		}
+	}
+	return in.table.Set(key, value)
+}
+
+func (in *Incoming) nextTable() error {
+	e := in.engine
+	fs := e.pebble.FS
+	if err := errors.Join(in.closeTable(), fs.MkdirAll(e.incomingDir(), 0o755)); err != nil {
+		return err
+	}
+	path := fs.PathJoin(e.incomingDir(), fmt.Sprintf("%d.sst", e.tables.Add(1)))
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	in.paths = append(in.paths, path)
+	// Syncing as it goes spares the Raft log's syncs one long wait behind the whole table.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebble.BytesPerSync})
+	options := e.pebble.MakeWriterOptions(len(e.pebble.Levels)-1, e.db.TableFormat())
+	in.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	return nil
+}
+
+func (in *Incoming) closeTable() error {
+	table := in.table
+	if table == nil {
+		return nil
+	}
+	in.table = nil
+	return table.Close()
+}
+
+// Abort discards what has arrived. After Commit it does nothing.
+func (in *Incoming) Abort() {
+	// A table that cannot be closed or removed is of no use, and the next Open clears it away.
+	_ = in.closeTable()
+	for _, path := range in.paths {
+		_ = in.engine.options.FS.Remove(path)
+	}
+	in.paths, in.small, in.err = nil, pebble.Batch{}, errSnapshotEnded
+}
+
+// Commit atomically replaces the range's records, and the versions in clear, with the snapshot's.
+// clear must enclose the snapshot's span, and nothing else may write there meanwhile.
+// When Commit returns, the snapshot and every batch committed before the call are durable.
+func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
+	defer in.Abort()
+	if in.err != nil {
+		return nil, in.err
+	}
+	if !keys.Encloses(clear, in.span) {
+		return nil, fmt.Errorf("snapshot of %s cannot replace only %s", keys.Format(in.span), keys.Format(clear))
+	}
+	var err error
+	if len(in.paths) == 0 {
+		err = in.commitBatch(in.space.bounds(clear))
+	} else if err = in.commitTables(in.space.bounds(clear)); vfs.IsNoSpaceError(err) {
+		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
+		err = ErrNoRoomForSnapshot
+	}
+	if err != nil {
+		return nil, fmt.Errorf("apply snapshot of range %d: %w", in.rangeID, err)
+	}
+	return in.records, nil
+}
+
+func (in *Incoming) commitBatch(lower, upper []byte) error {
+	e := in.engine
+	b := e.NewBatch()
+	// Most snapshots land on nothing, and each range deletion slows every reader until it is flushed.
+	if first, end := recordBounds(in.rangeID); e.mayHold(first, end) {
+		b.check(b.batch.DeleteRange(first, end, nil))
+	}
+	if e.mayHold(lower, upper) {
+		b.clearVersions(lower, upper)
+	}
+	for _, r := range in.records {
+		b.SetRecord(in.rangeID, r.Key, r.Value)
+	}
+	b.check(b.batch.Apply(&in.small, nil))
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return e.Flush()
+}
+
+// mayHold returns false only if there is surely no key between the bounds.
+func (e *Engine) mayHold(lower, upper []byte) bool {
+	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return true
+	}
+	found := it.First()
+	return it.Close() != nil || found
+}
+
+func (in *Incoming) commitTables(lower, upper []byte) error {
+	if err := in.writeRecordTable(); err != nil {
+		return err
+	}
+	// Tables bypass the memtable, so earlier batches must reach the disk first.
+	if err := in.engine.Flush(); err != nil {
+		return err
+	}
+	_, err := in.engine.db.IngestAndExcise(context.Background(), in.paths, nil, nil, pebble.KeyRange{Start: lower, End: upper})
+	if err == nil {
+		in.paths = nil
+		in.engine.commits.Add(1)
+	}
+	return err
+}
+
+func (in *Incoming) writeRecordTable() error {
+	if err := in.nextTable(); err != nil {
+		return err
+	}
+	// The deletion spares the keys of its own table.
+	if err := in.table.DeleteRange(recordBounds(in.rangeID)); err != nil {
+		return err
+	}
+	for _, r := range in.records {
+		if err := in.table.Set(appendRecordKey(nil, in.rangeID, r.Key), r.Value); err != nil {
+			return err
+		}
+	}
+	return in.closeTable()
+}

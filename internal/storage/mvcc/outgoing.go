@@ -1,0 +1,70 @@
+package mvcc
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
+
+// Outgoing is a copy of one replica, as it was at one moment, on its way to another node.
+// Its data is the replica's Pebble keys and values in order, each with its length in front:
+// the records, and then the versions.
+type Outgoing struct {
+	it *pebble.Iterator
+	// parts are the bounds that the iterator has yet to be given.
+	parts [][2][]byte
+}
+
+// NewOutgoing captures a range's records and the versions in span. The result must be closed.
+func (e *Engine) NewOutgoing(rangeID uint64, s Space, span *pb.Span) (*Outgoing, error) {
+	it, err := e.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	o := &Outgoing{it: it, parts: make([][2][]byte, 2)}
+	o.parts[0][0], o.parts[0][1] = recordBounds(rangeID)
+	o.parts[1][0], o.parts[1][1] = s.bounds(span)
+	return o, nil
+}
+
+// Next returns the next piece. It is longer than maxBytes only if it holds a single entry.
+func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
+	const lengthBytes = 8
+	if o.it == nil {
+		return nil, false, errSnapshotEnded
+	}
+	for {
+		for !o.it.Valid() {
+			if err := o.it.Error(); err != nil {
+				return nil, false, err
+			}
+			if len(o.parts) == 0 {
+				// The iterator pins memtables, which need not wait for the receiver's answer.
+				return data, true, o.Close()
+			}
+			o.it.SetBounds(o.parts[0][0], o.parts[0][1])
+			o.parts = o.parts[1:]
+			o.it.First()
+		}
+		if len(data) > 0 && len(data)+len(o.it.Key())+valueSize(o.it)+lengthBytes > maxBytes {
+			return data, false, nil
+		}
+		value, err := o.it.ValueAndErr()
+		if err != nil {
+			return nil, false, err
+		}
+		data = rows.AppendField(rows.AppendField(data, o.it.Key()), value)
+		o.it.Next()
+	}
+}
+
+// Close releases the copy.
+func (o *Outgoing) Close() error {
+	it := o.it
+	if it == nil {
+		return nil
+	}
+	o.it = nil
+	return it.Close()
+}

@@ -1,0 +1,187 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// View is what a reader must know of one replica besides its stored versions.
+type View struct {
+	Space Space
+	Span  *pb.Span
+	// Markers are the unsettled rewinds, oldest first and clipped to Span. They are not modified.
+	Markers []*pb.Marker
+	// Threshold is the earliest timestamp that can be read.
+	Threshold int64
+}
+
+// Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.
+type Reader struct {
+	view View
+	// Until its first read a reader has only a share of a sharedIterator. Then it has an iterator, or an error in key.
+	sharedIterators *sharedIterators
+	sharedIterator  *sharedIterator
+	it              *pebble.Iterator
+	key             History // for point reads, on it
+	// ration is the work left; see Ration.
+	ration int
+	// yield is called between the steps of a long pass.
+	yield func()
+}
+
+// bytesPerStep is how much of a value can be copied in the time of one step.
+const bytesPerStep = 1 << 10
+
+// NewReader returns a reader of every batch committed so far. It must be closed.
+func (e *Engine) NewReader(view View) (*Reader, error) {
+	m, err := e.now()
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield}
+	r.key.init(nil, &r.view)
+	r.key.point = true
+	return r, nil
+}
+
+// begin reports whether the reader has an iterator, and gets it one on the first call.
+func (r *Reader) begin() bool {
+	if r.sharedIterator != nil {
+		r.it, r.key.err = r.sharedIterators.take(r.sharedIterator)
+		r.key.it, r.sharedIterator = r.it, nil
+	}
+	return r.it != nil
+}
+
+// clone returns another iterator over the same state of the engine. A nil bound is none.
+func (r *Reader) clone(lower, upper []byte) (*pebble.Iterator, error) {
+	if !r.begin() {
+		return nil, r.key.err
+	}
+	return r.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: lower, UpperBound: upper}})
+}
+
+// Close releases the reader. It does not repeat an error that a read has returned.
+func (r *Reader) Close() error {
+	switch {
+	case r.sharedIterator != nil:
+		return r.sharedIterators.leave(r.sharedIterator)
+	case r.it == nil:
+		return nil
+	}
+	if err := r.it.Close(); r.key.err == nil {
+		return err
+	}
+	return nil
+}
+
+// Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
+// this many steps. It is for a caller that others are waiting for, so the reader never yields.
+func (r *Reader) Ration(steps int) { r.ration, r.yield = steps, func() {} }
+
+func (r *Reader) checkRation() error {
+	if r.ration > 0 {
+		return nil
+	}
+	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range, counting deleted keys: use fewer or narrower ones")
+}
+
+// Threshold returns the view's threshold.
+func (r *Reader) Threshold() int64 { return r.view.Threshold }
+
+// Readable fails with TOO_OLD if history at ts may have been collected.
+func (r *Reader) Readable(ts int64) error {
+	if ts >= r.view.Threshold {
+		return nil
+	}
+	err := pb.Errorf(pb.Code_TOO_OLD, "timestamp %d is older than the history kept, which starts at %d", ts, r.view.Threshold)
+	err.Earliest = r.view.Threshold
+	return err
+}
+
+// Visit calls f with the history of one key.
+func (r *Reader) Visit(key []byte, f func(*History)) error {
+	h := &r.key
+	if !r.begin() {
+		return h.err
+	}
+	if size := len(key) + keyOverhead; cap(h.seekKey) < size {
+		buf := make([]byte, 2*size)
+		h.prefix, h.seekKey = buf[:0:size], buf[size:]
+	}
+	h.prefix = appendPrefix(h.prefix[:0], r.view.Space.region(), key)
+	h.clear = -1
+	h.serial++
+	f(h)
+	return h.err
+}
+
+// Get returns a key's logical version as of at.
+func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
+	if err := cmp.Or(r.Readable(at), r.checkRation()); err != nil {
+		return nil, err
+	}
+	var v *pb.Version
+	if err := r.Visit(key, func(h *History) { v = h.Copy(h.AsOf(at)) }); err != nil {
+		return nil, err
+	}
+	r.ration -= len(v.Value) / bytesPerStep
+	return v, nil
+}
+
+// FindRequest returns the timestamp of the key's version above after that a request wrote, or 0.
+func (r *Reader) FindRequest(key []byte, after int64, client, sequence uint64) (at int64, err error) {
+	after = max(after, 0)
+	err = r.Visit(key, func(h *History) {
+		for ts := h.find(math.MaxInt64); ts > after && h.decode(); ts = h.find(ts - 1) {
+			if h.decoded.Client == client && h.decoded.Sequence == sequence {
+				at = ts
+				return
+			}
+		}
+	})
+	return at, err
+}
+
+// ChangedSince reports whether a key in span has a logical version after since, deletions included.
+// It fails with LIMIT if it cannot tell from about budget keys, and with TOO_OLD if such a
+// deletion may have been collected.
+func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, error) {
+	changed := false
+	walk := Walk{Spans: []*pb.Span{span}, After: since, UpTo: math.MaxInt64, Budget: budget + min(4*seekWork, math.MaxInt-budget)}
+	if err := cmp.Or(r.Readable(since), r.checkRation()); err != nil {
+		return false, err
+	}
+	resume, err := r.Each(walk, func(*Cursor) bool {
+		changed = true
+		return false
+	})
+	if err == nil && !changed && resume != nil {
+		err = pb.Errorf(pb.Code_LIMIT, "the condition on %s covers more than %d keys", keys.Format(span), budget)
+	}
+	return changed, err
+}
+
+// LiveKeys returns the keys in span that exist now. It fails with LIMIT if there are more than limit.
+func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
+	var live [][]byte
+	_, err := r.Each(Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Budget: r.ration}, func(c *Cursor) bool {
+		if c.Load(c.Newest()).Exists {
+			live = append(live, bytes.Clone(c.Key()))
+		}
+		return len(live) <= limit
+	})
+	if err = cmp.Or(err, r.checkRation()); err != nil {
+		return nil, err
+	}
+	if len(live) > limit {
+		return nil, pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
+	}
+	return live, nil
+}

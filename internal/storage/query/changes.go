@@ -1,0 +1,99 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// sampleBytes is how much of a value a summary's sample keeps.
+const sampleBytes = 1 << 10
+
+// changes gathers the result of a diff or a plan: a list, or else a summary.
+type changes struct {
+	*page
+	summary *pb.Summary // nil for a list
+	tags    map[string]*pb.TagSummary
+	last    *pb.TagSummary // saves a look-up for each key of a run with one tag
+}
+
+func (p *page) newChanges(summary bool) *changes {
+	if !summary {
+		return &changes{page: p}
+	}
+	p.result.Summary = &pb.Summary{}
+	return &changes{page: p, summary: p.result.Summary, tags: map[string]*pb.TagSummary{}}
+}
+
+// wantsChange reports whether the next change should be built and added, as well as counted.
+func (c *changes) wantsChange() bool {
+	return c.summary == nil || len(c.summary.Samples) < rows.MaxSamples
+}
+
+func (c *changes) add(change *pb.Change) {
+	if c.summary != nil {
+		for _, v := range []*pb.Version{change.Before, change.After} {
+			if len(v.Value) > sampleBytes {
+				v.Value = slices.Clone(v.Value[:sampleBytes])
+			}
+		}
+		c.summary.Samples = append(c.summary.Samples, change)
+		return
+	}
+	c.result.Changes = append(c.result.Changes, change)
+	c.size += itemBytes + len(change.Key) + versionBytes(change.Before) + versionBytes(change.After)
+	for _, v := range change.Discarded {
+		c.size += versionBytes(v)
+	}
+}
+
+// count notes a key whose newest version has the given tag and timestamp, and whether it exists
+// before and after the change.
+func (c *changes) count(tag string, at int64, before, after bool) {
+	c.result.Count++
+	if c.summary == nil {
+		return
+	}
+	switch t := c.written(tag, at); {
+	case before == after:
+		t.Changed++
+	case after:
+		t.Created++
+	default:
+		t.Deleted++
+	}
+}
+
+func (c *changes) countConflict(tag string, at int64) {
+	c.result.Count++
+	if c.summary != nil {
+		c.written(tag, at).Conflicts++
+	}
+}
+
+func (c *changes) discard(at int64, v *mvcc.Stored) {
+	c.written(v.Tag, at).Discarded++
+	c.summary.Shares += v.Share
+}
+
+// written returns a tag's totals, having noted that it wrote at the given time.
+func (c *changes) written(tag string, at int64) *pb.TagSummary {
+	if c.last == nil || c.last.Tag != tag {
+		if c.last = c.tags[tag]; c.last == nil {
+			c.last = &pb.TagSummary{Tag: tag, FirstWrite: at}
+			c.tags[tag] = c.last
+			c.size += 2*itemBytes + len(tag)
+		}
+	}
+	c.last.FirstWrite, c.last.LastWrite = min(c.last.FirstWrite, at), max(c.last.LastWrite, at)
+	return c.last
+}
+
+func (c *changes) finish() {
+	if c.summary != nil {
+		c.summary.Tags = slices.SortedFunc(maps.Values(c.tags), rows.CompareTags)
+	}
+}

@@ -1,0 +1,40 @@
+package query
+
+import (
+	"bytes"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+func (p *page) diff(q *pb.DiffQuery) error {
+	from := q.GetFrom()
+	if from > p.request.At {
+		return pb.Errorf(pb.Code_INVALID, "the diff starts at %d, after its end at %d", from, p.request.At)
+	}
+	out := p.newChanges(q.GetSummary())
+	defer out.finish()
+	var value []byte
+	return p.eachWritten(from, func(c *mvcc.Cursor) bool {
+		after := c.Newest()
+		is := *c.Load(after)
+		value = append(value[:0], is.Value...)
+		before := c.AsOf(from)
+		was := c.Load(before)
+		if was.Exists == is.Exists && bytes.Equal(was.Value, value) {
+			return true
+		}
+		if p.full() {
+			return false
+		}
+		out.count(is.Tag, after.At, was.Exists, is.Exists)
+		if out.wantsChange() {
+			out.add(&pb.Change{
+				Key:    bytes.Clone(c.Key()),
+				Before: c.Copy(before),
+				After:  &pb.Version{At: after.At, Exists: is.Exists, Tag: is.Tag, Value: append([]byte(nil), value...)},
+			})
+		}
+		return true
+	})
+}

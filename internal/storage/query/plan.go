@@ -1,0 +1,99 @@
+package query
+
+import (
+	"bytes"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// discardedPages is how many pages' worth of one key's discarded versions a change may list.
+const discardedPages = 4
+
+// planner finds what a rewind would do to each key.
+type planner struct {
+	*page
+	out     *changes
+	query   *pb.PlanQuery
+	to      int64
+	onlyTag string
+}
+
+func (p *page) plan(q *pb.PlanQuery) error {
+	pl := planner{page: p, out: p.newChanges(q.GetSummary()), query: q, to: max(q.GetTo(), 0), onlyTag: q.GetOnlyTag()}
+	defer pl.out.finish()
+	return p.eachWritten(pl.to, func(c *mvcc.Cursor) bool {
+		switch {
+		case !pl.discards(c, c.Newest()):
+			return pl.conflict(c)
+		case q.GetConflictsOnly():
+			return true
+		default:
+			return pl.restore(c)
+		}
+	})
+}
+
+// discards reports whether the rewind would discard v, were it the key's newest version.
+func (pl *planner) discards(c *mvcc.Cursor, v mvcc.Version) bool {
+	return v.At > pl.to && (pl.onlyTag == "" || c.Load(v).Tag == pl.onlyTag)
+}
+
+// restore reports a key that the rewind gives a new version, even one equal to the old.
+func (pl *planner) restore(c *mvcc.Cursor) bool {
+	if pl.full() {
+		return false
+	}
+	v := c.Newest()
+	newest := *c.Load(v)
+	var change *pb.Change
+	if pl.out.wantsChange() {
+		change = &pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(v)}
+	}
+	summary := pl.query.GetSummary()
+	listing := pl.query.GetDiscarded() && !summary
+	if !summary && !listing && pl.onlyTag == "" {
+		v = c.AsOf(pl.to)
+	}
+	for listed := 0; pl.discards(c, v); v = c.Before(v) {
+		switch {
+		case summary:
+			pl.out.discard(v.At, c.Load(v))
+		case listing && listed < discardedPages*pl.Bytes:
+			discarded := c.Copy(v)
+			change.Discarded = append(change.Discarded, discarded)
+			listed += versionBytes(discarded)
+		case listing:
+			change.Omitted++
+		}
+	}
+	pl.out.count(newest.Tag, c.Newest().At, newest.Exists, c.Load(v).Exists)
+	if change != nil {
+		change.After = c.Copy(v)
+		pl.out.add(change)
+	}
+	return true
+}
+
+// conflict reports a key that the filter leaves alone, if the filter's tag wrote it earlier.
+func (pl *planner) conflict(c *mvcc.Cursor) bool {
+	newest := c.Newest()
+	tag := c.Load(newest).Tag
+	var first mvcc.Version
+	for v := c.Before(newest); v.At > pl.to; v = c.Before(v) {
+		if pl.discards(c, v) {
+			first = v
+		}
+	}
+	if first.At == 0 {
+		return true
+	}
+	if pl.full() {
+		return false
+	}
+	pl.out.countConflict(tag, newest.At)
+	if pl.out.wantsChange() {
+		pl.out.add(&pb.Change{Key: bytes.Clone(c.Key()), Conflict: true, Before: c.Copy(newest), After: c.Copy(c.Before(first))})
+	}
+	return true
+}

@@ -1,0 +1,79 @@
+// Package query answers a page of a scan, history, diff, plan or activity from one replica.
+//
+// Every query sees logical versions, so its answer is the same before and after a rewind has been
+// settled. Where a page ends may differ between replicas; what the pages add up to does not.
+package query
+
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// Limits say where a page ends. It ends only between keys, and always gets past at least one.
+type Limits struct {
+	// Bytes is the size at which a page takes no more items.
+	Bytes int
+	// Work is in steps from one stored version to the next, each a few tenths of a microsecond.
+	Work int
+}
+
+// NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
+var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000}
+
+// page is a query in progress.
+type page struct {
+	Limits
+	reader  *mvcc.Reader
+	request *pb.Page
+	result  *pb.PageResult
+	size    int // of result, roughly
+}
+
+// Run answers a page whose timestamp is set.
+func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
+	if err := r.Readable(request.At); err != nil {
+		return nil, err
+	}
+	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
+	var err error
+	switch q := request.Query.(type) {
+	case *pb.Page_Rows:
+		err = p.rows(q.Rows)
+	case *pb.Page_History:
+		err = p.history(q.History)
+	case *pb.Page_Diff:
+		err = p.diff(q.Diff)
+	case *pb.Page_Plan:
+		err = p.plan(q.Plan)
+	case *pb.Page_Activity:
+		err = p.activity(q.Activity)
+	default:
+		err = pb.Errorf(pb.Code_INVALID, "the page has no query")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.result, nil
+}
+
+// full reports whether the page can take no more items. Queries ask only once they have found
+// another, so that a page that ends exactly at the limit does not claim that there are more.
+func (p *page) full() bool {
+	return p.size >= p.Bytes || p.request.Limit > 0 && p.result.Count >= p.request.Limit
+}
+
+// each visits the keys of a pass over the page's spans, until visit declines one.
+func (p *page) each(w mvcc.Walk, visit func(*mvcc.Cursor) bool) (err error) {
+	w.Spans, w.UpTo, w.Budget = p.request.Spans, p.request.At, p.Work
+	p.result.Resume, err = p.reader.Each(w, visit)
+	p.result.More = p.result.Resume != nil
+	return err
+}
+
+// eachWritten visits the keys that have a version after the given time.
+func (p *page) eachWritten(after int64, visit func(*mvcc.Cursor) bool) error {
+	if err := p.reader.Readable(after); err != nil {
+		return err
+	}
+	return p.each(mvcc.Walk{After: after}, visit)
+}

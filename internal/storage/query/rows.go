@@ -1,0 +1,61 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// longScan is the size at which a page is taken to be one that will fill. Growing to its full size
+// in one step costs less than the copies on the way there.
+const longScan = 32 << 10
+
+func (p *page) rows(q *pb.RowsQuery) error {
+	result := p.result
+	keysOnly, countOnly := q.GetKeysOnly(), q.GetCountOnly()
+	return p.each(mvcc.Walk{Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+		v := c.Load(c.Newest())
+		if !v.Exists {
+			return true
+		}
+		if p.full() {
+			return false
+		}
+		result.Count++
+		if countOnly {
+			return true
+		}
+		value := v.Value
+		if keysOnly {
+			value = nil
+		}
+		result.Rows = rows.Append(result.Rows, c.Key(), c.Newest().At, v.Tag, value)
+		if size := len(result.Rows); p.size < longScan && size >= longScan && size < p.Bytes {
+			p.makeRoom()
+		}
+		p.size = len(result.Rows)
+		return true
+	})
+}
+
+// makeRoom grows the page to the size that it is likely to reach.
+func (p *page) makeRoom() {
+	if more := p.bytesToCome(); more > rows.BufferBytes/2 {
+		p.result.Rows = append(rows.Buffer(), p.result.Rows...)
+	} else {
+		p.result.Rows = slices.Grow(p.result.Rows, more)
+	}
+}
+
+// bytesToCome guesses how much more the page will take, from the rows so far.
+func (p *page) bytesToCome() int {
+	size, count := len(p.result.Rows), p.result.Count
+	rowBytes := size/int(count) + 1
+	more := uint64((p.Bytes-size)/rowBytes + 2)
+	if p.request.Limit > 0 {
+		more = min(more, p.request.Limit-count)
+	}
+	return min(int(more)*rowBytes, p.Bytes)
+}

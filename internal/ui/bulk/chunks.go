@@ -1,0 +1,75 @@
+package bulk
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/inorder"
+)
+
+// chunkBytes is a variable so that tests can put boundaries in small files.
+var chunkBytes = 256 << 10
+
+// A syntax knows one format well enough for parts of a file to be parsed in parallel.
+type syntax interface {
+	// cut returns the length of the whole rows at the start of text, which begins with a row.
+	cut(text []byte) int
+	// parse fills in c from text, which starts on the given line. It may run on many chunks at once.
+	parse(c *chunk, text []byte, line int) error
+}
+
+// chunk is what a run of lines holds.
+type chunk struct {
+	rows    []Row
+	audit   audit
+	ignored []string // the names of members that were left out
+	err     error    // met after rows
+}
+
+func (c *chunk) add(row Row) error {
+	err := check(row)
+	if err == nil {
+		c.rows = append(c.rows, row)
+		c.audit.read.add(row.Key, row.Value)
+	}
+	return err
+}
+
+// lines is a run of whole rows, and the number of its first line.
+type lines struct {
+	text  []byte
+	first int
+}
+
+// chunks parses in, which starts on the given line, on several cores.
+func chunks(in io.Reader, s syntax, line int) iter.Seq2[*chunk, error] {
+	return inorder.Map(divideText(in, s, line), func(l lines) *chunk {
+		c := &chunk{}
+		c.err = s.parse(c, l.text, l.first)
+		return c
+	})
+}
+
+// divideText gives up on a row past maxLine, or one stray quote would pull a whole file into memory.
+func divideText(in io.Reader, s syntax, line int) iter.Seq2[lines, error] {
+	return func(yield func(lines, error) bool) {
+		var text []byte
+		for len(text) <= maxLine {
+			want := min(max(chunkBytes, len(text)), maxLine+1-len(text))
+			buf := bytes.NewBuffer(slices.Grow(slices.Clip(text), want+bytes.MinRead))
+			n, err := buf.ReadFrom(io.LimitReader(in, int64(want)))
+			if text = buf.Bytes(); err != nil || n < int64(want) {
+				yield(lines{text, line}, err)
+				return
+			}
+			whole := text[:s.cut(text)]
+			if len(whole) > 0 && !yield(lines{whole, line}, nil) {
+				return
+			}
+			text, line = text[len(whole):], line+bytes.Count(whole, []byte("\n"))
+		}
+		yield(lines{}, &InputError{line, errLongLine})
+	}
+}

@@ -1,0 +1,183 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+)
+
+// maxLine fits the largest key and value with every byte escaped.
+const maxLine = 7 * keys.MaxValue
+
+var (
+	errLongLine = fmt.Errorf("the row is over %d MiB: it has a stray quote, or a value over the limit of %d MiB", maxLine>>20, keys.MaxValue>>20)
+	errNotUTF8  = errors.New("the text is not UTF-8; save it as UTF-8 or name its encoding, as in --encoding windows-1252")
+)
+
+// Row is a key and value from a file. Its bytes are never reused.
+type Row struct {
+	Key, Value []byte
+	Line       int
+}
+
+// InputError is a fault in the file, rather than in reading it.
+type InputError struct {
+	Line int // 0 if the fault is in the file as a whole
+	Err  error
+}
+
+func (e *InputError) Error() string {
+	if e.Line == 0 {
+		return e.Err.Error()
+	}
+	return fmt.Sprintf("line %d: %v", e.Line, e.Err)
+}
+
+// ReadOptions describe a file. The zero value reads anything that Export writes.
+type ReadOptions struct {
+	Format    Format
+	Encoding  string // for a file without a byte order mark; empty for UTF-8
+	Delimiter rune   // 0: whichever of , ; tab and | divides the header
+	// The columns, or JSON members, to read; by default "key" and "value". Each may have a _base64 twin.
+	KeyColumn, ValueColumn string
+	NoVerify               bool         // skip the check of an export's seal
+	Note                   func(string) // told of anything in the file that is left out; may be nil
+}
+
+// Decode turns a file into UTF-8 text. It obeys a byte order mark, and otherwise the named encoding.
+func Decode(r io.Reader, encoding string) (io.Reader, error) {
+	var fallback transform.Transformer = transform.Nop // unlike the UTF-8 decoder, it does not hide bad bytes
+	if encoding != "" {
+		enc, err := htmlindex.Get(encoding)
+		if err != nil {
+			return nil, &InputError{Err: fmt.Errorf("%q is not an encoding such as windows-1252 or utf-16le", encoding)}
+		}
+		if enc != unicode.UTF8 {
+			fallback = enc.NewDecoder()
+		}
+	}
+	return transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(fallback)), nil
+}
+
+// Read yields the rows of a file in order. A failure is a last (Row{}, err).
+func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
+	opts.KeyColumn, opts.ValueColumn = cmp.Or(opts.KeyColumn, "key"), cmp.Or(opts.ValueColumn, "value")
+	if opts.Note == nil {
+		opts.Note = func(string) {}
+	}
+	return func(yield func(Row, error) bool) {
+		if err := readAll(r, opts, func(row Row) bool { return yield(row, nil) }); err != nil {
+			yield(Row{}, err)
+		}
+	}
+}
+
+func readAll(r io.Reader, opts ReadOptions, each func(Row) bool) error {
+	var total audit
+	parts, err := open(r, opts, &total)
+	if err != nil {
+		return err
+	}
+	var ignored []string
+	for c, err := range parts {
+		if err != nil {
+			return err
+		}
+		total.merge(c.audit)
+		for _, name := range c.ignored {
+			if addName(&ignored, name) {
+				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
+			}
+		}
+		for _, row := range c.rows {
+			if !each(row) {
+				return nil
+			}
+		}
+		if bad, ok := errors.AsType[*InputError](c.err); ok && errors.Is(bad.Err, errOpenObject) && total.begun > total.ended {
+			bad.Err = errors.New("the export is cut off in the middle of a row")
+		}
+		if c.err != nil {
+			return c.err
+		}
+	}
+	return finish(&total, opts)
+}
+
+// addName adds to a short list of distinct names, and reports whether it did.
+func addName(names *[]string, name string) bool {
+	if len(*names) == 10 || slices.Contains(*names, name) {
+		return false
+	}
+	*names = append(*names, name)
+	return true
+}
+
+// open finds a file's format, and reads its header if it has one.
+func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error], error) {
+	decoded, err := Decode(r, opts.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	in := bufio.NewReaderSize(decoded, 64<<10)
+	head, err := in.Peek(in.Size())
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	first := bytes.TrimSpace(head)
+	if opts.Format == JSONLines || len(first) == 0 || opts.Format == "" && (first[0] == '{' || first[0] == '[') {
+		return chunks(in, jsonSyntax{opts.KeyColumn, opts.ValueColumn}, 1), nil
+	}
+	s, headerLine, err := readHeader(in, head, opts)
+	if err != nil {
+		return nil, err
+	}
+	if s.seal >= 0 {
+		total.begun++
+	}
+	return chunks(in, s, headerLine+1), nil
+}
+
+func check(row Row) error {
+	switch {
+	case len(row.Key) == 0:
+		return errors.New("the key is empty")
+	case len(row.Key) > keys.MaxKey:
+		return fmt.Errorf("the key has %d bytes, and the limit for a key is %d KiB", len(row.Key), keys.MaxKey>>10)
+	case len(row.Value) > keys.MaxValue:
+		return fmt.Errorf("the value has %d bytes, and the limit for a value is %d MiB", len(row.Value), keys.MaxValue>>20)
+	default:
+		return nil
+	}
+}
+
+func finish(a *audit, opts ReadOptions) error {
+	if err := a.verdict(); err != nil && !opts.NoVerify {
+		return &InputError{Err: err}
+	}
+	// An export that failed before its first line leaves an empty file.
+	if a.read.rows == 0 && a.ended == 0 {
+		return &InputError{Err: errors.New("there are no rows in it")}
+	}
+	return nil
+}
+
+func decodeBase64(name string, b []byte) ([]byte, error) {
+	decoded, err := base64.StdEncoding.AppendDecode([]byte{}, b)
+	if err != nil {
+		return nil, fmt.Errorf("%s_base64 is not base64: %w", name, err)
+	}
+	return decoded, nil
+}

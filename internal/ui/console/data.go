@@ -1,0 +1,156 @@
+package console
+
+import (
+	"cmp"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+const (
+	pageRows = 50
+	// previewBytes is how much of a key or a value a list shows.
+	previewBytes = 160
+)
+
+// pager is the links between the pages of a listing, which all read at one timestamp.
+type pager struct{ First, Next *link }
+
+// paginate converts a page of items as they arrive, so that large values are not held. The listing
+// must have been asked for pageRows+1: the last is where the next page starts.
+func paginate[T, Row any](listing *client.Listing[T], convert func(T) Row) (rows []Row, next *T, err error) {
+	for item, err := range listing.All() {
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(rows) == pageRows {
+			return rows, &item, nil
+		}
+		rows = append(rows, convert(item))
+	}
+	return rows, nil, nil
+}
+
+// pagerOf returns the links of a listing. next is where its next page starts, if it has one.
+func (v *visit) pagerOf(param, next string) (p pager) {
+	if v.Param(param) != "" {
+		p.First = new(v.Here().With(param))
+	}
+	if next != "" {
+		p.Next = new(v.Here().With(param, next))
+	}
+	return p
+}
+
+type dataRow struct {
+	Key, Value, Tag string
+	History         link
+	Written         *moment
+}
+
+func keyLink(key []byte, at client.Timestamp) link {
+	l := link{path: "key"}.With("key", text.Value(key))
+	if at == 0 {
+		return l
+	}
+	return l.With("at", at.String())
+}
+
+func (v *visit) data() error {
+	spans, err := v.spans()
+	if err != nil {
+		return err
+	}
+	start, err := v.bytes("start")
+	if err != nil {
+		return err
+	}
+	at, ok, err := v.times("at")
+	if !ok {
+		return err
+	}
+	return v.section("rows", "Reading", func() (any, error) {
+		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], client.AsOfNow), Start: start, Limit: pageRows + 1})
+		rows, next, err := paginate(listing, func(r client.Row) dataRow {
+			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, keyLink(r.Key, at[0]), v.moment(r.At)}
+		})
+		exact := v.Here().With("at", listing.At().String())
+		pages := v.pagerOf("start", "")
+		if next != nil {
+			pages.Next = new(exact.With("start", text.Value(next.Key)))
+		}
+		return map[string]any{"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Rows": rows, "Pager": pages, "Exact": exact}, err
+	})
+}
+
+type versionRow struct {
+	Written *moment
+	Tag     string
+	// Kind is empty for the oldest version that is kept, since what it replaced is not known.
+	Kind, Value string
+	Difference  difference
+	InForce     bool
+	Show        link
+}
+
+func (v *visit) history() error {
+	key, err := v.bytes("key")
+	if err != nil || len(key) == 0 {
+		return err
+	}
+	at, ok, err := v.times("at", "from")
+	if !ok {
+		return err
+	}
+	// A time outside the window leaves the rest of the history worth showing.
+	if err := v.section("value", "Reading", func() (any, error) { return v.valueAt(key, at[0]) }); err != nil {
+		_ = v.add("failure", v.explain(err))
+	}
+	return v.section("versions", "Reading", func() (any, error) { return v.versions(key, at[0], at[1]) })
+}
+
+func (v *visit) valueAt(key []byte, at client.Timestamp) (any, error) {
+	versions, readAt, err := v.db.GetMany(v.ctx, [][]byte{key}, at)
+	if err != nil {
+		return nil, err
+	}
+	held := versions[0]
+	return map[string]any{
+		"At": v.moment(readAt), "Past": at != 0, "Exists": held.Exists, "Written": v.moment(held.At), "Tag": held.Tag,
+		"Size": uint64(len(held.Value)), "Value": whole(held.Value), "Exact": keyLink(key, readAt), "Now": v.Link("key", "key"),
+		"Restore": v.Link("rewind", "key", "at"),
+	}, nil
+}
+
+// versions lists a page of history from a timestamp down, each version against the one before it.
+func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error) {
+	var rows []versionRow
+	var newer client.Version
+	next := ""
+	for older, err := range v.db.History(v.ctx, key, client.HistoryOptions{At: from, Limit: pageRows + 1}).All() {
+		if err != nil {
+			return nil, err
+		}
+		if len(rows) > 0 {
+			row := &rows[len(rows)-1]
+			row.Kind, row.Difference = client.Change{Before: older, After: newer}.Kind().String(), differ(older, newer)
+		}
+		if len(rows) == pageRows {
+			next = older.At.String()
+			break
+		}
+		replaced := newer.At
+		if len(rows) == 0 && from != 0 {
+			replaced = from + 1
+		}
+		rows = append(rows, versionRow{
+			Written: v.moment(older.At), Tag: older.Tag, Show: v.Here().With("at", older.At.String()),
+			InForce: picked >= older.At && (replaced == 0 || picked < replaced),
+		})
+		if newer = older; older.Exists {
+			rows[len(rows)-1].Value = text.Short(older.Value, room(older.Value))
+		}
+	}
+	return map[string]any{"Rows": rows, "Pager": v.pagerOf("from", next)}, nil
+}

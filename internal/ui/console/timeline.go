@@ -1,0 +1,238 @@
+package console
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+const (
+	chartColumns = 120
+	shownTags    = 12
+	maxTags      = 200
+	axisTicks    = 6
+	// barHeight is that of the tallest bar, in percent of its lane.
+	barHeight = 80
+	// searchedRewinds bounds how far down the log a chart looks for rewinds to mark.
+	searchedRewinds = 500
+	shownMarks      = 20
+)
+
+// chart is writes over time. Places on it are in percent of its width.
+type chart struct {
+	Scope       string
+	From, To    *moment
+	Width       time.Duration
+	Peak        uint64
+	Lanes       []lane
+	HiddenTags  int
+	Columns     []column
+	Ticks       []tick
+	Marks       []mark
+	Unmarked    error
+	Picked      *column
+	PickedTag   string
+	Here, Zooms link
+	Closer      string // the length of a chart that is zoomed in
+}
+
+type lane struct {
+	Tag      string
+	Total    uint64
+	Class    string
+	Newest   bool
+	First    *moment
+	Bars     []bar
+	Onset    column // just before its first write
+	FilterBy string
+}
+
+type bar struct{ X, Y, Width, Height float64 }
+
+// column is a moment that can be picked. Picking a bucket picks its start, which is before all its writes.
+type column struct {
+	X, Width float64
+	*moment
+	Writes string
+	Link   link
+}
+
+type tick struct {
+	X     float64
+	Label string
+}
+
+type mark struct {
+	record
+	X, BackTo float64
+}
+
+func (v *visit) timeline() error {
+	spans, err := v.spans()
+	if err != nil {
+		return err
+	}
+	at, ok, err := v.times("from", "to", "at")
+	if !ok {
+		return err
+	}
+	window := view.Chart{Spans: spans, From: at[0], To: at[1], Clip: true, Columns: chartColumns}
+	if err := v.narrow(&window, at[2]); err != nil {
+		return err
+	}
+	return v.section("chart", "Counting writes", func() (any, error) {
+		activity, err := window.Fetch(v.ctx, v.db, v.now)
+		if err != nil {
+			return nil, err
+		}
+		c := v.drawChart(activity, at[2])
+		c.Scope = view.Spans(spans, len(spans))
+		// The data can be read while the log cannot, and then the chart is still of use.
+		c.Unmarked = v.markRewinds(c, spans)
+		return c, nil
+	})
+}
+
+// narrow applies the parameters that give a chart's length: the last so long, or so long around the moment picked.
+func (v *visit) narrow(window *view.Chart, picked client.Timestamp) error {
+	for _, name := range []string{"last", "around"} {
+		if v.Param(name) == "" {
+			continue
+		}
+		length, err := when.ParseDuration(v.Param(name))
+		if err != nil {
+			return mistakef("%v", err)
+		}
+		window.From, window.To = max(v.now.Add(-length), 1), 0
+		if end := picked.Add(length / 2); name == "around" && picked != 0 && end < v.now {
+			window.From, window.To = max(end.Add(-length), 1), end
+		}
+	}
+	if window.To != 0 && window.From >= window.To {
+		return mistakef("the chart must start before it ends")
+	}
+	return nil
+}
+
+func (v *visit) drawChart(a client.Activity, picked client.Timestamp) *chart {
+	c := &chart{From: v.moment(a.From), To: v.moment(a.To), Width: a.Width, Zooms: v.Link("", "prefix", "key")}
+	c.Here = c.Zooms.With("from", a.From.String()).With("to", a.To.String())
+	c.Closer = when.Duration(max(a.Width*chartColumns/8, time.Second).Round(time.Second))
+	tags := view.Busiest(a, shownTags)
+	if v.Param("more") != "" {
+		tags, c.Here = view.Busiest(a, maxTags), c.Here.With("more", "1")
+	}
+	c.HiddenTags = len(a.Tags) - len(tags)
+	for _, tag := range tags {
+		if !isRewind(tag) {
+			c.Peak = max(c.Peak, slices.Max(tag.Writes))
+		}
+	}
+	for i := range a.Buckets {
+		start := a.From.Add(time.Duration(i) * a.Width)
+		col := v.column(c, start)
+		col.Width = c.place(start.Add(a.Width)) - col.X
+		var writes uint64
+		for _, tag := range a.Tags {
+			writes += tag.Writes[i]
+		}
+		col.Writes = text.Count(writes, "write")
+		c.Columns = append(c.Columns, col)
+	}
+	newest, _ := view.Newest(tags)
+	for _, tag := range tags {
+		c.Lanes = append(c.Lanes, v.drawLane(c, tag, tag.Tag != "" && tag.Tag == newest.Tag))
+	}
+	if picked != 0 {
+		c.Picked, c.PickedTag = new(v.column(c, picked)), v.Param("tag")
+	}
+	c.Ticks = v.ticks(c)
+	return c
+}
+
+func (c *chart) place(at client.Timestamp) float64 {
+	return 100 * float64(min(max(at, c.From.At), c.To.At)-c.From.At) / float64(max(c.To.At-c.From.At, 1))
+}
+
+func (v *visit) column(c *chart, at client.Timestamp) column {
+	return column{X: c.place(at), moment: v.moment(at), Link: c.Here.With("at", at.String())}
+}
+
+func isRewind(tag client.TagActivity) bool { return strings.HasPrefix(tag.Tag, pb.RewindTagPrefix) }
+
+// drawLane draws all clients' tags to one scale, so that a burst stands out. A rewind, whose writes
+// are all in one column, may be off that scale. Any write at all leaves a mark.
+func (v *visit) drawLane(c *chart, tag client.TagActivity, newest bool) lane {
+	l := lane{Tag: tag.Tag, Total: tag.Total, Newest: newest, First: v.moment(tag.FirstWrite), Onset: v.column(c, tag.FirstWrite-1)}
+	switch {
+	case newest:
+		l.Class = "newest"
+	case isRewind(tag):
+		l.Class = "rewound"
+	}
+	if tag.Tag != "" {
+		l.FilterBy = text.Value(tag.Tag)
+	}
+	l.Onset.Link = l.Onset.Link.With("tag", l.FilterBy)
+	for i, n := range tag.Writes {
+		if n > 0 {
+			height := max(barHeight*float64(n)/float64(max(c.Peak, n)), 4)
+			l.Bars = append(l.Bars, bar{c.Columns[i].X, 100 - height, c.Columns[i].Width * 0.85, height})
+		}
+	}
+	return l
+}
+
+// ticks labels round times of day. The chart's heading gives the date and the zone.
+func (v *visit) ticks(c *chart) []tick {
+	step, layout := view.RoundWidth(c.To.At.Time().Sub(c.From.At.Time()), axisTicks+2), "15:04"
+	switch {
+	case step < time.Second:
+		layout += ":05.00"
+	case step < time.Minute:
+		layout += ":05"
+	case step > 3*time.Hour:
+		layout = "Jan 2 " + layout
+	}
+	_, offset := c.From.At.Time().In(v.zone).Zone()
+	shift := time.Duration(offset) * time.Second
+	var ticks []tick
+	for t := c.From.At.Time().Add(shift).Truncate(step).Add(-shift); t.Before(c.To.At.Time()); t = t.Add(step) {
+		if x := c.place(client.TimestampOf(t)); x > 3 && x < 97 {
+			ticks = append(ticks, tick{x, t.In(v.zone).Format(layout)})
+		}
+	}
+	return ticks
+}
+
+// markRewinds marks those that committed within the chart, and may have touched its keys.
+func (v *visit) markRewinds(c *chart, spans []client.Span) error {
+	searched := 0
+	for r, err := range v.db.Rewinds(v.ctx) {
+		if err != nil {
+			return err
+		}
+		if r.At > c.From.At && r.At <= c.To.At && (r.SpanCount > len(r.Spans) || overlap(r.Spans, spans)) {
+			c.Marks = append(c.Marks, mark{v.record(r), c.place(r.At), c.place(r.To)})
+		}
+		if searched++; searched == searchedRewinds || len(c.Marks) == shownMarks {
+			break
+		}
+	}
+	return nil
+}
+
+func overlap(these, those []client.Span) bool {
+	return slices.ContainsFunc(these, func(a client.Span) bool {
+		return slices.ContainsFunc(those, func(b client.Span) bool {
+			return keys.Overlap(&pb.Span{Start: a.Start, End: a.End}, &pb.Span{Start: b.Start, End: b.End})
+		})
+	})
+}

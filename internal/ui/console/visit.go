@@ -1,0 +1,219 @@
+package console
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"html/template"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// patience is how long a page waits for a result before it sends what it has.
+const patience = 150 * time.Millisecond
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"number": number,
+	"bytes":  text.Bytes,
+	"value":  text.Value[string],
+	"prose":  text.Message,
+	"tag":    view.Tag,
+	"effect": view.Effect,
+	"keys":   func(n uint64) string { return text.Count(n, "key") },
+	"writes": func(n uint64) string { return text.Count(n, "write") },
+	"exact":  when.Duration,
+	"words":  func(s string) string { return strings.ReplaceAll(s, "_", " ") },
+}).ParseFS(files, "templates/*.html"))
+
+func number(n any) string {
+	if i, ok := n.(int); ok {
+		return text.Number(i)
+	}
+	return text.Number(n.(uint64))
+}
+
+// visit is one request for a page. The page is sent in sections, so that a slow one holds up only
+// those below it.
+type visit struct {
+	Page page
+	User string
+
+	ctx  context.Context
+	db   *client.Client
+	w    http.ResponseWriter
+	r    *http.Request
+	zone *time.Location
+	// now is the cluster's time, or this machine's until the cluster has said.
+	now client.Timestamp
+	// turns has an item for each visit that is reading data, and turn is set if this is one.
+	turns chan struct{}
+	turn  bool
+	// unscoped is set if the page covers every key because it names none.
+	unscoped bool
+	// ready holds the sections that have not been sent.
+	ready bytes.Buffer
+	// begun is set once the status and the top of the page have been sent, and answered if
+	// something other than a page has.
+	begun, answered bool
+}
+
+func (c *console) handler(p page) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		// Not a deadline, which would replace the client's timeout for each request.
+		defer time.AfterFunc(pageTimeout, cancel).Stop()
+		defer cancel()
+		v := &visit{Page: p, ctx: ctx, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
+		v.db, v.User = c.connect(r)
+		v.finish(v.serve())
+	})
+}
+
+func (v *visit) serve() error {
+	_ = http.NewResponseController(v.w).SetReadDeadline(time.Now().Add(pageTimeout))
+	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxForm)
+	if err := v.r.ParseForm(); err != nil {
+		return mistakef("the address or the form is damaged: %v", err)
+	}
+	defer func() {
+		if v.turn {
+			<-v.turns
+		}
+	}()
+	now, err := v.db.Clock(v.ctx)
+	if err != nil {
+		return err
+	}
+	v.now = now
+	return v.Page.serve(v)
+}
+
+// section adds what load returns to the page. If that takes a while, the page so far is sent, with
+// the words in doing; the style sheet hides them when anything follows.
+func (v *visit) section(name, doing string, load func() (any, error)) error {
+	data, err := func() (any, error) {
+		sent := make(chan struct{})
+		timer := time.AfterFunc(patience, func() {
+			defer close(sent)
+			_ = v.add("busy", doing)
+			v.send(http.StatusOK)
+		})
+		defer func() {
+			if !timer.Stop() {
+				<-sent
+			}
+		}()
+		if err := v.takeTurn(); err != nil {
+			return nil, err
+		}
+		return load()
+	}()
+	if err != nil {
+		return err
+	}
+	return v.add(name, data)
+}
+
+// takeTurn is only for sections, so that starting, following and cancelling a rewind never wait behind others' counts.
+func (v *visit) takeTurn() error {
+	if v.turn {
+		return nil
+	}
+	select {
+	case v.turns <- struct{}{}:
+		v.turn = true
+		return nil
+	case <-time.After(turnTimeout):
+		return &client.Error{Kind: client.ErrOverloaded, Message: "this node is working on too many pages; try again, or use another node"}
+	}
+}
+
+func (v *visit) add(name string, data any) error {
+	return templates.ExecuteTemplate(&v.ready, name, data)
+}
+
+// send sends the sections that are ready. A write fails only if the browser has gone, which cancels ctx.
+func (v *visit) send(status int) {
+	control := http.NewResponseController(v.w)
+	_ = control.SetWriteDeadline(time.Now().Add(time.Minute))
+	if !v.begun {
+		v.begun = true
+		v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		v.w.WriteHeader(status)
+		_ = templates.ExecuteTemplate(v.w, "top", v)
+		_ = templates.ExecuteTemplate(v.w, v.Page.Name, v)
+	}
+	_, _ = v.ready.WriteTo(v.w)
+	_ = control.Flush()
+	_ = control.SetWriteDeadline(time.Time{})
+}
+
+func (v *visit) finish(err error) {
+	if v.answered {
+		return
+	}
+	status := http.StatusOK
+	if err != nil {
+		f := v.explain(err)
+		status = f.status
+		_ = v.add("failure", f)
+	}
+	_ = v.add("bottom", v)
+	v.send(status)
+}
+
+func (v *visit) redirect(to link) {
+	v.answered = true
+	http.Redirect(v.w, v.r, to.String(), http.StatusSeeOther)
+}
+
+func mistakef(format string, args ...any) error {
+	return &client.Error{Kind: client.ErrInvalid, Message: fmt.Sprintf(format, args...)}
+}
+
+type failure struct {
+	kind     error
+	status   int
+	Title    string
+	Message  string
+	Earliest *moment
+	// Mild is set if the user has done nothing wrong.
+	Mild bool
+}
+
+var failures = []failure{
+	{kind: client.ErrInvalid, status: http.StatusBadRequest, Title: "Check what you typed"},
+	{kind: client.ErrFuture, status: http.StatusBadRequest, Title: "That time has not come yet"},
+	{kind: client.ErrTooOld, status: http.StatusGone, Title: "That history is no longer kept"},
+	{kind: client.ErrDenied, status: http.StatusForbidden, Title: "You do not have the right to do this"},
+	{kind: client.ErrUnauthenticated, status: http.StatusForbidden, Title: "Your login is no longer valid"},
+	{kind: client.ErrNotFound, status: http.StatusNotFound, Title: "Not found"},
+	{kind: client.ErrConflict, status: http.StatusConflict, Title: "That is not possible now"},
+	{kind: client.ErrUnknownOutcome, status: http.StatusGatewayTimeout, Title: "It may or may not have happened; the rewind log will say"},
+	{kind: client.ErrUnavailable, status: http.StatusServiceUnavailable, Title: "The cluster could not answer"},
+}
+
+func (v *visit) explain(err error) failure {
+	f := failure{status: http.StatusInternalServerError, Title: "Something went wrong"}
+	for _, known := range failures {
+		if errors.Is(err, known.kind) {
+			f = known
+			break
+		}
+	}
+	f.Message = text.Message(err.Error())
+	if v.unscoped && errors.Is(err, client.ErrDenied) { // as on the first page that most users see
+		f.Title, f.Message, f.Mild = "Start with a prefix", "You do not have the right to look at every key. Type a prefix that you have been granted.", true
+	}
+	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
+		f.Earliest = v.moment(e.Earliest)
+	}
+	return f
+}

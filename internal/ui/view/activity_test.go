@@ -1,0 +1,45 @@
+package view_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// The later a key is, the earlier it was written, so the first write that is found is not the first.
+func TestChartSkipsOnlyBlankTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	cluster := devtest.Start(t, devcluster.Options{Nodes: 1, SplitKeys: [][]byte{[]byte("b"), []byte("c")}})
+	db, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	var now client.Timestamp
+	for _, key := range []string{"c", "b", "a"} {
+		time.Sleep(200 * time.Millisecond)
+		if now, err = db.WithTag(key).Put(t.Context(), []byte(key), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	activity, err := view.Chart{Spans: []client.Span{client.All()}, Columns: 100}.Fetch(t.Context(), db, now)
+	tags := view.Busiest(activity, 10)
+	if err != nil || len(tags) != 3 {
+		t.Fatalf("got %+v, %v", activity, err)
+	}
+	for _, tag := range tags {
+		if want := int((tag.FirstWrite - activity.From - 1) / client.Timestamp(activity.Width.Microseconds())); slices.Index(tag.Writes, 1) != want {
+			t.Errorf("%s is not in column %d: %v", tag.Tag, want, tag.Writes)
+		}
+	}
+	if newest, _ := view.Newest(tags); newest.Tag != "a" || tags[0].Writes[0] != 1 {
+		t.Errorf("got %+v", tags)
+	}
+}
