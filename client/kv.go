@@ -61,6 +61,15 @@ func (c *Client) Delete(ctx context.Context, key []byte) (Timestamp, error) {
 	return c.write(ctx, pb.Write_DELETE, key, nil)
 }
 
+// Add is a transaction of one [Add]. It returns the key's new number and the commit timestamp.
+func (c *Client) Add(ctx context.Context, key []byte, n int64) (sum int64, at Timestamp, err error) {
+	result, err := c.Txn(ctx, Txn{Then: []Write{Add(key, n)}})
+	if err != nil {
+		return 0, 0, err
+	}
+	return result.Sums[0], result.At, nil
+}
+
 // write is Txn for one write, in one allocation.
 func (c *Client) write(ctx context.Context, kind pb.Write_Kind, key, value []byte) (Timestamp, error) {
 	m := &struct {

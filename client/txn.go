@@ -26,6 +26,8 @@ type TxnResult struct {
 	At Timestamp
 	// ReadAt is the timestamp of the state that the conditions saw.
 	ReadAt Timestamp
+	// Sums has the result of each Add of the branch taken, in the branch's order.
+	Sums []int64
 	// Reads lists the rows in Txn.Reads, if there were any spans. They are fetched as of ReadAt when
 	// it is ranged over, so an error from it says nothing about the transaction.
 	Reads *Listing[Row]
@@ -70,6 +72,17 @@ func CompareWrittenAt(key []byte, how Comparison, at Timestamp) Condition {
 	return Condition{wire: &pb.Condition{Target: pb.Condition_WRITTEN_AT, Comparison: pb.Condition_Comparison(how), Key: key, At: int64(at)}}
 }
 
+// AtLeast holds if the key's number, before the transaction's writes, is n or more. An absent key
+// counts as 0. If the value is no number, and no other condition is false, the error is ErrInvalid.
+func AtLeast(key []byte, n int64) Condition { return compareNumber(key, pb.Condition_AT_LEAST, n) }
+
+// AtMost is like AtLeast, and holds if the number is n or less.
+func AtMost(key []byte, n int64) Condition { return compareNumber(key, pb.Condition_AT_MOST, n) }
+
+func compareNumber(key []byte, how pb.Condition_Comparison, n int64) Condition {
+	return Condition{wire: &pb.Condition{Target: pb.Condition_NUMBER, Comparison: how, Key: key, Number: n}}
+}
+
 // Unchanged holds if no key in span has been written, deleted or rewound after since.
 func Unchanged(span Span, since Timestamp) Condition {
 	s, err := span.wire()
@@ -80,11 +93,18 @@ func Unchanged(span Span, since Timestamp) Condition {
 type Write struct {
 	kind            pb.Write_Kind
 	key, end, value []byte
+	amount          int64
 	err             error
 }
 
 // Put sets a key's value.
 func Put(key, value []byte) Write { return Write{kind: pb.Write_PUT, key: key, value: value} }
+
+// Add adds n to a key whose value is a signed 64-bit integer in decimal. An absent key counts as 0.
+// Any other value, or an overflow, fails the whole transaction with ErrInvalid.
+//
+// Unlike a put, an add can be taken back by a rewind while later ones stay.
+func Add(key []byte, n int64) Write { return Write{kind: pb.Write_ADD, key: key, amount: n} }
 
 // Delete deletes a key.
 func Delete(key []byte) Write { return Write{kind: pb.Write_DELETE, key: key} }
@@ -99,7 +119,7 @@ func (t Txn) wire() (*pb.Txn, error) {
 	var bad error
 	write := func(w Write) *pb.Write {
 		bad = cmp.Or(bad, w.err)
-		return &pb.Write{Kind: w.kind, Key: w.key, End: w.end, Value: w.value}
+		return &pb.Write{Kind: w.kind, Key: w.key, End: w.end, Value: w.value, Amount: w.amount}
 	}
 	condition := func(c Condition) *pb.Condition {
 		bad = cmp.Or(bad, c.err)
@@ -123,7 +143,7 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 	if err != nil {
 		return TxnResult{}, err
 	}
-	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt)}
+	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt), Sums: done.Sums}
 	if len(t.Reads) > 0 {
 		result.Reads = c.Scan(ctx, t.Reads, ScanOptions{At: result.ReadAt})
 	}
@@ -131,4 +151,17 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 		return result, errorf(ErrConditionFailed, "the transaction's conditions did not hold at %v", result.ReadAt)
 	}
 	return result, nil
+}
+
+// Batch makes writes that have nothing to do with each other, such as the rows of an import, and
+// returns the commit timestamp. They commit together, within the limits of a transaction, but to a
+// rewind each stands alone: it may take back one and leave the next. A batch cannot delete a span.
+func (c *Client) Batch(ctx context.Context, writes []Write) (Timestamp, error) {
+	wire, err := Txn{Then: writes, Tag: c.tag}.wire()
+	if err != nil {
+		return 0, err
+	}
+	wire.Alone = true
+	done, err := c.commit(ctx, wire)
+	return Timestamp(done.GetAt()), err
 }

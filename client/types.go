@@ -130,6 +130,11 @@ type Version struct {
 	At Timestamp
 	// Tag is the writer's tag, or "rewind:N" for a version that rewind N made.
 	Tag string
+	// User is who was logged in. It is empty in a cluster without logins, and for a rewind.
+	User string
+	// Added says that the write was an add of Amount. Value is then its result.
+	Added  bool
+	Amount int64
 	// Exists is false for a deletion and for a key never written. An empty value exists.
 	Exists bool
 	// Pending is set only for Update's function. It marks a write that has not committed yet, and may not.
@@ -137,7 +142,10 @@ type Version struct {
 }
 
 func versionOf(v *pb.Version) Version {
-	return Version{Value: v.GetValue(), At: Timestamp(v.GetAt()), Tag: v.GetTag(), Exists: v.GetExists(), Pending: v.GetPending()}
+	return Version{
+		Value: v.GetValue(), At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
+		Added: v.GetAdded(), Amount: v.GetAmount(), Exists: v.GetExists(), Pending: v.GetPending(),
+	}
 }
 
 // each converts a list, and keeps an empty one nil.

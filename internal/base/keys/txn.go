@@ -5,6 +5,9 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 // Anchor returns the key whose range coordinates a transaction and remembers that it committed.
 // The transaction must name at least one key or span.
 func Anchor(t *pb.Txn) []byte {
+	if len(t.Anchor) > 0 {
+		return t.Anchor
+	}
 	if w := firstPointWrite(t); w != nil {
 		return w.Key
 	}
@@ -65,7 +68,7 @@ func OfTxn(t *pb.Txn) []*pb.Span {
 func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	part := &pb.Txn{
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent,
-		Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
+		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields,
 		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
 	}
 	for _, c := range t.Conditions {

@@ -93,7 +93,9 @@ type Lock struct {
 	// Set instead of txn for a rewind.
 	Fence *Fence `protobuf:"bytes,8,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The conditions in this range did not hold, so txn has no then-branch.
-	Failed        bool `protobuf:"varint,9,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed bool `protobuf:"varint,9,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The part of spans that the transaction only reads. Others may read it too.
+	Shared        []*Span `protobuf:"bytes,10,rep,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Lock) GetFailed() bool {
 		return x.Failed
 	}
 	return false
+}
+
+func (x *Lock) GetShared() []*Span {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
 }
 
 // Fence is a prepared rewind. Its decision is the job's record in the meta range.
@@ -405,6 +414,9 @@ type PrepareResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Succeeded     bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	Then          *Effect                `protobuf:"bytes,3,opt,name=then,proto3" json:"then,omitempty"`
+	Otherwise     *Effect                `protobuf:"bytes,4,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	Heat          []*Heat                `protobuf:"bytes,5,rep,name=heat,proto3" json:"heat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +465,91 @@ func (x *PrepareResult) GetSucceeded() bool {
 	return false
 }
 
+func (x *PrepareResult) GetThen() *Effect {
+	if x != nil {
+		return x.Then
+	}
+	return nil
+}
+
+func (x *PrepareResult) GetOtherwise() *Effect {
+	if x != nil {
+		return x.Otherwise
+	}
+	return nil
+}
+
+func (x *PrepareResult) GetHeat() []*Heat {
+	if x != nil {
+		return x.Heat
+	}
+	return nil
+}
+
+// Effect is what one branch of a transaction does in some ranges, if it is taken.
+type Effect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many versions it writes.
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The results of its adds, in order.
+	Sums []int64 `protobuf:"zigzag64,2,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// Why it cannot be carried out. If it is taken, the transaction fails with this.
+	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effect) Reset() {
+	*x = Effect{}
+	mi := &file_commit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effect) ProtoMessage() {}
+
+func (x *Effect) ProtoReflect() protoreflect.Message {
+	mi := &file_commit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effect.ProtoReflect.Descriptor instead.
+func (*Effect) Descriptor() ([]byte, []int) {
+	return file_commit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Effect) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Effect) GetSums() []int64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *Effect) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // Commit runs the anchor range's part of a transaction and logs the decision with it.
 // It is sent at most once for each id.
 type Commit struct {
@@ -470,14 +567,17 @@ type Commit struct {
 	// Keep the decision for retries, which cannot find this transaction by a version of the anchor.
 	Receipt bool `protobuf:"varint,9,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// If a condition fails, answer without logging.
-	FailFast      bool `protobuf:"varint,10,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailFast bool `protobuf:"varint,10,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	// What each branch does in the prepared spans, without the sums.
+	PreparedThen      *Effect `protobuf:"bytes,11,opt,name=prepared_then,json=preparedThen,proto3" json:"prepared_then,omitempty"`
+	PreparedOtherwise *Effect `protobuf:"bytes,12,opt,name=prepared_otherwise,json=preparedOtherwise,proto3" json:"prepared_otherwise,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_commit_proto_msgTypes[6]
+	mi := &file_commit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +589,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[6]
+	mi := &file_commit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +602,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{6}
+	return file_commit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Commit) GetId() *LockID {
@@ -575,6 +675,20 @@ func (x *Commit) GetFailFast() bool {
 	return false
 }
 
+func (x *Commit) GetPreparedThen() *Effect {
+	if x != nil {
+		return x.PreparedThen
+	}
+	return nil
+}
+
+func (x *Commit) GetPreparedOtherwise() *Effect {
+	if x != nil {
+		return x.PreparedOtherwise
+	}
+	return nil
+}
+
 type CommitResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *TxnResult             `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -586,7 +700,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_commit_proto_msgTypes[7]
+	mi := &file_commit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +712,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[7]
+	mi := &file_commit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +725,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{7}
+	return file_commit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitResult) GetResult() *TxnResult {
@@ -629,16 +743,18 @@ func (x *CommitResult) GetOutcome() *Outcome {
 }
 
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`               // the commit timestamp; 0 if aborted
-	Succeeded     bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"` // which branch commits
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	At        int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`               // the commit timestamp; 0 if aborted
+	Succeeded bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"` // which branch commits
+	// How many versions it writes in all ranges. Disk format 1 leaves it 0.
+	Count         uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_commit_proto_msgTypes[8]
+	mi := &file_commit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +766,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[8]
+	mi := &file_commit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +779,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{8}
+	return file_commit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetAt() int64 {
@@ -678,6 +794,13 @@ func (x *Outcome) GetSucceeded() bool {
 		return x.Succeeded
 	}
 	return false
+}
+
+func (x *Outcome) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 // Decision is an attempt's outcome, kept by the range that holds the anchor.
@@ -696,7 +819,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_commit_proto_msgTypes[9]
+	mi := &file_commit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +831,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[9]
+	mi := &file_commit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +844,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{9}
+	return file_commit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetId() *LockID {
@@ -787,7 +910,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_commit_proto_msgTypes[10]
+	mi := &file_commit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +922,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[10]
+	mi := &file_commit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +935,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{10}
+	return file_commit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decide) GetId() *LockID {
@@ -855,7 +978,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_commit_proto_msgTypes[11]
+	mi := &file_commit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +990,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[11]
+	mi := &file_commit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1003,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{11}
+	return file_commit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolve) GetId() *LockID {
@@ -915,7 +1038,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_commit_proto_msgTypes[12]
+	mi := &file_commit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1050,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[12]
+	mi := &file_commit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1063,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{12}
+	return file_commit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forget) GetId() *LockID {
@@ -970,7 +1093,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_commit_proto_msgTypes[13]
+	mi := &file_commit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1105,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[13]
+	mi := &file_commit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1118,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{13}
+	return file_commit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetSpans() []*Span {
@@ -1024,7 +1147,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_commit_proto_msgTypes[14]
+	mi := &file_commit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1159,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[14]
+	mi := &file_commit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1172,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{14}
+	return file_commit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetId() *LockID {
@@ -1085,7 +1208,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_commit_proto_msgTypes[15]
+	mi := &file_commit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1220,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[15]
+	mi := &file_commit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1233,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{15}
+	return file_commit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetId() *LockID {
@@ -1142,7 +1265,7 @@ const file_commit_proto_rawDesc = "" +
 	"data.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\x82\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xa8\x02\n" +
 	"\x04Lock\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x1a\n" +
@@ -1152,7 +1275,9 @@ const file_commit_proto_rawDesc = "" +
 	"\x03txn\x18\x06 \x01(\v2\v.ebb.v1.TxnR\x03txn\x12\x16\n" +
 	"\x06anchor\x18\a \x01(\fR\x06anchor\x12#\n" +
 	"\x05fence\x18\b \x01(\v2\r.ebb.v1.FenceR\x05fence\x12\x16\n" +
-	"\x06failed\x18\t \x01(\bR\x06failed\"^\n" +
+	"\x06failed\x18\t \x01(\bR\x06failed\x12$\n" +
+	"\x06shared\x18\n" +
+	" \x03(\v2\f.ebb.v1.SpanR\x06shared\"^\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
@@ -1167,10 +1292,17 @@ const file_commit_proto_rawDesc = "" +
 	"\aPrepare\x12 \n" +
 	"\x04lock\x18\x01 \x01(\v2\f.ebb.v1.LockR\x04lock\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
-	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\"C\n" +
+	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\"\xb7\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
-	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\"\xd7\x02\n" +
+	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +
+	"\x04then\x18\x03 \x01(\v2\x0e.ebb.v1.EffectR\x04then\x12,\n" +
+	"\totherwise\x18\x04 \x01(\v2\x0e.ebb.v1.EffectR\totherwise\x12 \n" +
+	"\x04heat\x18\x05 \x03(\v2\f.ebb.v1.HeatR\x04heat\"W\n" +
+	"\x06Effect\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
+	"\x04sums\x18\x02 \x03(\x12R\x04sums\x12#\n" +
+	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\"\xcb\x03\n" +
 	"\x06Commit\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x1d\n" +
 	"\x03txn\x18\x02 \x01(\v2\v.ebb.v1.TxnR\x03txn\x12\x16\n" +
@@ -1183,13 +1315,16 @@ const file_commit_proto_rawDesc = "" +
 	"\x10otherwise_writes\x18\b \x01(\bR\x0fotherwiseWrites\x12\x18\n" +
 	"\areceipt\x18\t \x01(\bR\areceipt\x12\x1b\n" +
 	"\tfail_fast\x18\n" +
-	" \x01(\bR\bfailFast\"d\n" +
+	" \x01(\bR\bfailFast\x123\n" +
+	"\rprepared_then\x18\v \x01(\v2\x0e.ebb.v1.EffectR\fpreparedThen\x12=\n" +
+	"\x12prepared_otherwise\x18\f \x01(\v2\x0e.ebb.v1.EffectR\x11preparedOtherwise\"d\n" +
 	"\fCommitResult\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.ebb.v1.TxnResultR\x06result\x12)\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\"7\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\"M\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1c\n" +
-	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\"\xea\x01\n" +
+	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xea\x01\n" +
 	"\bDecision\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\x12)\n" +
@@ -1235,7 +1370,7 @@ func file_commit_proto_rawDescGZIP() []byte {
 	return file_commit_proto_rawDescData
 }
 
-var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_commit_proto_goTypes = []any{
 	(*LockID)(nil),        // 0: ebb.v1.LockID
 	(*Lock)(nil),          // 1: ebb.v1.Lock
@@ -1243,50 +1378,60 @@ var file_commit_proto_goTypes = []any{
 	(*Marker)(nil),        // 3: ebb.v1.Marker
 	(*Prepare)(nil),       // 4: ebb.v1.Prepare
 	(*PrepareResult)(nil), // 5: ebb.v1.PrepareResult
-	(*Commit)(nil),        // 6: ebb.v1.Commit
-	(*CommitResult)(nil),  // 7: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 8: ebb.v1.Outcome
-	(*Decision)(nil),      // 9: ebb.v1.Decision
-	(*Decide)(nil),        // 10: ebb.v1.Decide
-	(*Resolve)(nil),       // 11: ebb.v1.Resolve
-	(*Forget)(nil),        // 12: ebb.v1.Forget
-	(*Probe)(nil),         // 13: ebb.v1.Probe
-	(*Hold)(nil),          // 14: ebb.v1.Hold
-	(*Release)(nil),       // 15: ebb.v1.Release
-	(*Span)(nil),          // 16: ebb.v1.Span
-	(*Txn)(nil),           // 17: ebb.v1.Txn
-	(*TxnResult)(nil),     // 18: ebb.v1.TxnResult
+	(*Effect)(nil),        // 6: ebb.v1.Effect
+	(*Commit)(nil),        // 7: ebb.v1.Commit
+	(*CommitResult)(nil),  // 8: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 9: ebb.v1.Outcome
+	(*Decision)(nil),      // 10: ebb.v1.Decision
+	(*Decide)(nil),        // 11: ebb.v1.Decide
+	(*Resolve)(nil),       // 12: ebb.v1.Resolve
+	(*Forget)(nil),        // 13: ebb.v1.Forget
+	(*Probe)(nil),         // 14: ebb.v1.Probe
+	(*Hold)(nil),          // 15: ebb.v1.Hold
+	(*Release)(nil),       // 16: ebb.v1.Release
+	(*Span)(nil),          // 17: ebb.v1.Span
+	(*Txn)(nil),           // 18: ebb.v1.Txn
+	(*Heat)(nil),          // 19: ebb.v1.Heat
+	(*Error)(nil),         // 20: ebb.v1.Error
+	(*TxnResult)(nil),     // 21: ebb.v1.TxnResult
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
-	16, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
-	17, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
+	17, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
+	18, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
 	2,  // 3: ebb.v1.Lock.fence:type_name -> ebb.v1.Fence
-	16, // 4: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	1,  // 5: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	0,  // 6: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	17, // 7: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	16, // 8: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
-	18, // 9: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
-	8,  // 10: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	0,  // 11: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
-	8,  // 12: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	16, // 13: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
-	0,  // 14: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
-	0,  // 15: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	16, // 16: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
-	8,  // 17: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 18: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	16, // 19: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 20: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	16, // 21: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	0,  // 22: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	16, // 23: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
+	17, // 5: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	1,  // 6: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
+	6,  // 7: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
+	6,  // 8: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
+	19, // 9: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
+	20, // 10: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	0,  // 11: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
+	18, // 12: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	17, // 13: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	6,  // 14: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
+	6,  // 15: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
+	21, // 16: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	9,  // 17: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
+	0,  // 18: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
+	9,  // 19: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
+	17, // 20: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	0,  // 21: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
+	0,  // 22: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
+	17, // 23: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	9,  // 24: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
+	0,  // 25: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	17, // 26: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 27: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	17, // 28: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	0,  // 29: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	17, // 30: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1301,7 +1446,7 @@ func file_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_commit_proto_rawDesc), len(file_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

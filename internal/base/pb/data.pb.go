@@ -139,6 +139,9 @@ const (
 	Condition_VALUE Condition_Target = 1
 	// Holds if no key in key..end has a version, deletions included, after at. Ignores comparison.
 	Condition_UNCHANGED_SINCE Condition_Target = 2
+	// Compares the key's number (0 if it is absent) with number. If the value is no number, the
+	// transaction fails with INVALID, unless another of its conditions is false.
+	Condition_NUMBER Condition_Target = 3
 )
 
 // Enum value maps for Condition_Target.
@@ -147,11 +150,13 @@ var (
 		0: "WRITTEN_AT",
 		1: "VALUE",
 		2: "UNCHANGED_SINCE",
+		3: "NUMBER",
 	}
 	Condition_Target_value = map[string]int32{
 		"WRITTEN_AT":      0,
 		"VALUE":           1,
 		"UNCHANGED_SINCE": 2,
+		"NUMBER":          3,
 	}
 )
 
@@ -189,6 +194,8 @@ const (
 	Condition_NOT_EQUAL Condition_Comparison = 1
 	Condition_LESS      Condition_Comparison = 2
 	Condition_GREATER   Condition_Comparison = 3
+	Condition_AT_LEAST  Condition_Comparison = 4
+	Condition_AT_MOST   Condition_Comparison = 5
 )
 
 // Enum value maps for Condition_Comparison.
@@ -198,12 +205,16 @@ var (
 		1: "NOT_EQUAL",
 		2: "LESS",
 		3: "GREATER",
+		4: "AT_LEAST",
+		5: "AT_MOST",
 	}
 	Condition_Comparison_value = map[string]int32{
 		"EQUAL":     0,
 		"NOT_EQUAL": 1,
 		"LESS":      2,
 		"GREATER":   3,
+		"AT_LEAST":  4,
+		"AT_MOST":   5,
 	}
 )
 
@@ -240,7 +251,10 @@ const (
 	Write_PUT    Write_Kind = 0
 	Write_DELETE Write_Kind = 1
 	// Deletes every key in key..end that the same branch does not write.
+	// In a log entry or a lock it is only a record, and a DELETE stands beside it for each key.
 	Write_DELETE_SPAN Write_Kind = 2
+	// Adds amount to the key's number. In a log entry or a lock, value is the result.
+	Write_ADD Write_Kind = 3
 )
 
 // Enum value maps for Write_Kind.
@@ -249,11 +263,13 @@ var (
 		0: "PUT",
 		1: "DELETE",
 		2: "DELETE_SPAN",
+		3: "ADD",
 	}
 	Write_Kind_value = map[string]int32{
 		"PUT":         0,
 		"DELETE":      1,
 		"DELETE_SPAN": 2,
+		"ADD":         3,
 	}
 )
 
@@ -679,7 +695,12 @@ type Version struct {
 	// No other version of the key will ever have its timestamp.
 	Pending bool `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Only with Get.count_claims: how many have or wait for a turn at the key.
-	Claims        uint32 `protobuf:"varint,6,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims uint32 `protobuf:"varint,6,opt,name=claims,proto3" json:"claims,omitempty"`
+	// Who wrote it. Empty in a cluster without logins, and in disk format 1.
+	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
+	// The write added amount to the key's number, and value is the result.
+	Added         bool  `protobuf:"varint,8,opt,name=added,proto3" json:"added,omitempty"`
+	Amount        int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +773,27 @@ func (x *Version) GetPending() bool {
 func (x *Version) GetClaims() uint32 {
 	if x != nil {
 		return x.Claims
+	}
+	return 0
+}
+
+func (x *Version) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Version) GetAdded() bool {
+	if x != nil {
+		return x.Added
+	}
+	return false
+}
+
+func (x *Version) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
 	}
 	return 0
 }
@@ -950,6 +992,7 @@ type Condition struct {
 	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	Value         []byte                 `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	Number        int64                  `protobuf:"zigzag64,7,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1069,13 @@ func (x *Condition) GetValue() []byte {
 	return nil
 }
 
+func (x *Condition) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Write_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.Write_Kind" json:"kind,omitempty"`
@@ -1035,6 +1085,7 @@ type Write struct {
 	// Set by the node. The shares of a transaction's writes sum to zero, so a
 	// preview can tell in constant memory whether a rewind takes only some of them.
 	Share         uint32 `protobuf:"fixed32,5,opt,name=share,proto3" json:"share,omitempty"`
+	Amount        int64  `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1155,13 @@ func (x *Write) GetShare() uint32 {
 	return 0
 }
 
+func (x *Write) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // Txn is every write. It goes to the leader of its anchor key (keys.Anchor), which coordinates it.
 type Txn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1126,7 +1184,13 @@ type Txn struct {
 	// The owner of the claims that the transaction uses up.
 	Claim uint64 `protobuf:"fixed64,11,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The sender can claim a turn, so if another has one at any of the keys, the conditions fail.
-	Yields        bool `protobuf:"varint,12,opt,name=yields,proto3" json:"yields,omitempty"`
+	Yields bool `protobuf:"varint,12,opt,name=yields,proto3" json:"yields,omitempty"`
+	// Who writes. The front door overwrites it unless the sender is a node.
+	User string `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`
+	// The writes are unrelated, so a rewind may take back some and leave the others.
+	Alone bool `protobuf:"varint,14,opt,name=alone,proto3" json:"alone,omitempty"`
+	// If set, the anchor: a key that then puts, deletes or adds to. The same in every attempt.
+	Anchor        []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,13 +1309,38 @@ func (x *Txn) GetYields() bool {
 	return false
 }
 
+func (x *Txn) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Txn) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *Txn) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
 type TxnResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Succeeded bool                   `protobuf:"varint,1,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
 	// The commit timestamp, or read_at if the branch taken has no writes.
 	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// The state as of this timestamp is the one the conditions saw.
-	ReadAt        int64 `protobuf:"varint,3,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	ReadAt int64 `protobuf:"varint,3,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// The result of each add of the branch taken, in the branch's order.
+	Sums []int64 `protobuf:"zigzag64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// Those of the keys written that many transactions want.
+	Heat          []*Heat `protobuf:"bytes,5,rep,name=heat,proto3" json:"heat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1396,73 @@ func (x *TxnResult) GetReadAt() int64 {
 	return 0
 }
 
+func (x *TxnResult) GetSums() []int64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *TxnResult) GetHeat() []*Heat {
+	if x != nil {
+		return x.Heat
+	}
+	return nil
+}
+
+// Heat is about how many transactions a second have lately asked to write a key.
+type Heat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Rate          uint32                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heat) Reset() {
+	*x = Heat{}
+	mi := &file_data_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heat) ProtoMessage() {}
+
+func (x *Heat) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heat.ProtoReflect.Descriptor instead.
+func (*Heat) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Heat) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Heat) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 // Instant picks a timestamp at which to read spans. Any node serves it.
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1320,7 +1476,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1488,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1501,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instant) GetSpans() []*Span {
@@ -1384,7 +1540,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1552,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1565,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetSpans() []*Span {
@@ -1530,7 +1686,7 @@ type RowsQuery struct {
 
 func (x *RowsQuery) Reset() {
 	*x = RowsQuery{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1698,7 @@ func (x *RowsQuery) String() string {
 func (*RowsQuery) ProtoMessage() {}
 
 func (x *RowsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1711,7 @@ func (x *RowsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsQuery.ProtoReflect.Descriptor instead.
 func (*RowsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowsQuery) GetReverse() bool {
@@ -1590,7 +1746,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1758,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1771,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryQuery) GetEarliest() int64 {
@@ -1636,7 +1792,7 @@ type DiffQuery struct {
 
 func (x *DiffQuery) Reset() {
 	*x = DiffQuery{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1804,7 @@ func (x *DiffQuery) String() string {
 func (*DiffQuery) ProtoMessage() {}
 
 func (x *DiffQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1817,7 @@ func (x *DiffQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffQuery.ProtoReflect.Descriptor instead.
 func (*DiffQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiffQuery) GetFrom() int64 {
@@ -1693,7 +1849,7 @@ type PlanQuery struct {
 
 func (x *PlanQuery) Reset() {
 	*x = PlanQuery{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1861,7 @@ func (x *PlanQuery) String() string {
 func (*PlanQuery) ProtoMessage() {}
 
 func (x *PlanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1874,7 @@ func (x *PlanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanQuery.ProtoReflect.Descriptor instead.
 func (*PlanQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanQuery) GetTo() int64 {
@@ -1767,7 +1923,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1935,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1948,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -1828,7 +1984,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1996,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2009,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -1937,7 +2093,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2105,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2118,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2020,7 +2176,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2188,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2201,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -2087,7 +2243,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2255,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2268,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -2185,7 +2341,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2353,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2366,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -2280,14 +2436,17 @@ const file_data_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bearliest\x18\x04 \x01(\x03R\bearliest\"\x8b\x01\n" +
+	"\bearliest\x18\x04 \x01(\x03R\bearliest\"\xcd\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\tR\x03tag\x12\x18\n" +
 	"\apending\x18\x05 \x01(\bR\apending\x12\x16\n" +
-	"\x06claims\x18\x06 \x01(\rR\x06claims\"q\n" +
+	"\x06claims\x18\x06 \x01(\rR\x06claims\x12\x12\n" +
+	"\x04user\x18\a \x01(\tR\x04user\x12\x14\n" +
+	"\x05added\x18\b \x01(\bR\x05added\x12\x16\n" +
+	"\x06amount\x18\t \x01(\x12R\x06amount\"q\n" +
 	"\x03Get\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
@@ -2299,7 +2458,7 @@ const file_data_proto_rawDesc = "" +
 	"\aholding\x18\x03 \x01(\bR\aholding\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xbe\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xfd\x02\n" +
 	"\tCondition\x120\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x18.ebb.v1.Condition.TargetR\x06target\x12<\n" +
 	"\n" +
@@ -2308,29 +2467,36 @@ const file_data_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\fR\x05value\"8\n" +
+	"\x05value\x18\x06 \x01(\fR\x05value\x12\x16\n" +
+	"\x06number\x18\a \x01(\x12R\x06number\"D\n" +
 	"\x06Target\x12\x0e\n" +
 	"\n" +
 	"WRITTEN_AT\x10\x00\x12\t\n" +
 	"\x05VALUE\x10\x01\x12\x13\n" +
-	"\x0fUNCHANGED_SINCE\x10\x02\"=\n" +
+	"\x0fUNCHANGED_SINCE\x10\x02\x12\n" +
+	"\n" +
+	"\x06NUMBER\x10\x03\"X\n" +
 	"\n" +
 	"Comparison\x12\t\n" +
 	"\x05EQUAL\x10\x00\x12\r\n" +
 	"\tNOT_EQUAL\x10\x01\x12\b\n" +
 	"\x04LESS\x10\x02\x12\v\n" +
-	"\aGREATER\x10\x03\"\xad\x01\n" +
+	"\aGREATER\x10\x03\x12\f\n" +
+	"\bAT_LEAST\x10\x04\x12\v\n" +
+	"\aAT_MOST\x10\x05\"\xce\x01\n" +
 	"\x05Write\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.ebb.v1.Write.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\aR\x05share\",\n" +
+	"\x05share\x18\x05 \x01(\aR\x05share\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x12R\x06amount\"5\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
-	"\vDELETE_SPAN\x10\x02\"\xe4\x02\n" +
+	"\vDELETE_SPAN\x10\x02\x12\a\n" +
+	"\x03ADD\x10\x03\"\xa6\x03\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2346,11 +2512,19 @@ const file_data_proto_rawDesc = "" +
 	"\x03tag\x18\n" +
 	" \x01(\tR\x03tag\x12\x14\n" +
 	"\x05claim\x18\v \x01(\x06R\x05claim\x12\x16\n" +
-	"\x06yields\x18\f \x01(\bR\x06yields\"R\n" +
+	"\x06yields\x18\f \x01(\bR\x06yields\x12\x12\n" +
+	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
+	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
+	"\x06anchor\x18\x0f \x01(\fR\x06anchor\"\x88\x01\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +
-	"\aread_at\x18\x03 \x01(\x03R\x06readAt\"Q\n" +
+	"\aread_at\x18\x03 \x01(\x03R\x06readAt\x12\x12\n" +
+	"\x04sums\x18\x04 \x03(\x12R\x04sums\x12 \n" +
+	"\x04heat\x18\x05 \x03(\v2\f.ebb.v1.HeatR\x04heat\",\n" +
+	"\x04Heat\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xbb\x02\n" +
@@ -2465,7 +2639,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -2485,18 +2659,19 @@ var file_data_proto_goTypes = []any{
 	(*Write)(nil),             // 15: ebb.v1.Write
 	(*Txn)(nil),               // 16: ebb.v1.Txn
 	(*TxnResult)(nil),         // 17: ebb.v1.TxnResult
-	(*Instant)(nil),           // 18: ebb.v1.Instant
-	(*Page)(nil),              // 19: ebb.v1.Page
-	(*RowsQuery)(nil),         // 20: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 21: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 22: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 23: ebb.v1.PlanQuery
-	(*ActivityQuery)(nil),     // 24: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 25: ebb.v1.PageResult
-	(*Change)(nil),            // 26: ebb.v1.Change
-	(*Summary)(nil),           // 27: ebb.v1.Summary
-	(*TagSummary)(nil),        // 28: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 29: ebb.v1.Bucket
+	(*Heat)(nil),              // 18: ebb.v1.Heat
+	(*Instant)(nil),           // 19: ebb.v1.Instant
+	(*Page)(nil),              // 20: ebb.v1.Page
+	(*RowsQuery)(nil),         // 21: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 22: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 23: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 24: ebb.v1.PlanQuery
+	(*ActivityQuery)(nil),     // 25: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 26: ebb.v1.PageResult
+	(*Change)(nil),            // 27: ebb.v1.Change
+	(*Summary)(nil),           // 28: ebb.v1.Summary
+	(*TagSummary)(nil),        // 29: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 30: ebb.v1.Bucket
 }
 var file_data_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -2514,27 +2689,28 @@ var file_data_proto_depIdxs = []int32{
 	15, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	15, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	4,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	4,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	4,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	20, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	21, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	22, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	23, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	24, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	10, // 22: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	26, // 23: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	27, // 24: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	29, // 25: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	10, // 26: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	10, // 27: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	10, // 28: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	28, // 29: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	26, // 30: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 15: ebb.v1.TxnResult.heat:type_name -> ebb.v1.Heat
+	4,  // 16: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	4,  // 17: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	21, // 18: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	22, // 19: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	23, // 20: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	24, // 21: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	25, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	10, // 23: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	27, // 24: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	28, // 25: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	30, // 26: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	10, // 27: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	10, // 28: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	10, // 29: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	29, // 30: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	27, // 31: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2542,7 +2718,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
-	file_data_proto_msgTypes[15].OneofWrappers = []any{
+	file_data_proto_msgTypes[16].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
@@ -2555,7 +2731,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -813,9 +813,13 @@ type Command struct {
 	Forget    []*LockID              `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Threshold int64                  `protobuf:"varint,10,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// A new descriptor. With right, a split that leaves this range left_share of its bytes.
-	Range         *Range  `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
-	Right         *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
-	LeftShare     float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
+	Range     *Range  `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
+	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
+	LeftShare float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
+	// With writes: Txn.user, Txn.alone and Outcome.count.
+	User          string `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
+	Alone         bool   `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	Count         uint64 `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +941,27 @@ func (x *Command) GetRight() *Range {
 func (x *Command) GetLeftShare() float32 {
 	if x != nil {
 		return x.LeftShare
+	}
+	return 0
+}
+
+func (x *Command) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Command) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *Command) GetCount() uint64 {
+	if x != nil {
+		return x.Count
 	}
 	return 0
 }
@@ -1219,7 +1244,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xb6\x03\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xf6\x03\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1235,7 +1260,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x05range\x18\v \x01(\v2\r.ebb.v1.RangeR\x05range\x12#\n" +
 	"\x05right\x18\f \x01(\v2\r.ebb.v1.RangeR\x05right\x12\x1d\n" +
 	"\n" +
-	"left_share\x18\r \x01(\x02R\tleftShare\"\xdb\x01\n" +
+	"left_share\x18\r \x01(\x02R\tleftShare\x12\x12\n" +
+	"\x04user\x18\x0e \x01(\tR\x04user\x12\x14\n" +
+	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
+	"\x05count\x18\x10 \x01(\x04R\x05count\"\xdb\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

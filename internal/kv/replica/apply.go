@@ -75,7 +75,7 @@ func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) 
 	r.env.Batch.Grow(bytes)
 	for _, w := range writes {
 		exists := w.Kind == pb.Write_PUT
-		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share}
+		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share, Format1: true}
 		r.env.Batch.Write(space, w.Key, at, stored)
 		if r.lead != nil {
 			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, at, exists, tag, w.Value)

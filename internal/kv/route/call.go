@@ -169,6 +169,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 		}{txn: pb.Txn{
 			Client: c.r.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now,
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
+			User: t.User, Alone: t.Alone, Anchor: t.Anchor,
 		}}
 		m.op.Txn, m.req.Op, req = &m.txn, &m.op, &m.req
 	} else {

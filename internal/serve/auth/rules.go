@@ -22,7 +22,7 @@ func op[T any]() reflect.Type { return reflect.TypeFor[*T]() }
 var rules = map[reflect.Type]rule{
 	op[pb.Request_Get]():     {check: checkGet},
 	op[pb.Request_Page]():    {check: checkPage},
-	op[pb.Request_Txn]():     {check: func(u *User, req *pb.Request) error { return u.NeedTxn(req.GetTxn()) }},
+	op[pb.Request_Txn]():     {check: checkTxn},
 	op[pb.Request_Instant](): {check: checkInstant},
 	op[pb.Request_Split]():   {check: checkSplit},
 
@@ -164,7 +164,16 @@ func checkSplit(u *User, req *pb.Request) error {
 	return u.NeedKey(pb.Grant_ADMIN, req.GetSplit().GetKey())
 }
 
+func checkTxn(u *User, req *pb.Request) error {
+	t := req.GetTxn()
+	if t != nil {
+		t.User = u.Name
+	}
+	return u.NeedTxn(t)
+}
+
 // NeedTxn returns a DENIED error unless u may read a transaction's conditions and reads, and write both its branches.
+// An add needs both rights, since it returns its result.
 func (u *User) NeedTxn(t *pb.Txn) error {
 	for _, c := range t.GetConditions() {
 		if err := u.needKeys(pb.Grant_READ, c.GetKey(), c.GetEnd(), c.GetTarget() == pb.Condition_UNCHANGED_SINCE); err != nil {
@@ -175,6 +184,11 @@ func (u *User) NeedTxn(t *pb.Txn) error {
 		for _, w := range branch {
 			if err := u.needKeys(pb.Grant_WRITE, w.GetKey(), w.GetEnd(), w.GetKind() == pb.Write_DELETE_SPAN); err != nil {
 				return err
+			}
+			if w.GetKind() == pb.Write_ADD {
+				if err := u.NeedKey(pb.Grant_READ, w.GetKey()); err != nil {
+					return err
+				}
 			}
 		}
 	}

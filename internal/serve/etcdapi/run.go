@@ -14,7 +14,7 @@ const tagHeader = "ebb-tag"
 
 // run carries out a plan, and leaves the answers in the queries of the branch taken.
 func (c *call) run(p *plan) (*pb.TxnResult, error) {
-	t := &pb.Txn{Conditions: p.conditions}
+	t := &pb.Txn{Conditions: p.conditions, User: c.user.Name}
 	if tags := metadata.ValueFromIncomingContext(c.ctx, tagHeader); len(tags) > 0 {
 		t.Tag = tags[len(tags)-1]
 	}

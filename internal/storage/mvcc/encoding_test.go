@@ -44,13 +44,18 @@ func encoded(v Stored) []byte {
 	return buf
 }
 
+var everyField = Stored{
+	Exists: true, Value: []byte("7"), Added: true, Amount: -2, Tag: "t", User: "ann", Client: 3, Sequence: 300, Count: 1, Alone: true, Created: 9,
+}
+
 func FuzzValue(f *testing.F) {
 	f.Add([]byte{})
 	f.Add(encoded(Stored{}))
 	f.Add(encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 1, Sequence: 1 << 63, Share: 5}))
+	f.Add(encoded(everyField))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var v Stored
-		again := Stored{Exists: true, Tag: "left over", Client: 1, Sequence: 1, Share: 1}
+		again := everyField
 		if v.decode(data) && (!again.decode(encoded(v)) || !reflect.DeepEqual(v, again)) {
 			t.Fatalf("%+v came back as %+v", v, again)
 		}
@@ -70,7 +75,7 @@ func FuzzPlace(f *testing.F) {
 // Changing these bytes is changing the disk format.
 func TestFormatOne(t *testing.T) {
 	key := appendSuffix(appendPrefix(nil, User.region(), []byte("k")), 0x0102)
-	value := encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 3, Sequence: 300, Share: 5})
+	value := encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 3, Sequence: 300, Share: 5, Format1: true})
 	for got, want := range map[string]string{
 		string(key):                          "\x03k\x00\xff\xff\xff\xff\xff\xff\xfe\xfd\x09",
 		string(value):                        "\x0f\x01t\x03\x00\x00\x00\x00\x00\x00\x00\xac\x02\x05\x00\x00\x00v",
@@ -80,6 +85,28 @@ func TestFormatOne(t *testing.T) {
 		if got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+// And so is changing these.
+func TestFormatTwo(t *testing.T) {
+	for stored, want := range map[string]Stored{
+		"\xf7\x03\x01t\x03\x00\x00\x00\x00\x00\x00\x00\xac\x02\x01\x03ann\x03\x097": everyField,
+		"\x11\x02v": {Exists: true, Value: []byte("v"), Count: 2},
+		"\x01v":     {Exists: true, Value: []byte("v"), Format1: true},
+	} {
+		var got Stored
+		if !got.decode([]byte(stored)) || !reflect.DeepEqual(got, want) || string(encoded(want)) != stored {
+			t.Errorf("%q reads as %+v, and %+v is stored as %q", stored, got, want, encoded(want))
+		}
+		for n := range len(stored) - len(want.Value) {
+			if got.decode([]byte(stored[:n])) {
+				t.Errorf("the first %d bytes of %q read as %+v", n, stored, got)
+			}
+		}
+	}
+	if new(Stored).decode([]byte("\x91\x04\x01v")) {
+		t.Error("a version with an unknown flag was read")
 	}
 }
 

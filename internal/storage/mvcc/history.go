@@ -166,5 +166,7 @@ func (h *History) Copy(v Version) *pb.Version {
 	if !s.Exists && v.At <= h.view.Threshold {
 		return &pb.Version{}
 	}
-	return &pb.Version{At: v.At, Exists: s.Exists, Tag: s.Tag, Value: append([]byte(nil), s.Value...)}
+	copied := s.Version(v.At)
+	copied.Value = append([]byte(nil), s.Value...)
+	return copied
 }

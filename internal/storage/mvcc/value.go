@@ -3,8 +3,8 @@ package mvcc
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
@@ -13,23 +13,41 @@ type Stored struct {
 	// Exists is false for a deletion.
 	Exists bool
 	Value  []byte
-	Tag    string
-	// Client and Sequence name the request, so that its retry can tell that it has applied.
+	// Added says that the write added Amount to the key's number. Value is the result.
+	Added  bool
+	Amount int64
+
+	// The writer chooses Tag, but not User, which is empty in a cluster without logins.
+	Tag, User string
+	// Client and Sequence name the request, and so the transaction. A rewind's versions have none.
 	Client, Sequence uint64
+	// Count is how many versions the transaction wrote, in all ranges.
+	Count uint64
+	// Alone says that the write is a transaction of its own, though others have its request. Count is 1.
+	Alone bool
+	// Created is when the key last came to exist, or 0 if that is not recorded.
+	Created int64
+
+	// Format1 marks a write made in disk format 1, which recorded only Tag, the request and Share.
+	Format1 bool
 	// Share is pb.Write.Share.
 	Share uint32
 }
 
-// A Pebble value is a byte of flags, the fields that they announce, and the user's value:
-//
-//	flags | uvarint length, tag | client (8 bytes), uvarint sequence | share (4 bytes) | value
+// A Pebble value is a uvarint of flags, the fields that they announce in this order, and the user's
+// value. Format 1 had only the first four flags, and every version of format 2 has flagCount.
 const (
-	flagExists = 1 << iota
-	flagTag
-	flagRequest
-	flagShare
+	flagExists  = 1 << iota
+	flagTag     // uvarint length, bytes
+	flagRequest // client (8 bytes), uvarint sequence
+	flagShare   // 4 bytes
+	flagCount   // uvarint
+	flagUser    // uvarint length, bytes
+	flagAdded   // varint amount
+	flagAlone
+	flagCreated // uvarint
 
-	knownFlags = flagExists | flagTag | flagRequest | flagShare
+	knownFlags = 1<<iota - 1
 )
 
 var errMalformed = errors.New("storage holds a malformed version")
@@ -37,78 +55,125 @@ var errMalformed = errors.New("storage holds a malformed version")
 // Size returns the bytes that a version counts for in Edits and in SplitKey.
 func Size(key []byte, v Stored) uint64 { return uint64(len(key) + keyOverhead + v.size()) }
 
-func uvarintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
-
 func (v *Stored) size() int {
-	size := 1 + len(v.Value)
-	if v.Tag != "" {
-		size += uvarintSize(uint64(len(v.Tag))) + len(v.Tag)
-	}
-	if v.Client|v.Sequence != 0 {
-		size += 8 + uvarintSize(v.Sequence)
-	}
-	if v.Share != 0 {
-		size += 4
-	}
-	return size
+	var usual [256]byte
+	return len(v.appendHeader(usual[:0])) + len(v.Value)
 }
 
 // encode fills buf, which is v.size() long.
-func (v *Stored) encode(buf []byte) {
-	var flags byte
-	rest := buf[1:1]
-	if v.Exists {
-		flags |= flagExists
+func (v *Stored) encode(buf []byte) { copy(buf[len(v.appendHeader(buf[:0])):], v.Value) }
+
+func (v *Stored) flags() uint64 {
+	flag := func(set bool, flag uint64) uint64 {
+		if set {
+			return flag
+		}
+		return 0
 	}
-	if v.Tag != "" {
-		flags |= flagTag
-		rest = rows.AppendField(rest, v.Tag)
-	}
-	if v.Client|v.Sequence != 0 {
-		flags |= flagRequest
-		rest = binary.AppendUvarint(binary.LittleEndian.AppendUint64(rest, v.Client), v.Sequence)
-	}
-	if v.Share != 0 {
-		flags |= flagShare
-		rest = binary.LittleEndian.AppendUint32(rest, v.Share)
-	}
-	buf[0] = flags
-	copy(buf[1+len(rest):], v.Value)
+	return flag(v.Exists, flagExists) | flag(v.Tag != "", flagTag) | flag(v.Client|v.Sequence != 0, flagRequest) |
+		flag(v.Share != 0, flagShare) | flag(!v.Format1, flagCount) | flag(v.User != "", flagUser) |
+		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated)
 }
 
-// decode overwrites v. Value aliases buf. Tag does not, and is reused when it is the same as before.
-func (v *Stored) decode(buf []byte) bool {
-	if len(buf) == 0 || buf[0]&^knownFlags != 0 {
-		return false
-	}
-	flags, rest := buf[0], buf[1:]
-	v.Exists, v.Client, v.Sequence, v.Share = flags&flagExists != 0, 0, 0, 0
-	var tag []byte
+func (v *Stored) appendHeader(b []byte) []byte {
+	flags := v.flags()
+	b = binary.AppendUvarint(b, flags)
 	if flags&flagTag != 0 {
-		var ok bool
-		if tag, rest, ok = rows.CutField(rest); !ok {
-			return false
-		}
-	}
-	if v.Tag != string(tag) {
-		v.Tag = string(tag)
+		b = rows.AppendField(b, v.Tag)
 	}
 	if flags&flagRequest != 0 {
-		if len(rest) < 9 {
-			return false
-		}
-		sequence, n := binary.Uvarint(rest[8:])
-		if n <= 0 {
-			return false
-		}
-		v.Client, v.Sequence, rest = binary.LittleEndian.Uint64(rest), sequence, rest[8+n:]
+		b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, v.Client), v.Sequence)
 	}
 	if flags&flagShare != 0 {
-		if len(rest) < 4 {
-			return false
-		}
-		v.Share, rest = binary.LittleEndian.Uint32(rest), rest[4:]
+		b = binary.LittleEndian.AppendUint32(b, v.Share)
 	}
-	v.Value = rest
-	return true
+	if flags&flagCount != 0 {
+		b = binary.AppendUvarint(b, v.Count)
+	}
+	if flags&flagUser != 0 {
+		b = rows.AppendField(b, v.User)
+	}
+	if flags&flagAdded != 0 {
+		b = binary.AppendVarint(b, v.Amount)
+	}
+	if flags&flagCreated != 0 {
+		b = binary.AppendUvarint(b, uint64(v.Created))
+	}
+	return b
+}
+
+// decode overwrites v. Value aliases buf. Tag and User do not, and are reused when they are the same as before.
+func (v *Stored) decode(buf []byte) bool {
+	in := fields{rest: buf}
+	flags, tag, user := in.uvarint(), v.Tag, v.User
+	*v = Stored{Exists: flags&flagExists != 0, Added: flags&flagAdded != 0, Alone: flags&flagAlone != 0, Format1: flags&flagCount == 0}
+	if flags&flagTag != 0 {
+		v.Tag = in.text(tag)
+	}
+	if flags&flagRequest != 0 {
+		v.Client, v.Sequence = binary.LittleEndian.Uint64(in.fixed(8)), in.uvarint()
+	}
+	if flags&flagShare != 0 {
+		v.Share = binary.LittleEndian.Uint32(in.fixed(4))
+	}
+	if flags&flagCount != 0 {
+		v.Count = in.uvarint()
+	}
+	if flags&flagUser != 0 {
+		v.User = in.text(user)
+	}
+	if flags&flagAdded != 0 {
+		v.Amount = in.varint()
+	}
+	if flags&flagCreated != 0 {
+		v.Created = int64(in.uvarint())
+	}
+	v.Value = in.rest
+	return !in.malformed && flags&^knownFlags == 0
+}
+
+// fields reads a version's header. What it returns means nothing once malformed is set.
+type fields struct {
+	rest      []byte
+	malformed bool
+}
+
+func (f *fields) skip(n int) {
+	f.rest, f.malformed = f.rest[max(n, 0):], f.malformed || n <= 0
+}
+
+func (f *fields) uvarint() uint64 {
+	x, n := binary.Uvarint(f.rest)
+	f.skip(n)
+	return x
+}
+
+func (f *fields) varint() int64 {
+	x, n := binary.Varint(f.rest)
+	f.skip(n)
+	return x
+}
+
+func (f *fields) fixed(n int) []byte {
+	field := f.rest
+	if len(field) < n {
+		f.malformed = true
+		return make([]byte, n)
+	}
+	f.skip(n)
+	return field
+}
+
+// text returns last itself if the field is the same.
+func (f *fields) text(last string) string {
+	field, rest, ok := rows.CutField(f.rest)
+	if f.rest, f.malformed = rest, f.malformed || !ok; last == string(field) {
+		return last
+	}
+	return string(field)
+}
+
+// Version returns v as users see it, at a timestamp. It shares v's value.
+func (v *Stored) Version(at int64) *pb.Version {
+	return &pb.Version{At: at, Exists: v.Exists, Value: v.Value, Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}
 }
