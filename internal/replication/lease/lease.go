@@ -61,8 +61,10 @@ type Table struct {
 	stalled time.Duration
 	// ceiling is on disk, and no bound asked for or promised is above it.
 	ceiling int64
-	byNode  map[uint32]*Peer
-	peers   []*Peer
+	// promised is the highest bound that this process has asked for or promised.
+	promised int64
+	byNode   map[uint32]*Peer
+	peers    []*Peer
 }
 
 // NewTable returns the table of a process that started at now and calls itself boot.
@@ -186,6 +188,7 @@ func (t *Table) Heartbeat(p *Peer, wall int64) *pb.Heartbeat {
 	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
 	if t.ceiling > physical {
 		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
+		t.promised = max(t.promised, h.Bound)
 	}
 	if p.echoBoot == p.boot {
 		h.Epoch, h.PromisedSent, h.PromisedBound = p.given.epoch, p.given.sent, p.given.bound
@@ -213,7 +216,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 			return answer
 		}
 		t.lapse(p)
-		p.boot, p.adopted, p.given, p.held = boot, t.now, promise{}, promise{}
+		p.previous, p.boot, p.adopted, p.given, p.held = p.boot, boot, t.now, promise{}, promise{}
 		t.review(p)
 		t.changed(p)
 		answer = true
@@ -247,6 +250,7 @@ func (t *Table) give(p *Peer, h *pb.Heartbeat) (began bool) {
 	}
 	p.given.sent, p.given.until = h.Sent, max(p.given.until, t.now+asked)
 	p.given.bound = max(p.given.bound, min(h.Bound, t.ceiling))
+	t.promised = max(t.promised, p.given.bound)
 	return began
 }
 

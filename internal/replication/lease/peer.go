@@ -13,6 +13,8 @@ type Peer struct {
 	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
 	boot    uint64
 	adopted time.Duration
+	// previous is the life that was adopted just before boot, or 0.
+	previous uint64
 	// echoBoot and echo identify the last heartbeat received, from whichever life.
 	echoBoot uint64
 	echo     int64

@@ -1,0 +1,31 @@
+package lease
+
+import "time"
+
+// A life is one run of a node, named by a random boot id. A node takes messages only from a peer's newest
+// life, and remembers in memory which one came before it, so that it can vouch for a clean restart.
+
+// Life returns the boot id of this node's present life.
+func (t *Table) Life() uint64 { return t.boot }
+
+// NewLife makes the table what it would be after a restart of the process. The peers keep their
+// identities, for replicas point to them. What was promised is kept as after any start, by waiting for Quiet.
+func (t *Table) NewLife(boot uint64) {
+	t.boot, t.started = boot, t.now
+	for _, p := range t.peers {
+		t.lapse(p)
+		*p = Peer{Node: p.Node, Shared: p.Shared, adopted: t.now, heard: t.now, needed: t.now}
+	}
+}
+
+// Promised returns the highest bound that this process has asked for or promised.
+func (t *Table) Promised() int64 { return t.promised }
+
+// Life returns the boot id of the peer's newest known life, or 0.
+func (p *Peer) Life() uint64 { return p.boot }
+
+// PreviousLife returns the last life of the peer that this node heard before the present one, or 0.
+func (p *Peer) PreviousLife() uint64 { return p.previous }
+
+// InTouch reports whether the peer has adopted this node's present life, and has been heard lately.
+func (p *Peer) InTouch(now time.Duration) bool { return p.held.epoch != 0 && !p.Silent(now) }
