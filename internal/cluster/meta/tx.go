@@ -104,13 +104,13 @@ func inKeyOrder[V any](m map[string]V) []V {
 // message is a generated message, *T.
 type message[T any] interface {
 	*T
-	UnmarshalVT([]byte) error
+	pb.Stored
 }
 
 // decode returns the message in a record; an absent record holds the empty one.
 func decode[T any, P message[T]](e Entry) (P, error) {
 	m := P(new(T))
-	if err := m.UnmarshalVT(e.Value); err != nil {
+	if err := pb.DecodeStored(m, e.Value); err != nil {
 		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
 	}
 	return m, nil

@@ -51,7 +51,7 @@ func encode(job *pb.Job) []byte {
 
 func decode(e meta.Entry) (*pb.Job, error) {
 	job := new(pb.Job)
-	if err := job.UnmarshalVT(e.Value); err != nil {
+	if err := pb.DecodeStored(job, e.Value); err != nil {
 		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
 	}
 	return job, nil

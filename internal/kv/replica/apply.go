@@ -13,25 +13,45 @@ import (
 // Apply takes a committed entry. Every replica must reach the same state from it.
 func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2) {
 	r := o.Replica
+	own := r.lead != nil && r.lead.term == term
+	if own && len(data) == 0 {
+		// Raft refuses a change of members by logging an empty entry in its place, and reports no error.
+		panic(fmt.Sprintf("replica: Raft refused the change of members at entry %d of range %d", index, r.desc.Id))
+	}
+	var entry pb.Commands
+	if !own && !r.decodeEntry(&entry, index, data) {
+		return
+	}
 	r.applied.Index, r.applied.Term, r.unsaved = index, term, true
 	if len(data) == 0 {
 		return
 	}
 	r.stirred = true
-	if r.lead != nil && r.lead.term == term {
+	if own {
 		for _, p := range r.lead.land() {
 			r.applyCommand(p.command, change)
 			p.answer()
 		}
 		return
 	}
-	var entry pb.Commands
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
-		panic(fmt.Sprintf("replica: entry %d of range %d passed its checksum but does not decode: %v", index, r.desc.Id, err))
-	}
 	for _, c := range entry.Commands {
 		r.applyCommand(c, change)
 	}
+}
+
+// decodeEntry stops the node at an entry that it does not wholly understand. The replica's data stays as
+// of the entry before, so a build that understands it can go on from there.
+func (r *Replica) decodeEntry(entry *pb.Commands, index uint64, data []byte) bool {
+	err := pb.CheckKnown(entry, data)
+	if err == nil {
+		err = entry.UnmarshalVTUnsafe(data)
+	}
+	if err != nil {
+		r.save()
+		r.env.Host.Fatal(fmt.Errorf("cannot apply entry %d of range %d: %w", index, r.desc.Id, err))
+		r.Stop()
+	}
+	return err == nil
 }
 
 func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {

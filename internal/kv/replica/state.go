@@ -105,7 +105,7 @@ func Tombstone(records []mvcc.Record) (*pb.Range, error) {
 		return nil, nil
 	}
 	by := &pb.Range{}
-	return by, by.UnmarshalVT(records[0].Value)
+	return by, pb.DecodeStored(by, records[0].Value)
 }
 
 func decodeState(records []mvcc.Record) (state, error) {
@@ -114,21 +114,23 @@ func decodeState(records []mvcc.Record) (state, error) {
 		var err error
 		switch rec.Key[:1] {
 		case appliedKey:
-			err = s.applied.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(s.applied, rec.Value)
 		case rangeKey:
-			err = s.desc.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(s.desc, rec.Value)
 		case lockKey:
 			l := &pb.Lock{}
-			err = l.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(l, rec.Value)
 			s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
 		case decisionKey:
 			d := &pb.Decision{}
-			err = d.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(d, rec.Value)
 			s.remember(d)
 		case markerKey:
 			m := &pb.Marker{}
-			err = m.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(m, rec.Value)
 			s.markers = append(s.markers, m)
+		default:
+			err = fmt.Errorf("its kind is unknown: %w", pb.ErrUnknown)
 		}
 		if err != nil {
 			return s, fmt.Errorf("decoding record %q: %w", rec.Key, err)

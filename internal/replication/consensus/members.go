@@ -115,7 +115,9 @@ func (g *Group) ApplyChange(change *raftpb.ConfChangeV2, desc *pb.Range) {
 			g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: f.id, Descriptors: []*pb.Range{desc}})
 		}
 	}
-	g.raw.ApplyConfChange(change)
+	if err := g.raw.ApplyConfChange(change).Equivalent(confState(desc)); err != nil {
+		panic(fmt.Sprintf("consensus: Raft's members differ from those of range %d: %v", desc.Id, err))
+	}
 	g.SetRange(desc)
 }
 
