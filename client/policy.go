@@ -69,7 +69,14 @@ type Policy struct {
 	Settings
 	// Horizon is the timestamp below which history may have been collected, pins aside. It never falls.
 	Horizon Timestamp
-	Pins    []Pin
+	// Began is when the cluster was started. A read as of an earlier time finds no keys.
+	Began Timestamp
+	Pins  []Pin
+}
+
+// Earliest returns the earliest time that can be read at now without a pin.
+func (p Policy) Earliest(now Timestamp) Timestamp {
+	return max(p.Began, p.Horizon, now.Add(-p.Retention))
 }
 
 func policyOf(p *pb.Policy) Policy {
@@ -77,6 +84,7 @@ func policyOf(p *pb.Policy) Policy {
 	return Policy{
 		Settings: Settings{Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter())},
 		Horizon:  Timestamp(p.GetHorizon()),
+		Began:    Timestamp(p.GetBegan()),
 		Pins:     each(p.GetPins(), pinOf),
 	}
 }

@@ -83,7 +83,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, showAll bo
 	if err != nil {
 		return err
 	}
-	earliest := max(policy.Horizon, client.TimestampOf(now.Time().Add(-policy.Retention)))
+	earliest := policy.Earliest(now)
 	if a.json {
 		return a.printJSON(addSettings(object{"earliest": earliest}, policy.Settings))
 	}

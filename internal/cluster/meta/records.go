@@ -96,8 +96,11 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
 	s := &Snapshot{
-		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), pins, nodes), Users: fingerprint(users)},
+		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), under(entries, seededByKey), pins, nodes), Users: fingerprint(users)},
 		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
+	}
+	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
+		s.Policy.Began = seeded.At
 	}
 	if s.Nodes, err = decodeAll[pb.Node](nodes); err != nil {
 		return nil, err

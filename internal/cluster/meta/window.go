@@ -65,7 +65,7 @@ func (tx *Tx) window() (window, error) {
 
 // Earliest returns the oldest timestamp that can be read without a pin, under a policy that is fresh at now.
 func Earliest(p *pb.Policy, now int64) int64 {
-	return max(p.GetHorizon(), min(now-p.GetSettings().GetRetention(), p.GetHorizon()+horizonSlack))
+	return max(p.GetBegan(), p.GetHorizon(), min(now-p.GetSettings().GetRetention(), p.GetHorizon()+horizonSlack))
 }
 
 // Advance moves the horizon and paced time as far as elapsed, a monotonic duration that no other

@@ -17,7 +17,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
 	next.Edition = u.Edition
-	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Pins: rules.Pins, Lost: rules.Lost}
+	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Pins: rules.Pins, Lost: rules.Lost}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
 	if u.Users != nil {
 		next.Users = u.Users.Users
@@ -114,5 +114,5 @@ func (m *member) policy() *pb.Policy {
 			lost = append(lost, n.Id)
 		}
 	}
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Pins: p.Pins, Lost: lost, HighestNode: k.Nodes[len(k.Nodes)-1].Id}
+	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Began: p.Began, Pins: p.Pins, Lost: lost, HighestNode: k.Nodes[len(k.Nodes)-1].Id}
 }
