@@ -30,6 +30,8 @@ var (
 	ErrUnknownOutcome = errors.New("outcome unknown")
 	// ErrDiskFull is a write refused for lack of space.
 	ErrDiskFull = errors.New("disk full")
+	// ErrFrozen is a write that a freeze refuses. The message names the freeze.
+	ErrFrozen = errors.New("frozen")
 	// ErrUnauthenticated is a token or a certificate that was not accepted.
 	ErrUnauthenticated = errors.New("not authenticated")
 	// ErrDenied is a request that the user has no right to make.
@@ -51,6 +53,7 @@ var kinds = map[pb.Code]error{
 	pb.Code_UNKNOWN_OUTCOME: ErrUnknownOutcome,
 	pb.Code_OVERLOADED:      ErrOverloaded,
 	pb.Code_DISK_FULL:       ErrDiskFull,
+	pb.Code_FROZEN:          ErrFrozen,
 	pb.Code_UNAUTHENTICATED: ErrUnauthenticated,
 	pb.Code_DENIED:          ErrDenied,
 	pb.Code_NOT_FOUND:       ErrNotFound,

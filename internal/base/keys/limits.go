@@ -37,6 +37,10 @@ func Check(req *pb.Request) error {
 	switch op := req.GetOp().(type) {
 	case nil:
 		return invalid("the request has no operation")
+	case *pb.Request_AddFreeze:
+		return checkAddFreeze(op.AddFreeze)
+	case *pb.Request_ReleaseFreeze:
+		return checkFreezeName(op.ReleaseFreeze.GetName())
 	case *pb.Request_Get:
 		return checkGet(op.Get)
 	case *pb.Request_Txn:

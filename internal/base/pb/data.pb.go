@@ -43,6 +43,8 @@ const (
 	Code_NOT_FOUND       Code = 11
 	// Lost a race: to an older transaction, or to a change of the record concerned.
 	Code_CONFLICT Code = 12
+	// A freeze refuses the write. Nothing was written.
+	Code_FROZEN Code = 13
 	// Ask another replica; routes may name the leader.
 	Code_NOT_LEADER Code = 20
 	// No replica on this node holds all the keys; routes has what the node knows of them.
@@ -73,6 +75,7 @@ var (
 		10: "DENIED",
 		11: "NOT_FOUND",
 		12: "CONFLICT",
+		13: "FROZEN",
 		20: "NOT_LEADER",
 		21: "WRONG_RANGE",
 		22: "WRONG_NODE",
@@ -94,6 +97,7 @@ var (
 		"DENIED":          10,
 		"NOT_FOUND":       11,
 		"CONFLICT":        12,
+		"FROZEN":          13,
 		"NOT_LEADER":      20,
 		"WRONG_RANGE":     21,
 		"WRONG_NODE":      22,
@@ -2598,7 +2602,7 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\x04 \x01(\x03R\n" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\x05 \x01(\x03R\tlastWrite*\xa6\x02\n" +
+	"last_write\x18\x05 \x01(\x03R\tlastWrite*\xb2\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -2616,7 +2620,9 @@ const file_data_proto_rawDesc = "" +
 	"\x06DENIED\x10\n" +
 	"\x12\r\n" +
 	"\tNOT_FOUND\x10\v\x12\f\n" +
-	"\bCONFLICT\x10\f\x12\x0e\n" +
+	"\bCONFLICT\x10\f\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\r\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x14\x12\x0f\n" +
 	"\vWRONG_RANGE\x10\x15\x12\x0e\n" +

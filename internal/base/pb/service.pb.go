@@ -230,6 +230,10 @@ type Request struct {
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
+	//	*Request_AddFreeze
+	//	*Request_ReleaseFreeze
+	//	*Request_ListFreezes
+	//	*Request_Freeze
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -675,6 +679,42 @@ func (x *Request) GetListUsers() *ListUsers {
 	return nil
 }
 
+func (x *Request) GetAddFreeze() *AddFreeze {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AddFreeze); ok {
+			return x.AddFreeze
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReleaseFreeze() *ReleaseFreeze {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReleaseFreeze); ok {
+			return x.ReleaseFreeze
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListFreezes() *ListFreezes {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListFreezes); ok {
+			return x.ListFreezes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFreeze() *Freeze {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Freeze); ok {
+			return x.Freeze
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -827,6 +867,23 @@ type Request_ListUsers struct {
 	ListUsers *ListUsers `protobuf:"bytes,62,opt,name=list_users,json=listUsers,proto3,oneof"`
 }
 
+type Request_AddFreeze struct {
+	AddFreeze *AddFreeze `protobuf:"bytes,70,opt,name=add_freeze,json=addFreeze,proto3,oneof"`
+}
+
+type Request_ReleaseFreeze struct {
+	ReleaseFreeze *ReleaseFreeze `protobuf:"bytes,71,opt,name=release_freeze,json=releaseFreeze,proto3,oneof"`
+}
+
+type Request_ListFreezes struct {
+	ListFreezes *ListFreezes `protobuf:"bytes,72,opt,name=list_freezes,json=listFreezes,proto3,oneof"`
+}
+
+type Request_Freeze struct {
+	// Has one range log its part of a freeze or of a release. The answer is Response.at.
+	Freeze *Freeze `protobuf:"bytes,73,opt,name=freeze,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -901,6 +958,14 @@ func (*Request_DropUser) isRequest_Op() {}
 
 func (*Request_ListUsers) isRequest_Op() {}
 
+func (*Request_AddFreeze) isRequest_Op() {}
+
+func (*Request_ReleaseFreeze) isRequest_Op() {}
+
+func (*Request_ListFreezes) isRequest_Op() {}
+
+func (*Request_Freeze) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -932,6 +997,7 @@ type Response struct {
 	//	*Response_Job
 	//	*Response_Jobs
 	//	*Response_Users
+	//	*Response_Freezes
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1187,6 +1253,15 @@ func (x *Response) GetUsers() *UserList {
 	return nil
 }
 
+func (x *Response) GetFreezes() *FreezeList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Freezes); ok {
+			return x.Freezes
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1267,6 +1342,10 @@ type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
 }
 
+type Response_Freezes struct {
+	Freezes *FreezeList `protobuf:"bytes,70,opt,name=freezes,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -1305,12 +1384,14 @@ func (*Response_Jobs) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
 
+func (*Response_Freezes) isResponse_Result() {}
+
 var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\x11replication.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\x11replication.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
 	"\x04Call\x12\x16\n" +
@@ -1318,7 +1399,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x9c\x0f\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xf4\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1373,8 +1454,13 @@ const file_service_proto_rawDesc = "" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
-	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsersB\x04\n" +
-	"\x02op\"\xe8\a\n" +
+	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsers\x122\n" +
+	"\n" +
+	"add_freeze\x18F \x01(\v2\x11.ebb.v1.AddFreezeH\x00R\taddFreeze\x12>\n" +
+	"\x0erelease_freeze\x18G \x01(\v2\x15.ebb.v1.ReleaseFreezeH\x00R\rreleaseFreeze\x128\n" +
+	"\flist_freezes\x18H \x01(\v2\x13.ebb.v1.ListFreezesH\x00R\vlistFreezes\x12(\n" +
+	"\x06freeze\x18I \x01(\v2\x0e.ebb.v1.FreezeH\x00R\x06freezeB\x04\n" +
+	"\x02op\"\x98\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1402,7 +1488,8 @@ const file_service_proto_rawDesc = "" +
 	"\acontrol\x18' \x01(\v2\x15.ebb.v1.ControlResultH\x00R\acontrol\x12\x1f\n" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12(\n" +
-	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05usersB\b\n" +
+	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12.\n" +
+	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezesB\b\n" +
 	"\x06result2\x93\x01\n" +
 	"\x03Ebb\x12/\n" +
 	"\x04Pipe\x12\x10.ebb.v1.Requests\x1a\x11.ebb.v1.Responses(\x010\x01\x12)\n" +
@@ -1465,28 +1552,33 @@ var file_service_proto_goTypes = []any{
 	(*PutUser)(nil),       // 39: ebb.v1.PutUser
 	(*DropUser)(nil),      // 40: ebb.v1.DropUser
 	(*ListUsers)(nil),     // 41: ebb.v1.ListUsers
-	(*Error)(nil),         // 42: ebb.v1.Error
-	(*Permit)(nil),        // 43: ebb.v1.Permit
-	(*GetResult)(nil),     // 44: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 45: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 46: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 47: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 48: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 49: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 50: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 51: ebb.v1.LookupResult
-	(*Policy)(nil),        // 52: ebb.v1.Policy
-	(*Pin)(nil),           // 53: ebb.v1.Pin
-	(*Status)(nil),        // 54: ebb.v1.Status
-	(*NodeStatus)(nil),    // 55: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 56: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 57: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 58: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 59: ebb.v1.ControlResult
-	(*Job)(nil),           // 60: ebb.v1.Job
-	(*JobList)(nil),       // 61: ebb.v1.JobList
-	(*UserList)(nil),      // 62: ebb.v1.UserList
-	(*Packet)(nil),        // 63: ebb.v1.Packet
+	(*AddFreeze)(nil),     // 42: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil), // 43: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),   // 44: ebb.v1.ListFreezes
+	(*Freeze)(nil),        // 45: ebb.v1.Freeze
+	(*Error)(nil),         // 46: ebb.v1.Error
+	(*Permit)(nil),        // 47: ebb.v1.Permit
+	(*GetResult)(nil),     // 48: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 49: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 50: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 51: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 52: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 53: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 54: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 55: ebb.v1.LookupResult
+	(*Policy)(nil),        // 56: ebb.v1.Policy
+	(*Pin)(nil),           // 57: ebb.v1.Pin
+	(*Status)(nil),        // 58: ebb.v1.Status
+	(*NodeStatus)(nil),    // 59: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 60: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 61: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 62: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 63: ebb.v1.ControlResult
+	(*Job)(nil),           // 64: ebb.v1.Job
+	(*JobList)(nil),       // 65: ebb.v1.JobList
+	(*UserList)(nil),      // 66: ebb.v1.UserList
+	(*FreezeList)(nil),    // 67: ebb.v1.FreezeList
+	(*Packet)(nil),        // 68: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1529,38 +1621,43 @@ var file_service_proto_depIdxs = []int32{
 	39, // 37: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
 	40, // 38: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
 	41, // 39: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	42, // 40: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	43, // 41: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	44, // 42: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	45, // 43: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	46, // 44: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	47, // 45: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	48, // 46: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	49, // 47: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	50, // 48: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	51, // 49: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	52, // 50: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	53, // 51: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	54, // 52: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	55, // 53: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	56, // 54: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	57, // 55: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	58, // 56: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	59, // 57: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	60, // 58: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	61, // 59: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	62, // 60: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	0,  // 61: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 62: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	63, // 63: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 64: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 65: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 66: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	64, // [64:67] is the sub-list for method output_type
-	61, // [61:64] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	42, // 40: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	43, // 41: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	44, // 42: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	45, // 43: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	46, // 44: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	47, // 45: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	48, // 46: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	49, // 47: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	50, // 48: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	51, // 49: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	52, // 50: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	53, // 51: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	54, // 52: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	55, // 53: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	56, // 54: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	57, // 55: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	58, // 56: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	59, // 57: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	60, // 58: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	61, // 59: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	62, // 60: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	63, // 61: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	64, // 62: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	65, // 63: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	66, // 64: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	67, // 65: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	0,  // 66: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 67: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	68, // 68: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 69: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 70: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 71: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	69, // [69:72] is the sub-list for method output_type
+	66, // [66:69] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1572,6 +1669,7 @@ func file_service_proto_init() {
 	file_commit_proto_init()
 	file_control_proto_init()
 	file_data_proto_init()
+	file_freeze_proto_init()
 	file_replication_proto_init()
 	file_rewind_proto_init()
 	file_users_proto_init()
@@ -1613,6 +1711,10 @@ func file_service_proto_init() {
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
+		(*Request_AddFreeze)(nil),
+		(*Request_ReleaseFreeze)(nil),
+		(*Request_ListFreezes)(nil),
+		(*Request_Freeze)(nil),
 	}
 	file_service_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -1634,6 +1736,7 @@ func file_service_proto_init() {
 		(*Response_Job)(nil),
 		(*Response_Jobs)(nil),
 		(*Response_Users)(nil),
+		(*Response_Freezes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

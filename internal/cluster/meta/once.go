@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -26,12 +25,26 @@ const (
 // For returns a DB whose one change is made at most once for all the tries of a call. A nil call has no such guard.
 func (db *DB) For(call *pb.Call) *DB { return &DB{rt: db.rt, router: db.router, call: call} }
 
-// once is Update for a client's change. If an earlier try made it, f does not run. The receipt keeps what
-// f put in pin, the only change with a result, which is nil for the others.
-func (db *DB) once(ctx context.Context, pin *pb.Pin, f func(tx *Tx) error) error {
+// Result is a generated message.
+type Result interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+	Reset()
+}
+
+// Once is Update for a client's change. If an earlier try made it, f does not run, and result gets
+// what that try's f put in it. A change without a result passes nil.
+func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error) error {
+	return db.once(ctx, result, f)
+}
+
+func (db *DB) once(ctx context.Context, result Result, f func(tx *Tx) error) error {
 	call := db.call
 	if call == nil {
 		return db.Update(ctx, f)
+	}
+	if result == nil {
+		result = new(pb.Call) // any empty message will do
 	}
 	key := fmt.Sprintf("%s/%016x/%d", receiptsFrom(call.Start), call.Client, call.Sequence)
 	return db.Update(ctx, func(tx *Tx) error {
@@ -40,7 +53,8 @@ func (db *DB) once(ctx context.Context, pin *pb.Pin, f func(tx *Tx) error) error
 			return err
 		}
 		if receipt.At != 0 {
-			return cmp.Or(pin, new(pb.Pin)).UnmarshalVT(receipt.Value)
+			result.Reset()
+			return result.UnmarshalVT(receipt.Value)
 		}
 		floor, err := tx.Get(receiptFloorKey)
 		if err != nil {
@@ -52,7 +66,7 @@ func (db *DB) once(ctx context.Context, pin *pb.Pin, f func(tx *Tx) error) error
 		if err := f(tx); err != nil {
 			return err
 		}
-		tx.putMessage(key, pin)
+		tx.putMessage(key, result)
 		return tx.dropReceipts(intOf(floor))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/freeze"
 )
 
 const (
@@ -41,7 +42,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Commit, *pb.Request_Resolve,
 		*pb.Request_Decide, *pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
-		*pb.Request_SnapshotChunk, *pb.Request_Instant:
+		*pb.Request_SnapshotChunk, *pb.Request_Instant, *pb.Request_Freeze:
 		m.store.Submit(req, reply)
 	case *pb.Request_Hello:
 		if m != nil {
@@ -143,6 +144,8 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 		return &pb.Response{Result: &pb.Response_Control{Control: result}}, err
 	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds:
 		return m.jobs.Handle(ctx, req)
+	case *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze, *pb.Request_ListFreezes:
+		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock}.Handle(ctx, req)
 	}
 	return m.administer(ctx, req)
 }

@@ -75,6 +75,8 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.applyResolve(c.Resolve)
 	case len(c.Forget) > 0:
 		r.dropDecisions(b, c.Forget)
+	case c.Freeze != nil:
+		r.applyFreeze(c.Freeze)
 	case c.Threshold != 0:
 		r.applyThreshold(c.Threshold)
 	case c.Right != nil:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -35,7 +36,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
 	if l.Fence != nil {
 		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
-	} else if err = r.checkRoom(); err == nil {
+	} else if err = cmp.Or(r.checkFrozen(asked.Txn, branch(asked.Txn, succeeded), asked.Txn.Otherwise), r.checkRoom()); err == nil {
 		l.Txn, err = e.effects(asked.Txn, succeeded)
 	}
 	if err != nil {

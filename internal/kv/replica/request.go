@@ -107,6 +107,8 @@ func spansOf(req *pb.Request) []*pb.Span {
 		return op.Hold.Spans
 	case *pb.Request_Release:
 		return op.Release.Spans
+	case *pb.Request_Freeze:
+		return op.Freeze.Spans
 	case *pb.Request_Decide:
 		return []*pb.Span{keys.Point(op.Decide.Anchor)}
 	case *pb.Request_Forget:
@@ -298,6 +300,8 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 		return r.decide(q, op.Decide)
 	case *pb.Request_Hold:
 		return r.hold(q, op.Hold)
+	case *pb.Request_Freeze:
+		return r.freeze(q, op.Freeze)
 	case *pb.Request_Split:
 		return r.split(q, op.Split.Key)
 	default:

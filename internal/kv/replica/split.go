@@ -60,7 +60,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 	}
 }
 
-// divide gives each half its part of the locks, markers and decisions.
+// divide gives each half its part of the locks, markers, freezes and decisions.
 func (r *Replica) divide(right *state) {
 	b, halves := r.env.Batch, []*state{&r.state, right}
 	for _, l := range slices.Clone(r.locks) {
@@ -83,6 +83,7 @@ func (r *Replica) divide(right *state) {
 			}
 		}
 	}
+	r.divideFreezes(halves)
 	var moved []*pb.LockID
 	for _, d := range r.decisions {
 		if keys.Contains(right.desc.Span, d.Anchor) {

@@ -11,12 +11,13 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// The keys of a range's records. The last three are followed by an id.
+// The keys of a range's records. The last four are followed by an id.
 const (
 	appliedKey   = "a"
 	rangeKey     = "r"
 	tombstoneKey = "t"
 	decisionKey  = "d"
+	freezeKey    = "f"
 	lockKey      = "l"
 	markerKey    = "m"
 )
@@ -30,6 +31,7 @@ type state struct {
 	markers   []*pb.Marker
 	decisions []*decision
 	decided   map[lockID]*decision
+	freezes   []*pb.Freeze
 }
 
 type lockID struct{ high, low uint64 }
@@ -125,6 +127,10 @@ func decodeState(records []mvcc.Record) (state, error) {
 			d := &pb.Decision{}
 			err = pb.DecodeStored(d, rec.Value)
 			s.remember(d)
+		case freezeKey:
+			f := &pb.Freeze{}
+			err = f.UnmarshalVT(rec.Value)
+			s.freezes = append(s.freezes, f)
 		case markerKey:
 			m := &pb.Marker{}
 			err = pb.DecodeStored(m, rec.Value)

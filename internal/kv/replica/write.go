@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -64,7 +65,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 }
 
 func (r *Replica) logCommit(q *Request, c *pb.Commit, writes []*pb.Write, succeeded, wrote bool) (answered bool) {
-	if err := r.checkRoom(); err != nil {
+	if err := cmp.Or(r.checkFrozen(c.Txn, branch(c.Txn, succeeded)), r.checkRoom()); err != nil {
 		return q.fail(err)
 	}
 	t, at := c.Txn, r.env.Clock.Stamp()

@@ -290,7 +290,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 func (c *call) hasEffect() bool {
 	switch c.req.Op.(type) {
 	case *pb.Request_Commit, *pb.Request_StartRewind, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
-		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
+		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
 	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
@@ -304,7 +304,7 @@ func (c *call) needsReceipt() bool {
 		return !op.PutPin.GetNoWait()
 	case *pb.Request_DropPin:
 		return !op.DropPin.GetNoWait()
-	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser:
+	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
 	return false

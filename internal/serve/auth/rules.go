@@ -39,6 +39,10 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_CancelRewind](): {check: anyUser, vet: vetCancel},
 	op[pb.Request_ListRewinds]():  {check: anyUser, vet: vetRewinds},
 
+	op[pb.Request_AddFreeze]():     {check: checkAddFreeze},
+	op[pb.Request_ReleaseFreeze](): {check: anyUser, vet: vetReleaseFreeze},
+	op[pb.Request_ListFreezes]():   {check: anyUser, vet: vetFreezes},
+
 	op[pb.Request_Init]():          {check: admin},
 	op[pb.Request_Configure]():     {check: admin},
 	op[pb.Request_SetNode]():       {check: admin},
@@ -57,6 +61,7 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_Probe]():         {check: nodesOnly},
 	op[pb.Request_Hold]():          {check: nodesOnly},
 	op[pb.Request_Release]():       {check: nodesOnly},
+	op[pb.Request_Freeze]():        {check: nodesOnly},
 	op[pb.Request_SnapshotChunk](): {check: nodesOnly},
 	op[pb.Request_Bootstrap]():     {check: nodesOnly},
 	op[pb.Request_Join]():          {check: nodesOnly},

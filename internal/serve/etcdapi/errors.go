@@ -63,6 +63,8 @@ func Refusal(err error) error {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case pb.Code_DISK_FULL:
 		return rpctypes.ErrGRPCNoSpace
+	case pb.Code_FROZEN:
+		return status.Error(codes.FailedPrecondition, "ebb: "+e.Message)
 	case pb.Code_DENIED:
 		return rpctypes.ErrGRPCPermissionDenied
 	case pb.Code_UNAUTHENTICATED:

@@ -1,0 +1,33 @@
+package client
+
+import "github.com/ebbkv/ebb/internal/base/pb"
+
+// Filter chooses the writes that a rewind takes back or a freeze refuses. A write must pass three
+// tests: of its tag, its user and its time. A test that is not given passes every write, so the zero
+// Filter chooses them all. An empty string in any list is ErrInvalid.
+type Filter struct {
+	// The write's tag is one of Tags, or starts with one of TagPrefixes, or it has none and Untagged is set.
+	Tags        []string
+	TagPrefixes []string
+	Untagged    bool
+	// The writer was logged in as one of Users.
+	Users []string
+	// The write committed at or before Until. A freeze takes none.
+	Until Timestamp
+}
+
+// Empty reports whether the filter chooses every write.
+func (f Filter) Empty() bool { return f.message().Empty() }
+
+// Matches reports whether the filter chooses a write with this tag, by this user, committed at this time.
+func (f Filter) Matches(tag, user string, at Timestamp) bool {
+	return f.message().Matches(tag, user, int64(at))
+}
+
+func (f Filter) message() *pb.Filter {
+	return &pb.Filter{Tags: f.Tags, TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: int64(f.Until)}
+}
+
+func filterOf(f *pb.Filter) Filter {
+	return Filter{Tags: f.GetTags(), TagPrefixes: f.GetTagPrefixes(), Untagged: f.GetUntagged(), Users: f.GetUsers(), Until: Timestamp(f.GetUntil())}
+}

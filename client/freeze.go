@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Freeze refuses the writes to Spans that Filter chooses, with ErrFrozen. Rewinds pass.
+type Freeze struct {
+	Name   string
+	Spans  []Span
+	Filter Filter
+	Owner  string
+	// At is a timestamp above which no such write commits, until the freeze expires or is released.
+	// It is 0 if adding the freeze has not finished, and then the freeze may hold in only some of its keys.
+	At      Timestamp
+	Expires Timestamp
+	// Releasing says that releasing the freeze has not finished, so it may still hold in some of its keys.
+	Releasing bool
+}
+
+func freezeOf(f *pb.Freeze) Freeze {
+	return Freeze{
+		Name: f.Name, Spans: each(f.Spans, spanOf), Filter: filterOf(f.Filter), Owner: f.Owner,
+		At: Timestamp(f.At), Expires: Timestamp(f.Expires), Releasing: f.Released,
+	}
+}
+
+// Freeze stops the writes to spans that filter chooses, for ttl or until Unfreeze. Once it has returned,
+// no such write commits, even one that was already on its way.
+//
+// Calling it again with the same name, spans and filter finishes a call that ended in ErrUnknownOutcome, and
+// can make the freeze last longer. With other spans or another filter, the name gives ErrConflict.
+func (c *Client) Freeze(ctx context.Context, name string, spans []Span, filter Filter, ttl time.Duration) (Freeze, error) {
+	set, err := wireSpans(spans)
+	if err != nil {
+		return Freeze{}, err
+	}
+	add := &pb.AddFreeze{Name: name, Spans: set, Filter: filter.message(), Ttl: wireDuration(ttl)}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_AddFreeze{AddFreeze: add}})
+	if err != nil {
+		return Freeze{}, err
+	}
+	return freezeOf(resp.GetFreezes().GetFreezes()[0]), nil
+}
+
+// Unfreeze releases a freeze. Once it has returned, the freeze refuses nothing.
+func (c *Client) Unfreeze(ctx context.Context, name string) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ReleaseFreeze{ReleaseFreeze: &pb.ReleaseFreeze{Name: name}}})
+	return err
+}
+
+// Freezes lists the freezes by name, with those of their keys that the user may write or rewind.
+func (c *Client) Freezes(ctx context.Context) ([]Freeze, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListFreezes{ListFreezes: &pb.ListFreezes{}}})
+	return each(resp.GetFreezes().GetFreezes(), freezeOf), err
+}

@@ -1,0 +1,30 @@
+package pb
+
+import (
+	"slices"
+	"strings"
+)
+
+// Empty reports whether the filter chooses every write. A nil filter does.
+func (f *Filter) Empty() bool { return !f.ByTag() && len(f.GetUsers()) == 0 && f.GetUntil() == 0 }
+
+// ByTag reports whether the filter tests tags.
+func (f *Filter) ByTag() bool {
+	return len(f.GetTags())+len(f.GetTagPrefixes()) > 0 || f.GetUntagged()
+}
+
+// Matches reports whether the filter chooses a write with this tag, by this user, committed at this timestamp.
+func (f *Filter) Matches(tag, user string, at int64) bool {
+	if f == nil {
+		return true
+	}
+	return (f.Until == 0 || at <= f.Until) && (len(f.Users) == 0 || slices.Contains(f.Users, user)) && f.matchesTag(tag)
+}
+
+func (f *Filter) matchesTag(tag string) bool {
+	if tag == "" {
+		return f.Untagged || !f.ByTag()
+	}
+	return !f.ByTag() || slices.Contains(f.Tags, tag) ||
+		slices.ContainsFunc(f.TagPrefixes, func(prefix string) bool { return strings.HasPrefix(tag, prefix) })
+}

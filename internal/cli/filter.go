@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// namesFlag is a nameFlag that can be repeated.
+type namesFlag []string
+
+func (n *namesFlag) Type() string   { return "stringArray" }
+func (n *namesFlag) String() string { return strings.Join(*n, ",") }
+
+func (n *namesFlag) Set(arg string) error {
+	if err := new(nameFlag).Set(arg); err != nil {
+		return err
+	}
+	*n = append(*n, arg)
+	return nil
+}
+
+// filterFlags are the flags that choose writes: FILTER in the help.
+type filterFlags struct {
+	tags, prefixes, users namesFlag
+	untagged              bool
+	until                 timeFlag // added only by the commands that look at the past
+}
+
+func (f *filterFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Var(&f.tags, "only-tag", "only the writes that have this `tag` (repeatable)")
+	cmd.Flags().Var(&f.prefixes, "tag-prefix", "only the writes whose tag starts with this `prefix` (repeatable)")
+	cmd.Flags().BoolVar(&f.untagged, "untagged", false, "only the writes that have no tag, besides any tags named")
+	cmd.Flags().Var(&f.users, "only-user", "only the writes of this `user` (repeatable)")
+}
+
+func (a *app) filter(ctx context.Context, f *filterFlags) (client.Filter, error) {
+	until, err := a.fixedInstant(ctx, f.until)
+	return client.Filter{Tags: f.tags, TagPrefixes: f.prefixes, Untagged: f.untagged, Users: f.users, Until: until}, err
+}
+
+// filterArgs returns the flags that give a filter.
+func filterArgs(f client.Filter) (args []string) {
+	repeat := func(flag string, names []string) {
+		for _, name := range names {
+			args = append(args, flag, name)
+		}
+	}
+	repeat("--only-tag", f.Tags)
+	repeat("--tag-prefix", f.TagPrefixes)
+	if f.Untagged {
+		args = append(args, "--untagged")
+	}
+	repeat("--only-user", f.Users)
+	if f.Until != 0 {
+		args = append(args, "--until", f.Until.String())
+	}
+	return args
+}
+
+// withFilter adds a filter's members to a JSON object. Lists are never null.
+func withFilter(o object, f client.Filter) object {
+	list := func(names []string) []string { return append([]string{}, names...) }
+	o["only_tags"], o["tag_prefixes"], o["only_users"] = list(f.Tags), list(f.TagPrefixes), list(f.Users)
+	o["untagged"], o["until"] = f.Untagged, f.Until
+	return o
+}

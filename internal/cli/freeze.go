@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+func init() { register(groupRecover, freezeCommand) }
+
+func freezeCommand(a *app) *cobra.Command {
+	list := a.connected(func(ctx context.Context, _ []string) error { return a.listFreezes(ctx) })
+	cmd := &cobra.Command{
+		Use:   "freeze",
+		Short: "Stop a bad deploy's writes, or list what is stopped",
+		Example: `  ebb freeze add INC-88 --all --only-tag deploy-4711
+  ebb freeze
+  ebb freeze release INC-88`,
+		Args: arguments(0, 0),
+		RunE: list,
+	}
+	cmd.AddCommand(freezeAddCommand(a), &cobra.Command{
+		Use: "list", Short: "List the freezes", Example: "  ebb freeze list", Args: arguments(0, 0), RunE: list,
+	}, &cobra.Command{
+		Use: "release NAME", Short: "Accept the writes again", Example: "  ebb freeze release INC-88", Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if err := a.client.Unfreeze(ctx, args[0]); err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(object{"released": args[0]})
+			}
+			a.printf("Released %s.", text.Value(args[0]))
+			return nil
+		}),
+	})
+	return cmd
+}
+
+func freezeAddCommand(a *app) *cobra.Command {
+	var selected spanFlags
+	var chosen filterFlags
+	ttl := durationFlag(time.Hour)
+	cmd := &cobra.Command{
+		Use:   "add NAME SPANS [FILTER]",
+		Short: "Refuse writes to some spans",
+		Long: `Refuse the writes to some spans that a filter chooses, or with no filter all of them, until the freeze
+expires or is released. Once the command has returned, no such write commits, even one that was already
+on its way. A transaction with one such write is refused whole. Reads and rewinds pass.
+Running the same command again can make the freeze last longer.
+
+` + spansHelp,
+		Example: `  ebb freeze add INC-88 --all --only-tag deploy-4711
+  ebb freeze add INC-88 --prefix invoice/ --only-user billing --for 3h`,
+		Args: arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			spans, err := a.spans(&selected)
+			if err != nil {
+				return err
+			}
+			filter, err := a.filter(ctx, &chosen)
+			if err != nil {
+				return err
+			}
+			f, err := a.client.Freeze(ctx, args[0], spans, filter, time.Duration(ttl))
+			if err != nil {
+				return err
+			}
+			if a.json {
+				return a.printJSON(freezeJSON(f))
+			}
+			a.printf("Froze %s\n  against %s\n  from    %s\n  until   %s", view.Spans(spans, len(spans)), frozenWrites(f), a.describe(f.At), a.describe(f.Expires))
+			a.printf("To release it: %s", a.command("freeze", "release", f.Name))
+			return nil
+		}),
+	}
+	selected.add(cmd)
+	chosen.add(cmd)
+	cmd.Flags().Var(&ttl, "for", "how long the freeze lasts")
+	return cmd
+}
+
+func frozenWrites(f client.Freeze) string {
+	if f.Filter.Empty() {
+		return "every write"
+	}
+	return text.Command(filterArgs(f.Filter)...)
+}
+
+// freezeState says whether every range has heard what was last done to a freeze.
+func freezeState(f client.Freeze) string {
+	switch {
+	case f.Releasing:
+		return "releasing"
+	case f.At == 0:
+		return "adding"
+	}
+	return "frozen"
+}
+
+func freezeJSON(f client.Freeze) object {
+	return withFilter(object{
+		"name": f.Name, "state": freezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans),
+	}, f.Filter)
+}
+
+func (a *app) listFreezes(ctx context.Context) error {
+	freezes, err := a.client.Freezes(ctx)
+	if err != nil {
+		return err
+	}
+	if len(freezes) == 0 {
+		a.notef("There are no freezes.")
+		return nil
+	}
+	return printAll(a, freezes, freezeJSON, []any{"NAME", "STATE", "FROM", "EXPIRES", "OWNER", "SPANS", "REFUSES"}, func(f client.Freeze) []any {
+		return []any{
+			text.Value(f.Name), freezeState(f), a.showTime(f.At), a.showSecond(f.Expires), cmp.Or(f.Owner, "-"),
+			view.Spans(f.Spans, len(f.Spans)), frozenWrites(f),
+		}
+	})
+}

@@ -1,0 +1,228 @@
+// Package freeze adds, lists and releases freezes.
+//
+// A freeze is recorded in the meta range and then logged by every range of its spans. The ranges enforce
+// it; the record is what makes it visible and lets it be released. So the record comes first and goes
+// last, and a call that is cut short is finished by running it again, on any node.
+package freeze
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+const (
+	prefix = "freeze/"
+	// maxPerOwner keeps one user's freezes from slowing every write, or from keeping out another's.
+	maxPerOwner = 64
+	longest     = 365 * 24 * time.Hour
+	// width is how many ranges are asked at once.
+	width = 4096
+)
+
+// Router carries requests to ranges' leaders. *route.Router is one.
+type Router interface {
+	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
+	Each(ctx context.Context, spans []*pb.Span, width int, f func(context.Context, *pb.Range, []*pb.Span) error) error
+}
+
+// Service serves the requests about freezes.
+type Service struct {
+	Meta   *meta.DB
+	Router Router
+	Clock  *hlc.Clock
+}
+
+// Handle serves AddFreeze, ReleaseFreeze and ListFreezes. The request has passed keys.Check.
+func (s Service) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	list := new(pb.FreezeList)
+	var err error
+	switch op := req.Op.(type) {
+	case *pb.Request_AddFreeze:
+		list.Freezes = make([]*pb.Freeze, 1)
+		list.Freezes[0], err = s.add(ctx, req.Call, req.User, op.AddFreeze)
+	case *pb.Request_ReleaseFreeze:
+		err = s.release(ctx, req.Call, op.ReleaseFreeze)
+	default:
+		err = s.Meta.Update(ctx, func(tx *meta.Tx) (err error) {
+			list.Freezes, _, err = read(tx)
+			return err
+		})
+	}
+	return &pb.Response{Result: &pb.Response_Freezes{Freezes: list}}, err
+}
+
+func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.AddFreeze) (*pb.Freeze, error) {
+	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
+		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
+	}
+	f := new(pb.Freeze)
+	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
+		live, expired, err := read(tx)
+		if err != nil {
+			return err
+		}
+		for _, old := range expired {
+			tx.Delete(prefix + old.Name)
+		}
+		next, err := added(live, owner, add, tx.Now())
+		if err == nil {
+			proto.Reset(f)
+			proto.Merge(f, next)
+			put(tx, f)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	at, err := s.log(ctx, f)
+	if err == nil {
+		err = s.amend(ctx, f, func(tx *meta.Tx, stored *pb.Freeze) {
+			if stored.At == 0 {
+				stored.At = at
+				put(tx, stored)
+			}
+			at = stored.At
+		})
+	}
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the freeze %q may hold in only some of its keys; add it again, or release it: %v", f.Name, err)
+	}
+	f.At = at
+	return f, nil
+}
+
+// added returns the record that a request makes: a new freeze, or one of live that lasts longer.
+func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64) (*pb.Freeze, error) {
+	f := &pb.Freeze{Name: add.Name, Added: now, Spans: add.Spans, Filter: add.Filter, Expires: now + add.Ttl, Owner: owner}
+	old := named(live, add.Name)
+	if old == nil {
+		others := slices.DeleteFunc(slices.Clone(live), func(f *pb.Freeze) bool { return f.Owner != owner })
+		if len(others) >= maxPerOwner {
+			return nil, pb.Errorf(pb.Code_LIMIT, "a user may have at most %d freezes; release one first", maxPerOwner)
+		}
+		return f, nil
+	}
+	switch {
+	case old.Released:
+		return nil, pb.Errorf(pb.Code_CONFLICT, "the release of the freeze %q has not finished; release it again, or use another name", old.Name)
+	case !proto.Equal(&pb.AddFreeze{Spans: old.Spans, Filter: old.Filter}, &pb.AddFreeze{Spans: add.Spans, Filter: add.Filter}):
+		return nil, pb.Errorf(pb.Code_CONFLICT, "there is a freeze %q with other keys or another filter; use another name, or release that one first", old.Name)
+	}
+	old.Expires = max(old.Expires, f.Expires)
+	return old, nil
+}
+
+func (s Service) release(ctx context.Context, call *pb.Call, release *pb.ReleaseFreeze) error {
+	f := new(pb.Freeze)
+	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
+		live, _, err := read(tx)
+		if err != nil {
+			return err
+		}
+		old := named(live, release.Name)
+		if old == nil || release.Added != 0 && release.Added != old.Added {
+			return pb.Errorf(pb.Code_NOT_FOUND, "there is no freeze %q", release.Name)
+		}
+		old.Released = true
+		proto.Reset(f)
+		proto.Merge(f, old)
+		put(tx, f)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err = s.log(ctx, f); err == nil {
+		err = s.amend(ctx, f, func(tx *meta.Tx, _ *pb.Freeze) { tx.Delete(prefix + f.Name) })
+	}
+	if err != nil {
+		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the freeze %q may still hold in some of its keys; release it again: %v", f.Name, err)
+	}
+	return nil
+}
+
+// log has every range of a freeze's spans log it, and returns the highest timestamp that they answer with.
+// One range without a majority does not keep the freeze from the others.
+func (s Service) log(ctx context.Context, f *pb.Freeze) (at int64, err error) {
+	var mu sync.Mutex
+	var missed error
+	err = s.Router.Each(ctx, f.Spans, width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+		part := &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}
+		resp, err := s.Router.Do(ctx, &pb.Request{Op: &pb.Request_Freeze{Freeze: part}})
+		if pb.Is(err, pb.Code_WRONG_RANGE) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if at = max(at, resp.GetAt()); missed == nil {
+			missed = err
+		}
+		return nil
+	})
+	if err == nil {
+		err = missed
+	}
+	s.Clock.Forward(at)
+	return at, err
+}
+
+// amend changes the record of f, unless that has gone or is now a later freeze's.
+func (s Service) amend(ctx context.Context, f *pb.Freeze, change func(tx *meta.Tx, stored *pb.Freeze)) error {
+	return s.Meta.Update(ctx, func(tx *meta.Tx) error {
+		e, err := tx.Get(prefix + f.Name)
+		if err != nil {
+			return err
+		}
+		stored, err := decode(e)
+		if err == nil && stored.Added == f.Added {
+			change(tx, stored)
+		}
+		return err
+	})
+}
+
+// read returns the recorded freezes, by name.
+func read(tx *meta.Tx) (live, expired []*pb.Freeze, err error) {
+	entries, err := tx.List(prefix)
+	for _, e := range entries {
+		switch f, err := decode(e); {
+		case err != nil:
+			return nil, nil, err
+		case f.Expires > tx.Now():
+			live = append(live, f)
+		default:
+			expired = append(expired, f)
+		}
+	}
+	return live, expired, err
+}
+
+func named(freezes []*pb.Freeze, name string) *pb.Freeze {
+	if i := slices.IndexFunc(freezes, func(f *pb.Freeze) bool { return f.Name == name }); i >= 0 {
+		return freezes[i]
+	}
+	return nil
+}
+
+func decode(e meta.Entry) (*pb.Freeze, error) {
+	f := new(pb.Freeze)
+	if err := f.UnmarshalVT(e.Value); err != nil {
+		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
+	}
+	return f, nil
+}
+
+func put(tx *meta.Tx, f *pb.Freeze) {
+	value, _ := f.MarshalVT() // generated marshalling has no failing path
+	tx.Put(prefix+f.Name, value)
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A freeze goes through the range's log, so every later leader enforces it, whatever it has heard from
+// the meta range. Copies of one freeze may arrive in any order and any number of times: merging them
+// takes the latest expiry, and a release wins.
+
+// freeze logs a freeze or its release. It answers once no write that the freeze chooses can still
+// commit, with a timestamp at or above all those that did.
+func (r *Replica) freeze(q *Request, asked *pb.Freeze) (answered bool) {
+	if asked.Expires > r.applied.Stamp && !subsumes(r.findFreeze(asked), asked) {
+		if !slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return subsumes(p.command.Freeze, asked) }) {
+			logged := &pb.Freeze{Name: asked.Name, Added: asked.Added, Spans: asked.Spans, Filter: asked.Filter, Expires: asked.Expires, Released: asked.Released}
+			r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Freeze: logged}, nil, nil)
+		}
+		return q.wait("the freeze to replicate")
+	}
+	if f := r.findFreeze(asked); r.inForce(f) && r.mayStillCommit(f) {
+		return q.wait("writes that began before the freeze")
+	}
+	return q.reply(&pb.Response{At: r.applied.Stamp})
+}
+
+// subsumes reports whether merging b into a would change nothing.
+func subsumes(a, b *pb.Freeze) bool {
+	return sameFreeze(a, b) && a.Expires >= b.Expires && (a.Released || !b.Released) && len(keys.Subtract(b.Spans, a.Spans)) == 0
+}
+
+func sameFreeze(a, b *pb.Freeze) bool { return a.GetAdded() == b.Added && a.GetName() == b.Name }
+
+func (r *Replica) inForce(f *pb.Freeze) bool {
+	return f != nil && !f.Released && r.env.Clock.Now() < f.Expires
+}
+
+// mayStillCommit reports whether a write that f chooses was admitted before f applied, and is prepared or in flight.
+func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
+	chosen := func(t *pb.Txn) bool { return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil }
+	return slices.ContainsFunc(r.locks, func(l *lock) bool { return chosen(l.Txn) }) ||
+		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+			q := p.request
+			return q != nil && (chosen(q.GetTxn()) || chosen(q.GetCommit().GetTxn()) || chosen(p.command.Lock.GetTxn()))
+		})
+}
+
+// checkFrozen refuses a transaction if a freeze chooses a write in any of the branches that it may take.
+// No other command may be applied between this check and the logging of those writes or their lock.
+func (r *Replica) checkFrozen(t *pb.Txn, branches ...[]*pb.Write) error {
+	for _, f := range r.freezes {
+		if !r.inForce(f) {
+			continue
+		}
+		if w := frozenWrite(f, t, branches...); w != nil {
+			return pb.Errorf(pb.Code_FROZEN, "the freeze %q refuses this write to %s until %s, or until it is released",
+				f.Name, keys.Format(keys.OfWrite(w)), hlc.Format(f.Expires))
+		}
+	}
+	return nil
+}
+
+// frozenWrite returns the first of a transaction's writes that f chooses, or nil.
+func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
+	if !f.Filter.Matches(t.GetTag(), t.GetUser(), 0) {
+		return nil
+	}
+	for _, writes := range branches {
+		for _, w := range writes {
+			if keys.Meet(f.Spans, []*pb.Span{keys.OfWrite(w)}) {
+				return w
+			}
+		}
+	}
+	return nil
+}
+
+// applyFreeze merges a copy of a freeze into the range's own, and drops those that have expired.
+func (r *Replica) applyFreeze(logged *pb.Freeze) {
+	b, f := r.env.Batch, logged.CloneVT() // logged points into its entry
+	for _, old := range slices.Clone(r.freezes) {
+		if sameFreeze(old, f) {
+			f.Spans = keys.Normalize(slices.Concat(f.Spans, old.Spans))
+			f.Expires, f.Released = max(f.Expires, old.Expires), f.Released || old.Released
+		} else if old.Expires > r.applied.Stamp {
+			continue
+		}
+		r.dropFreeze(b, old)
+	}
+	r.addFreeze(b, f)
+}
+
+// divideFreezes gives each half of a split its part of the freezes.
+func (r *Replica) divideFreezes(halves []*state) {
+	for _, f := range slices.Clone(r.freezes) {
+		r.dropFreeze(r.env.Batch, f)
+		for _, half := range halves {
+			part := f.CloneVT()
+			if part.Spans = keys.Clip(part.Spans, half.desc.Span); len(part.Spans) > 0 {
+				half.addFreeze(r.env.Batch, part)
+			}
+		}
+	}
+}
+
+func keyOfFreeze(f *pb.Freeze) string { return keyOf(freezeKey, uint64(f.Added), 0) + f.Name }
+
+func (s *state) findFreeze(like *pb.Freeze) *pb.Freeze {
+	for _, f := range s.freezes {
+		if sameFreeze(f, like) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (s *state) addFreeze(b *mvcc.Batch, f *pb.Freeze) {
+	s.freezes = append(s.freezes, f)
+	b.SetRecord(s.desc.Id, keyOfFreeze(f), encode(f))
+}
+
+func (s *state) dropFreeze(b *mvcc.Batch, f *pb.Freeze) {
+	s.freezes = slices.DeleteFunc(s.freezes, func(other *pb.Freeze) bool { return other == f })
+	b.DeleteRecord(s.desc.Id, keyOfFreeze(f))
+}
