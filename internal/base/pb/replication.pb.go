@@ -103,11 +103,21 @@ type Packet struct {
 	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Drawn when the sender's process started.
-	Boot          uint64          `protobuf:"fixed64,4,opt,name=boot,proto3" json:"boot,omitempty"`
-	Clock         int64           `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	Heartbeat     *Heartbeat      `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Closed        *ClosedSet      `protobuf:"bytes,7,opt,name=closed,proto3" json:"closed,omitempty"`
-	Messages      []*RangeMessage `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
+	Boot      uint64          `protobuf:"fixed64,4,opt,name=boot,proto3" json:"boot,omitempty"`
+	Clock     int64           `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Heartbeat *Heartbeat      `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Closed    *ClosedSet      `protobuf:"bytes,7,opt,name=closed,proto3" json:"closed,omitempty"`
+	Messages  []*RangeMessage `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The number of the sender's turn, which only grows within a life, and its monotonic clock in that turn.
+	Turn uint64 `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
+	Sent int64  `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The latest turn that the sender has heard from one life of the addressee, and the epoch of the
+	// promise that it has in force to that life, or 0.
+	EchoBoot uint64 `protobuf:"fixed64,11,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
+	Echo     uint64 `protobuf:"varint,12,opt,name=echo,proto3" json:"echo,omitempty"`
+	Epoch    uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Asks for a packet in return, at once.
+	Ping          bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +206,48 @@ func (x *Packet) GetMessages() []*RangeMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *Packet) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Packet) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Packet) GetEchoBoot() uint64 {
+	if x != nil {
+		return x.EchoBoot
+	}
+	return 0
+}
+
+func (x *Packet) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Packet) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Packet) GetPing() bool {
+	if x != nil {
+		return x.Ping
+	}
+	return false
 }
 
 // Heartbeat asks for a promise and answers the peer's last request for one.
@@ -1175,7 +1227,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\"\xfe\x01\n" +
+	"data.proto\x1a\ffreeze.proto\"\x81\x03\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1184,7 +1236,14 @@ const file_replication_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12/\n" +
 	"\theartbeat\x18\x06 \x01(\v2\x11.ebb.v1.HeartbeatR\theartbeat\x12)\n" +
 	"\x06closed\x18\a \x01(\v2\x11.ebb.v1.ClosedSetR\x06closed\x120\n" +
-	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\"\xa8\x03\n" +
+	"\bmessages\x18\b \x03(\v2\x14.ebb.v1.RangeMessageR\bmessages\x12\x12\n" +
+	"\x04turn\x18\t \x01(\x04R\x04turn\x12\x12\n" +
+	"\x04sent\x18\n" +
+	" \x01(\x03R\x04sent\x12\x1b\n" +
+	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
+	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
+	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xa8\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +

@@ -234,6 +234,9 @@ type Request struct {
 	//	*Request_ReleaseFreeze
 	//	*Request_ListFreezes
 	//	*Request_Freeze
+	//	*Request_GetClocks
+	//	*Request_StepClock
+	//	*Request_ReadClock
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -715,6 +718,33 @@ func (x *Request) GetFreeze() *Freeze {
 	return nil
 }
 
+func (x *Request) GetGetClocks() *GetClocks {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetClocks); ok {
+			return x.GetClocks
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetStepClock() *StepClock {
+	if x != nil {
+		if x, ok := x.Op.(*Request_StepClock); ok {
+			return x.StepClock
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadClock() *ReadClock {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReadClock); ok {
+			return x.ReadClock
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -884,6 +914,18 @@ type Request_Freeze struct {
 	Freeze *Freeze `protobuf:"bytes,73,opt,name=freeze,proto3,oneof"`
 }
 
+type Request_GetClocks struct {
+	GetClocks *GetClocks `protobuf:"bytes,90,opt,name=get_clocks,json=getClocks,proto3,oneof"`
+}
+
+type Request_StepClock struct {
+	StepClock *StepClock `protobuf:"bytes,91,opt,name=step_clock,json=stepClock,proto3,oneof"`
+}
+
+type Request_ReadClock struct {
+	ReadClock *ReadClock `protobuf:"bytes,92,opt,name=read_clock,json=readClock,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -966,6 +1008,12 @@ func (*Request_ListFreezes) isRequest_Op() {}
 
 func (*Request_Freeze) isRequest_Op() {}
 
+func (*Request_GetClocks) isRequest_Op() {}
+
+func (*Request_StepClock) isRequest_Op() {}
+
+func (*Request_ReadClock) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -998,6 +1046,8 @@ type Response struct {
 	//	*Response_Jobs
 	//	*Response_Users
 	//	*Response_Freezes
+	//	*Response_Clocks
+	//	*Response_ClockReading
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1262,6 +1312,24 @@ func (x *Response) GetFreezes() *FreezeList {
 	return nil
 }
 
+func (x *Response) GetClocks() *Clocks {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Clocks); ok {
+			return x.Clocks
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetClockReading() *ClockReading {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ClockReading); ok {
+			return x.ClockReading
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1346,6 +1414,14 @@ type Response_Freezes struct {
 	Freezes *FreezeList `protobuf:"bytes,70,opt,name=freezes,proto3,oneof"`
 }
 
+type Response_Clocks struct {
+	Clocks *Clocks `protobuf:"bytes,90,opt,name=clocks,proto3,oneof"`
+}
+
+type Response_ClockReading struct {
+	ClockReading *ClockReading `protobuf:"bytes,91,opt,name=clock_reading,json=clockReading,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -1386,11 +1462,15 @@ func (*Response_Users) isResponse_Result() {}
 
 func (*Response_Freezes) isResponse_Result() {}
 
+func (*Response_Clocks) isResponse_Result() {}
+
+func (*Response_ClockReading) isResponse_Result() {}
+
 var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\ffreeze.proto\x1a\x11replication.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
@@ -1399,7 +1479,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xf4\x10\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x90\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1459,8 +1539,14 @@ const file_service_proto_rawDesc = "" +
 	"add_freeze\x18F \x01(\v2\x11.ebb.v1.AddFreezeH\x00R\taddFreeze\x12>\n" +
 	"\x0erelease_freeze\x18G \x01(\v2\x15.ebb.v1.ReleaseFreezeH\x00R\rreleaseFreeze\x128\n" +
 	"\flist_freezes\x18H \x01(\v2\x13.ebb.v1.ListFreezesH\x00R\vlistFreezes\x12(\n" +
-	"\x06freeze\x18I \x01(\v2\x0e.ebb.v1.FreezeH\x00R\x06freezeB\x04\n" +
-	"\x02op\"\x98\b\n" +
+	"\x06freeze\x18I \x01(\v2\x0e.ebb.v1.FreezeH\x00R\x06freeze\x122\n" +
+	"\n" +
+	"get_clocks\x18Z \x01(\v2\x11.ebb.v1.GetClocksH\x00R\tgetClocks\x122\n" +
+	"\n" +
+	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
+	"\n" +
+	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
+	"\x02op\"\xff\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1489,7 +1575,9 @@ const file_service_proto_rawDesc = "" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12.\n" +
-	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezesB\b\n" +
+	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
+	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
+	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
 	"\x06result2\x93\x01\n" +
 	"\x03Ebb\x12/\n" +
 	"\x04Pipe\x12\x10.ebb.v1.Requests\x1a\x11.ebb.v1.Responses(\x010\x01\x12)\n" +
@@ -1556,29 +1644,34 @@ var file_service_proto_goTypes = []any{
 	(*ReleaseFreeze)(nil), // 43: ebb.v1.ReleaseFreeze
 	(*ListFreezes)(nil),   // 44: ebb.v1.ListFreezes
 	(*Freeze)(nil),        // 45: ebb.v1.Freeze
-	(*Error)(nil),         // 46: ebb.v1.Error
-	(*Permit)(nil),        // 47: ebb.v1.Permit
-	(*GetResult)(nil),     // 48: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 49: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 50: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 51: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 52: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 53: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 54: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 55: ebb.v1.LookupResult
-	(*Policy)(nil),        // 56: ebb.v1.Policy
-	(*Pin)(nil),           // 57: ebb.v1.Pin
-	(*Status)(nil),        // 58: ebb.v1.Status
-	(*NodeStatus)(nil),    // 59: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 60: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 61: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 62: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 63: ebb.v1.ControlResult
-	(*Job)(nil),           // 64: ebb.v1.Job
-	(*JobList)(nil),       // 65: ebb.v1.JobList
-	(*UserList)(nil),      // 66: ebb.v1.UserList
-	(*FreezeList)(nil),    // 67: ebb.v1.FreezeList
-	(*Packet)(nil),        // 68: ebb.v1.Packet
+	(*GetClocks)(nil),     // 46: ebb.v1.GetClocks
+	(*StepClock)(nil),     // 47: ebb.v1.StepClock
+	(*ReadClock)(nil),     // 48: ebb.v1.ReadClock
+	(*Error)(nil),         // 49: ebb.v1.Error
+	(*Permit)(nil),        // 50: ebb.v1.Permit
+	(*GetResult)(nil),     // 51: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 52: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 53: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 54: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 55: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 56: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 57: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 58: ebb.v1.LookupResult
+	(*Policy)(nil),        // 59: ebb.v1.Policy
+	(*Pin)(nil),           // 60: ebb.v1.Pin
+	(*Status)(nil),        // 61: ebb.v1.Status
+	(*NodeStatus)(nil),    // 62: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 63: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 64: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 65: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 66: ebb.v1.ControlResult
+	(*Job)(nil),           // 67: ebb.v1.Job
+	(*JobList)(nil),       // 68: ebb.v1.JobList
+	(*UserList)(nil),      // 69: ebb.v1.UserList
+	(*FreezeList)(nil),    // 70: ebb.v1.FreezeList
+	(*Clocks)(nil),        // 71: ebb.v1.Clocks
+	(*ClockReading)(nil),  // 72: ebb.v1.ClockReading
+	(*Packet)(nil),        // 73: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1625,39 +1718,44 @@ var file_service_proto_depIdxs = []int32{
 	43, // 41: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
 	44, // 42: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
 	45, // 43: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	46, // 44: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	47, // 45: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	48, // 46: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	49, // 47: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	50, // 48: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	51, // 49: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	52, // 50: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	53, // 51: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	54, // 52: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	55, // 53: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	56, // 54: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	57, // 55: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	58, // 56: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	59, // 57: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	60, // 58: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	61, // 59: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	62, // 60: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	63, // 61: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	64, // 62: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	65, // 63: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	66, // 64: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	67, // 65: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	0,  // 66: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 67: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	68, // 68: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 69: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 70: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 71: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	69, // [69:72] is the sub-list for method output_type
-	66, // [66:69] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	46, // 44: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	47, // 45: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	48, // 46: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	49, // 47: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	50, // 48: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	51, // 49: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	52, // 50: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	53, // 51: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	54, // 52: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	55, // 53: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	56, // 54: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	57, // 55: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	58, // 56: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	59, // 57: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	60, // 58: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	61, // 59: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	62, // 60: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	63, // 61: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	64, // 62: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	65, // 63: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	66, // 64: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	67, // 65: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	68, // 66: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	69, // 67: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	70, // 68: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	71, // 69: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	72, // 70: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	0,  // 71: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 72: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	73, // 73: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 74: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 75: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 76: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	74, // [74:77] is the sub-list for method output_type
+	71, // [71:74] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1665,6 +1763,7 @@ func file_service_proto_init() {
 	if File_service_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_commit_proto_init()
 	file_control_proto_init()
@@ -1715,6 +1814,9 @@ func file_service_proto_init() {
 		(*Request_ReleaseFreeze)(nil),
 		(*Request_ListFreezes)(nil),
 		(*Request_Freeze)(nil),
+		(*Request_GetClocks)(nil),
+		(*Request_StepClock)(nil),
+		(*Request_ReadClock)(nil),
 	}
 	file_service_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -1737,6 +1839,8 @@ func file_service_proto_init() {
 		(*Response_Jobs)(nil),
 		(*Response_Users)(nil),
 		(*Response_Freezes)(nil),
+		(*Response_Clocks)(nil),
+		(*Response_ClockReading)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -30,6 +30,10 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_Lookup](): {check: anyUser},
 	op[pb.Request_Now]():    {check: anyUser},
 
+	op[pb.Request_GetClocks](): {check: anyUser},
+	op[pb.Request_StepClock](): {check: admin},
+	op[pb.Request_ReadClock](): {check: nodesOnly},
+
 	op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
 	op[pb.Request_PutPin]():    {check: checkPin, vet: vetPinOwner},
 	op[pb.Request_DropPin]():   {check: anyUser, vet: vetPinOwner},
