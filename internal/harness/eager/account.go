@@ -1,0 +1,108 @@
+package eager
+
+import (
+	"maps"
+	"slices"
+)
+
+// Account is what a rewind must report. Transactions come in commit order, and keys in key order.
+type Account struct {
+	// Changes has the keys that get a version: those with a switched write, and for a plain rewind all with a version after To.
+	Changes []Change
+	// Undone has the transactions that are switched whole, as asked. For an undo or a plain rewind, some come on.
+	Undone []Entry
+	// Discarded has the good transactions that are taken back because they build on a bad one.
+	Discarded []Entry
+	// Kept has the transactions that should have been switched and are not, in any part.
+	Kept []Entry
+	// Cut has the transactions that are switched in part, or that also wrote outside the spans and the left prefixes.
+	Cut []Entry
+	// Conflicts has the keys with a write that should have been switched and is not.
+	Conflicts []string
+	// Outside has the keys, beyond the spans and the left prefixes, that the switched transactions wrote.
+	Outside []string
+	// Negative has the changed keys that are left below zero, and OnlyAdds those that would be absent but for adds after To.
+	Negative, OnlyAdds []string
+}
+
+// Change is one key that a rewind writes. After has only Exists and Value.
+type Change struct {
+	Key           string
+	Before, After Version
+}
+
+// Entry is a transaction in an account.
+type Entry struct {
+	*Txn
+	// Keys has those of its writes that the rewind looked at. It is empty for a span delete that found no key there.
+	Keys []string
+	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
+	HeldBy []*Txn
+}
+
+// accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
+func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
+	switched := func(w *write) bool { return j.off[w] || j.on[w] }
+	conflicts, outside := map[string]bool{}, map[string]bool{}
+	for _, writes := range s.groups(0, false, concerned) {
+		e, moved, stayed := Entry{Txn: writes[0].unit.Txn}, false, false
+		for _, w := range writes {
+			if w.Op == pass {
+				continue
+			}
+			if e.Keys = append(e.Keys, w.Key); switched(w) {
+				moved = true
+			} else {
+				stayed, conflicts[w.Key], e.HeldBy = true, true, append(e.HeldBy, s.holders(j, w, m)...)
+			}
+		}
+		slices.Sort(e.Keys)
+		moved = moved || len(e.Keys) == 0 && slices.ContainsFunc(writes, switched)
+		for _, w := range writes[0].unit.writes {
+			if moved && j.Undoes == nil && w.Op != pass && j.outside(w.Key) {
+				stayed, outside[w.Key] = true, true
+			}
+		}
+		switch {
+		case !moved:
+			j.Kept = append(j.Kept, e)
+		case stayed:
+			j.Cut = append(j.Cut, e)
+		case j.Undoes == nil && !j.Chooses(e.Txn):
+			j.Discarded = append(j.Discarded, e)
+		default:
+			j.Undone = append(j.Undone, e)
+		}
+	}
+	j.Conflicts, j.Outside = slices.Sorted(maps.Keys(conflicts)), slices.Sorted(maps.Keys(outside))
+}
+
+func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
+	for _, x := range s.chains[w.Key] {
+		if x.at() > w.at() && j.leavesOn(x) && m.builds(x) {
+			txns = append(txns, x.unit.Txn)
+		}
+	}
+	return txns
+}
+
+func (s *Store) listChanges(j *Job) {
+	keys, to := j.switchedKeys(), j.To
+	if j.Undoes == nil && !j.Given() {
+		keys = slices.DeleteFunc(s.keysIn(j.Spans), func(key string) bool { return j.leaves(key) || last(s.versions[key]).At <= j.To })
+	}
+	for victim := j.Undoes; victim != nil; victim = victim.Undoes {
+		to = victim.To
+	}
+	for _, key := range keys {
+		after, _ := s.replay(key, j.leavesOn)
+		j.Changes = append(j.Changes, Change{key, last(s.versions[key]), after})
+		if n, ok := after.Number(); ok && n < 0 {
+			j.Negative = append(j.Negative, key)
+		}
+		base, _ := s.replay(key, func(w *write) bool { return j.leavesOn(w) && (w.Op != Add || w.at() <= to) })
+		if after.Exists && !base.Exists {
+			j.OnlyAdds = append(j.OnlyAdds, key)
+		}
+	}
+}

@@ -1,0 +1,220 @@
+// Package eager is a model of what Ebb's keys hold through transactions, rewinds and undos.
+//
+// It imports nothing of Ebb's and shares none of its methods: it keeps every write for ever, and a
+// rewind at once writes a version of each key that it changes. The property test, the simulator and
+// the black-box test all compare the store with it.
+//
+// Every write is on or off, and a key holds the replay, in order, of its writes that are on:
+//
+//	put 100    add +10000    add -10    add +10000
+//	   on         off           on         off        holds 90
+//
+// A rewind is not a transaction. It only switches earlier writes (rule.go), and gives an account of
+// that (account.go).
+package eager
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"sort"
+	"strconv"
+)
+
+// ErrNotNumber fails a transaction that adds to something other than a number, or overflows.
+var ErrNotNumber = errors.New("an add has no number beneath it, or overflows")
+
+// Span is the keys from Start up to End. An empty End means "to the last key".
+type Span struct{ Start, End string }
+
+// Point returns the span of one key.
+func Point(key string) Span { return Span{key, key + "\x00"} }
+
+// Covers reports whether a key is in any of spans.
+func Covers(spans []Span, key string) bool {
+	return slices.ContainsFunc(spans, func(s Span) bool { return s.Start <= key && (s.End == "" || key < s.End) })
+}
+
+// Op is what a write does.
+type Op int
+
+// The operations.
+const (
+	Put Op = iota
+	Delete
+	Add
+	// pass is a span delete going over a key that is already absent. It leaves no version and nothing
+	// builds on it, but it builds on what lies beneath, and is switched like any write.
+	pass
+)
+
+// Write is one step of a transaction. Value is for Put, and Amount for Add.
+type Write struct {
+	Op     Op
+	Key    string
+	Value  string
+	Amount int64
+}
+
+// Txn is a committed transaction. It writes each key once at most.
+type Txn struct {
+	// Name is the caller's, for reports.
+	Name      string
+	At        int64
+	Tag, User string
+	Writes    []Write
+	// Clear deletes the keys that Writes does not name.
+	Clear []Span
+	// Alone makes each write a transaction of its own for the rule, as in a batch.
+	Alone bool
+}
+
+// Version is what a key holds from a timestamp on. The zero Version is "never written".
+type Version struct {
+	At               int64
+	Exists           bool
+	Value, Tag, User string
+	// Added says that an add of Amount made it.
+	Added  bool
+	Amount int64
+}
+
+// Store is the model. Commits and rewinds must reach it in timestamp order.
+type Store struct {
+	keys     []string
+	units    []*unit // in commit order
+	chains   map[string][]*write
+	versions map[string][]Version
+}
+
+// unit is what the rule keeps whole: a transaction, or one write of a transaction that is Alone.
+type unit struct {
+	*Txn
+	writes []*write
+}
+
+type write struct {
+	Write
+	unit *unit
+	// flips holds the timestamps at which it came on, went off, came on again and so on.
+	flips []int64
+}
+
+func (w *write) at() int64 { return w.unit.At }
+func (w *write) on() bool  { return len(w.flips)%2 == 1 }
+
+func (w *write) onAt(at int64) bool {
+	return sort.Search(len(w.flips), func(i int) bool { return w.flips[i] > at })%2 == 1
+}
+
+// New returns an empty store of the only keys that anyone may write. Spans count as overlapping only
+// where they share one of these.
+func New(keys []string) *Store {
+	return &Store{keys: slices.Sorted(slices.Values(keys)), chains: map[string][]*write{}, versions: map[string][]Version{}}
+}
+
+// History returns a key's versions at or below a timestamp, oldest first.
+func (s *Store) History(key string, at int64) []Version {
+	all := s.versions[key]
+	return all[:sort.Search(len(all), func(i int) bool { return all[i].At > at })]
+}
+
+// Get returns what a key held at a timestamp.
+func (s *Store) Get(key string, at int64) Version { return last(s.History(key, at)) }
+
+func last(versions []Version) Version {
+	if len(versions) == 0 {
+		return Version{}
+	}
+	return versions[len(versions)-1]
+}
+
+// Commit applies a transaction whole. After an error nothing has changed.
+func (s *Store) Commit(t *Txn) error {
+	steps := s.expand(t)
+	results := make([]Version, len(steps))
+	for i, w := range steps {
+		old, ok := last(s.versions[w.Key]), false
+		if w.Op != pass && old.At >= t.At {
+			return fmt.Errorf("%s wrote %q at %d, which has a version at %d", t.Name, w.Key, t.At, old.At)
+		}
+		if results[i], ok = w.apply(old); !ok {
+			return ErrNotNumber
+		}
+	}
+	for i, step := range steps {
+		if i == 0 || t.Alone {
+			s.units = append(s.units, &unit{Txn: t})
+		}
+		w := &write{Write: step, unit: s.units[len(s.units)-1], flips: []int64{t.At}}
+		w.unit.writes, s.chains[w.Key] = append(w.unit.writes, w), append(s.chains[w.Key], w)
+		if v := results[i]; w.Op != pass {
+			v.At, v.Tag, v.User, v.Added, v.Amount = t.At, t.Tag, t.User, w.Op == Add, w.Amount
+			s.versions[w.Key] = append(s.versions[w.Key], v)
+		}
+	}
+	return nil
+}
+
+// expand spells out a transaction's span deletes, key by key.
+func (s *Store) expand(t *Txn) []Write {
+	steps := slices.Clone(t.Writes)
+	for _, key := range s.keysIn(t.Clear) {
+		switch {
+		case slices.ContainsFunc(t.Writes, func(w Write) bool { return w.Key == key }):
+		case last(s.versions[key]).Exists:
+			steps = append(steps, Write{Op: Delete, Key: key})
+		default:
+			steps = append(steps, Write{Op: pass, Key: key})
+		}
+	}
+	return steps
+}
+
+func (s *Store) keysIn(spans []Span) (keys []string) {
+	for i := 0; i < len(s.keys) && len(spans) > 0; i++ {
+		if Covers(spans, s.keys[i]) {
+			keys = append(keys, s.keys[i])
+		}
+	}
+	return keys
+}
+
+// Number returns a version's value as a number. An absent key counts as 0.
+func (v Version) Number() (n int64, ok bool) {
+	if !v.Exists {
+		return 0, true
+	}
+	n, err := strconv.ParseInt(v.Value, 10, 64)
+	return n, err == nil
+}
+
+// apply returns the Exists and Value that a write leaves.
+func (w Write) apply(old Version) (next Version, ok bool) {
+	switch w.Op {
+	case Put:
+		return Version{Exists: true, Value: w.Value}, true
+	case Delete:
+		return Version{}, true
+	case Add:
+		n, ok := old.Number()
+		sum := new(big.Int).Add(big.NewInt(n), big.NewInt(w.Amount))
+		return Version{Exists: true, Value: sum.String()}, ok && sum.IsInt64()
+	default:
+		return Version{Exists: old.Exists, Value: old.Value}, true
+	}
+}
+
+// replay returns what a key holds if just some of its writes count, or else the first add that cannot be replayed.
+func (s *Store) replay(key string, counts func(*write) bool) (v Version, stuck *write) {
+	for _, w := range s.chains[key] {
+		if counts(w) {
+			var ok bool
+			if v, ok = w.apply(v); !ok {
+				return Version{}, w
+			}
+		}
+	}
+	return v, nil
+}
