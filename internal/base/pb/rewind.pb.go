@@ -327,14 +327,16 @@ func (x *Setback) GetWhy() string {
 // StartRewind records a job and returns it. The node that gets it coordinates.
 type StartRewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sending the same token again returns the same job.
+	// Sending the same token and plan again returns the same job. With another plan, the token is refused.
 	Token   []byte  `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Spans   []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	To      int64   `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	OnlyTag string  `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
 	// If set, the spans, the time and the filter come from that job.
-	Undoes        uint64 `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Undoes uint64 `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
+	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *StartRewind) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StartRewind) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 type GetRewind struct {
@@ -653,14 +662,15 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xa2\x01\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xba\x01\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x16\n" +
 	"\x06undoes\x18\x05 \x01(\x04R\x06undoes\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"L\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06ticket\x18\x14 \x01(\x06R\x06ticket\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x1b\n" +

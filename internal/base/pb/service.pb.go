@@ -67,7 +67,7 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
-// Call is the same in every try that may have had an effect. One whose start is over a minute ago is refused as STALE.
+// Call is the same in every try that may have had an effect. One whose start is over a minute ago is refused.
 type Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -189,8 +189,14 @@ type Request struct {
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
 	// The signature of the Permit for the timestamp being read, if the sender has one. Set by the transport.
 	Permit uint64 `protobuf:"fixed64,9,opt,name=permit,proto3" json:"permit,omitempty"`
-	// Set on a change to pins, settings, users or nodes, which is then made at most once for all its tries.
+	// Set on every change but a Txn, which names its own sender.
 	Call *Call `protobuf:"bytes,100,opt,name=call,proto3" json:"call,omitempty"`
+	// Numbers the sender's tries of changes, from 1. A node serves each number once, however often it is delivered.
+	Serial uint64 `protobuf:"varint,101,opt,name=serial,proto3" json:"serial,omitempty"`
+	// If the receiver is not the node meant, it passes the request on to that node, once and unchanged.
+	Relay bool `protobuf:"varint,102,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The SHA-256 of the token of the user for whom a node sends the request. The receiver checks that user's rights again.
+	Login []byte `protobuf:"bytes,103,opt,name=login,proto3" json:"login,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -230,6 +236,7 @@ type Request struct {
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
+	//	*Request_ChangeUser
 	//	*Request_AddFreeze
 	//	*Request_ReleaseFreeze
 	//	*Request_ListFreezes
@@ -338,6 +345,27 @@ func (x *Request) GetPermit() uint64 {
 func (x *Request) GetCall() *Call {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *Request) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Request) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
+}
+
+func (x *Request) GetLogin() []byte {
+	if x != nil {
+		return x.Login
 	}
 	return nil
 }
@@ -682,6 +710,15 @@ func (x *Request) GetListUsers() *ListUsers {
 	return nil
 }
 
+func (x *Request) GetChangeUser() *ChangeUser {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ChangeUser); ok {
+			return x.ChangeUser
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAddFreeze() *AddFreeze {
 	if x != nil {
 		if x, ok := x.Op.(*Request_AddFreeze); ok {
@@ -897,6 +934,10 @@ type Request_ListUsers struct {
 	ListUsers *ListUsers `protobuf:"bytes,62,opt,name=list_users,json=listUsers,proto3,oneof"`
 }
 
+type Request_ChangeUser struct {
+	ChangeUser *ChangeUser `protobuf:"bytes,63,opt,name=change_user,json=changeUser,proto3,oneof"`
+}
+
 type Request_AddFreeze struct {
 	AddFreeze *AddFreeze `protobuf:"bytes,70,opt,name=add_freeze,json=addFreeze,proto3,oneof"`
 }
@@ -1000,6 +1041,8 @@ func (*Request_DropUser) isRequest_Op() {}
 
 func (*Request_ListUsers) isRequest_Op() {}
 
+func (*Request_ChangeUser) isRequest_Op() {}
+
 func (*Request_AddFreeze) isRequest_Op() {}
 
 func (*Request_ReleaseFreeze) isRequest_Op() {}
@@ -1044,7 +1087,9 @@ type Response struct {
 	//	*Response_Control
 	//	*Response_Job
 	//	*Response_Jobs
+	//	*Response_Ticket
 	//	*Response_Users
+	//	*Response_User
 	//	*Response_Freezes
 	//	*Response_Clocks
 	//	*Response_ClockReading
@@ -1294,10 +1339,28 @@ func (x *Response) GetJobs() *JobList {
 	return nil
 }
 
+func (x *Response) GetTicket() uint64 {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Ticket); ok {
+			return x.Ticket
+		}
+	}
+	return 0
+}
+
 func (x *Response) GetUsers() *UserList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Users); ok {
 			return x.Users
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetUser() *User {
+	if x != nil {
+		if x, ok := x.Result.(*Response_User); ok {
+			return x.User
 		}
 	}
 	return nil
@@ -1406,8 +1469,17 @@ type Response_Jobs struct {
 	Jobs *JobList `protobuf:"bytes,51,opt,name=jobs,proto3,oneof"`
 }
 
+type Response_Ticket struct {
+	// The answer to a StartRewind that has started nothing, and is to be sent again with this ticket.
+	Ticket uint64 `protobuf:"fixed64,59,opt,name=ticket,proto3,oneof"`
+}
+
 type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
+}
+
+type Response_User struct {
+	User *User `protobuf:"bytes,61,opt,name=user,proto3,oneof"`
 }
 
 type Response_Freezes struct {
@@ -1458,7 +1530,11 @@ func (*Response_Job) isResponse_Result() {}
 
 func (*Response_Jobs) isResponse_Result() {}
 
+func (*Response_Ticket) isResponse_Result() {}
+
 func (*Response_Users) isResponse_Result() {}
+
+func (*Response_User) isResponse_Result() {}
 
 func (*Response_Freezes) isResponse_Result() {}
 
@@ -1479,7 +1555,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x90\x12\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x8b\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1491,7 +1567,10 @@ const file_service_proto_rawDesc = "" +
 	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
 	"\x04user\x18\b \x01(\tR\x04user\x12\x16\n" +
 	"\x06permit\x18\t \x01(\x06R\x06permit\x12 \n" +
-	"\x04call\x18d \x01(\v2\f.ebb.v1.CallR\x04call\x12\x1f\n" +
+	"\x04call\x18d \x01(\v2\f.ebb.v1.CallR\x04call\x12\x16\n" +
+	"\x06serial\x18e \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05relay\x18f \x01(\bR\x05relay\x12\x14\n" +
+	"\x05login\x18g \x01(\fR\x05login\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -1534,7 +1613,9 @@ const file_service_proto_rawDesc = "" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
-	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsers\x122\n" +
+	"list_users\x18> \x01(\v2\x11.ebb.v1.ListUsersH\x00R\tlistUsers\x125\n" +
+	"\vchange_user\x18? \x01(\v2\x12.ebb.v1.ChangeUserH\x00R\n" +
+	"changeUser\x122\n" +
 	"\n" +
 	"add_freeze\x18F \x01(\v2\x11.ebb.v1.AddFreezeH\x00R\taddFreeze\x12>\n" +
 	"\x0erelease_freeze\x18G \x01(\v2\x15.ebb.v1.ReleaseFreezeH\x00R\rreleaseFreeze\x128\n" +
@@ -1546,7 +1627,7 @@ const file_service_proto_rawDesc = "" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02op\"\xff\b\n" +
+	"\x02op\"\xbd\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1573,8 +1654,10 @@ const file_service_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\v2\x14.ebb.v1.ReportResultH\x00R\x06report\x121\n" +
 	"\acontrol\x18' \x01(\v2\x15.ebb.v1.ControlResultH\x00R\acontrol\x12\x1f\n" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
-	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12(\n" +
-	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12.\n" +
+	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12\x18\n" +
+	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12(\n" +
+	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
+	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
@@ -1640,38 +1723,40 @@ var file_service_proto_goTypes = []any{
 	(*PutUser)(nil),       // 39: ebb.v1.PutUser
 	(*DropUser)(nil),      // 40: ebb.v1.DropUser
 	(*ListUsers)(nil),     // 41: ebb.v1.ListUsers
-	(*AddFreeze)(nil),     // 42: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil), // 43: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),   // 44: ebb.v1.ListFreezes
-	(*Freeze)(nil),        // 45: ebb.v1.Freeze
-	(*GetClocks)(nil),     // 46: ebb.v1.GetClocks
-	(*StepClock)(nil),     // 47: ebb.v1.StepClock
-	(*ReadClock)(nil),     // 48: ebb.v1.ReadClock
-	(*Error)(nil),         // 49: ebb.v1.Error
-	(*Permit)(nil),        // 50: ebb.v1.Permit
-	(*GetResult)(nil),     // 51: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 52: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 53: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 54: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 55: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 56: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 57: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 58: ebb.v1.LookupResult
-	(*Policy)(nil),        // 59: ebb.v1.Policy
-	(*Pin)(nil),           // 60: ebb.v1.Pin
-	(*Status)(nil),        // 61: ebb.v1.Status
-	(*NodeStatus)(nil),    // 62: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 63: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 64: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 65: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 66: ebb.v1.ControlResult
-	(*Job)(nil),           // 67: ebb.v1.Job
-	(*JobList)(nil),       // 68: ebb.v1.JobList
-	(*UserList)(nil),      // 69: ebb.v1.UserList
-	(*FreezeList)(nil),    // 70: ebb.v1.FreezeList
-	(*Clocks)(nil),        // 71: ebb.v1.Clocks
-	(*ClockReading)(nil),  // 72: ebb.v1.ClockReading
-	(*Packet)(nil),        // 73: ebb.v1.Packet
+	(*ChangeUser)(nil),    // 42: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),     // 43: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil), // 44: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),   // 45: ebb.v1.ListFreezes
+	(*Freeze)(nil),        // 46: ebb.v1.Freeze
+	(*GetClocks)(nil),     // 47: ebb.v1.GetClocks
+	(*StepClock)(nil),     // 48: ebb.v1.StepClock
+	(*ReadClock)(nil),     // 49: ebb.v1.ReadClock
+	(*Error)(nil),         // 50: ebb.v1.Error
+	(*Permit)(nil),        // 51: ebb.v1.Permit
+	(*GetResult)(nil),     // 52: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 53: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 54: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 55: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 56: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 57: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 58: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 59: ebb.v1.LookupResult
+	(*Policy)(nil),        // 60: ebb.v1.Policy
+	(*Pin)(nil),           // 61: ebb.v1.Pin
+	(*Status)(nil),        // 62: ebb.v1.Status
+	(*NodeStatus)(nil),    // 63: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 64: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 65: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 66: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 67: ebb.v1.ControlResult
+	(*Job)(nil),           // 68: ebb.v1.Job
+	(*JobList)(nil),       // 69: ebb.v1.JobList
+	(*UserList)(nil),      // 70: ebb.v1.UserList
+	(*User)(nil),          // 71: ebb.v1.User
+	(*FreezeList)(nil),    // 72: ebb.v1.FreezeList
+	(*Clocks)(nil),        // 73: ebb.v1.Clocks
+	(*ClockReading)(nil),  // 74: ebb.v1.ClockReading
+	(*Packet)(nil),        // 75: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1714,48 +1799,50 @@ var file_service_proto_depIdxs = []int32{
 	39, // 37: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
 	40, // 38: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
 	41, // 39: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	42, // 40: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	43, // 41: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	44, // 42: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	45, // 43: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	46, // 44: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	47, // 45: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	48, // 46: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	49, // 47: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	50, // 48: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	51, // 49: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	52, // 50: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	53, // 51: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	54, // 52: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	55, // 53: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	56, // 54: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	57, // 55: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	58, // 56: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	59, // 57: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	60, // 58: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	61, // 59: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	62, // 60: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	63, // 61: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	64, // 62: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	65, // 63: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	66, // 64: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	67, // 65: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	68, // 66: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	69, // 67: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	70, // 68: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	71, // 69: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	72, // 70: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	0,  // 71: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 72: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	73, // 73: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 74: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 75: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 76: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	74, // [74:77] is the sub-list for method output_type
-	71, // [71:74] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	42, // 40: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	43, // 41: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	44, // 42: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	45, // 43: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	46, // 44: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	47, // 45: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	48, // 46: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	49, // 47: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	50, // 48: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	51, // 49: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	52, // 50: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	53, // 51: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	54, // 52: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	55, // 53: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	56, // 54: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	57, // 55: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	58, // 56: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	59, // 57: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	60, // 58: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	61, // 59: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	62, // 60: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	63, // 61: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	64, // 62: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	65, // 63: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	66, // 64: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	67, // 65: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	68, // 66: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	69, // 67: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	70, // 68: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	71, // 69: ebb.v1.Response.user:type_name -> ebb.v1.User
+	72, // 70: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	73, // 71: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	74, // 72: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	0,  // 73: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 74: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	75, // 75: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 76: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 77: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 78: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	76, // [76:79] is the sub-list for method output_type
+	73, // [73:76] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1810,6 +1897,7 @@ func file_service_proto_init() {
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
+		(*Request_ChangeUser)(nil),
 		(*Request_AddFreeze)(nil),
 		(*Request_ReleaseFreeze)(nil),
 		(*Request_ListFreezes)(nil),
@@ -1837,7 +1925,9 @@ func file_service_proto_init() {
 		(*Response_Control)(nil),
 		(*Response_Job)(nil),
 		(*Response_Jobs)(nil),
+		(*Response_Ticket)(nil),
 		(*Response_Users)(nil),
+		(*Response_User)(nil),
 		(*Response_Freezes)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),

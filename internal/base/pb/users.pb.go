@@ -236,6 +236,86 @@ func (x *PutUser) GetUser() *User {
 	return nil
 }
 
+// ChangeUser changes a user's record as it is when the change commits, and returns the result.
+type ChangeUser struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The user must not exist yet. Otherwise it must.
+	Add bool `protobuf:"varint,2,opt,name=add,proto3" json:"add,omitempty"`
+	// If set, replaces the present one.
+	TokenHash []byte   `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	Grant     []*Grant `protobuf:"bytes,4,rep,name=grant,proto3" json:"grant,omitempty"`
+	// Each right must have been granted over exactly that prefix.
+	Revoke        []*Grant `protobuf:"bytes,5,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeUser) Reset() {
+	*x = ChangeUser{}
+	mi := &file_users_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeUser) ProtoMessage() {}
+
+func (x *ChangeUser) ProtoReflect() protoreflect.Message {
+	mi := &file_users_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeUser.ProtoReflect.Descriptor instead.
+func (*ChangeUser) Descriptor() ([]byte, []int) {
+	return file_users_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChangeUser) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeUser) GetAdd() bool {
+	if x != nil {
+		return x.Add
+	}
+	return false
+}
+
+func (x *ChangeUser) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *ChangeUser) GetGrant() []*Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *ChangeUser) GetRevoke() []*Grant {
+	if x != nil {
+		return x.Revoke
+	}
+	return nil
+}
+
 type DropUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -245,7 +325,7 @@ type DropUser struct {
 
 func (x *DropUser) Reset() {
 	*x = DropUser{}
-	mi := &file_users_proto_msgTypes[3]
+	mi := &file_users_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +337,7 @@ func (x *DropUser) String() string {
 func (*DropUser) ProtoMessage() {}
 
 func (x *DropUser) ProtoReflect() protoreflect.Message {
-	mi := &file_users_proto_msgTypes[3]
+	mi := &file_users_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +350,7 @@ func (x *DropUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropUser.ProtoReflect.Descriptor instead.
 func (*DropUser) Descriptor() ([]byte, []int) {
-	return file_users_proto_rawDescGZIP(), []int{3}
+	return file_users_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DropUser) GetName() string {
@@ -288,7 +368,7 @@ type ListUsers struct {
 
 func (x *ListUsers) Reset() {
 	*x = ListUsers{}
-	mi := &file_users_proto_msgTypes[4]
+	mi := &file_users_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +380,7 @@ func (x *ListUsers) String() string {
 func (*ListUsers) ProtoMessage() {}
 
 func (x *ListUsers) ProtoReflect() protoreflect.Message {
-	mi := &file_users_proto_msgTypes[4]
+	mi := &file_users_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +393,7 @@ func (x *ListUsers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsers.ProtoReflect.Descriptor instead.
 func (*ListUsers) Descriptor() ([]byte, []int) {
-	return file_users_proto_rawDescGZIP(), []int{4}
+	return file_users_proto_rawDescGZIP(), []int{5}
 }
 
 type UserList struct {
@@ -325,7 +405,7 @@ type UserList struct {
 
 func (x *UserList) Reset() {
 	*x = UserList{}
-	mi := &file_users_proto_msgTypes[5]
+	mi := &file_users_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +417,7 @@ func (x *UserList) String() string {
 func (*UserList) ProtoMessage() {}
 
 func (x *UserList) ProtoReflect() protoreflect.Message {
-	mi := &file_users_proto_msgTypes[5]
+	mi := &file_users_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +430,7 @@ func (x *UserList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserList.ProtoReflect.Descriptor instead.
 func (*UserList) Descriptor() ([]byte, []int) {
-	return file_users_proto_rawDescGZIP(), []int{5}
+	return file_users_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UserList) GetUsers() []*User {
@@ -372,7 +452,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_users_proto_msgTypes[6]
+	mi := &file_users_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +464,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_users_proto_msgTypes[6]
+	mi := &file_users_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +477,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_users_proto_rawDescGZIP(), []int{6}
+	return file_users_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Permit) GetAt() int64 {
@@ -435,7 +515,15 @@ const file_users_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\"+\n" +
 	"\aPutUser\x12 \n" +
-	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\x1e\n" +
+	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\x9d\x01\n" +
+	"\n" +
+	"ChangeUser\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03add\x18\x02 \x01(\bR\x03add\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12#\n" +
+	"\x05grant\x18\x04 \x03(\v2\r.ebb.v1.GrantR\x05grant\x12%\n" +
+	"\x06revoke\x18\x05 \x03(\v2\r.ebb.v1.GrantR\x06revoke\"\x1e\n" +
 	"\bDropUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\v\n" +
 	"\tListUsers\".\n" +
@@ -458,27 +546,30 @@ func file_users_proto_rawDescGZIP() []byte {
 }
 
 var file_users_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_users_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_users_proto_goTypes = []any{
-	(Grant_Right)(0),  // 0: ebb.v1.Grant.Right
-	(*Grant)(nil),     // 1: ebb.v1.Grant
-	(*User)(nil),      // 2: ebb.v1.User
-	(*PutUser)(nil),   // 3: ebb.v1.PutUser
-	(*DropUser)(nil),  // 4: ebb.v1.DropUser
-	(*ListUsers)(nil), // 5: ebb.v1.ListUsers
-	(*UserList)(nil),  // 6: ebb.v1.UserList
-	(*Permit)(nil),    // 7: ebb.v1.Permit
+	(Grant_Right)(0),   // 0: ebb.v1.Grant.Right
+	(*Grant)(nil),      // 1: ebb.v1.Grant
+	(*User)(nil),       // 2: ebb.v1.User
+	(*PutUser)(nil),    // 3: ebb.v1.PutUser
+	(*ChangeUser)(nil), // 4: ebb.v1.ChangeUser
+	(*DropUser)(nil),   // 5: ebb.v1.DropUser
+	(*ListUsers)(nil),  // 6: ebb.v1.ListUsers
+	(*UserList)(nil),   // 7: ebb.v1.UserList
+	(*Permit)(nil),     // 8: ebb.v1.Permit
 }
 var file_users_proto_depIdxs = []int32{
 	0, // 0: ebb.v1.Grant.rights:type_name -> ebb.v1.Grant.Right
 	1, // 1: ebb.v1.User.grants:type_name -> ebb.v1.Grant
 	2, // 2: ebb.v1.PutUser.user:type_name -> ebb.v1.User
-	2, // 3: ebb.v1.UserList.users:type_name -> ebb.v1.User
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 3: ebb.v1.ChangeUser.grant:type_name -> ebb.v1.Grant
+	1, // 4: ebb.v1.ChangeUser.revoke:type_name -> ebb.v1.Grant
+	2, // 5: ebb.v1.UserList.users:type_name -> ebb.v1.User
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_users_proto_init() }
@@ -492,7 +583,7 @@ func file_users_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_users_proto_rawDesc), len(file_users_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
