@@ -95,9 +95,12 @@ type Lock struct {
 	// The conditions in this range did not hold, so txn has no then-branch.
 	Failed bool `protobuf:"varint,9,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The part of spans that the transaction only reads. Others may read it too.
-	Shared        []*Span `protobuf:"bytes,10,rep,name=shared,proto3" json:"shared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shared []*Span `protobuf:"bytes,10,rep,name=shared,proto3" json:"shared,omitempty"`
+	// Effect.error of each branch. txn leaves out a branch that has one.
+	ThenError      *Error `protobuf:"bytes,11,opt,name=then_error,json=thenError,proto3" json:"then_error,omitempty"`
+	OtherwiseError *Error `protobuf:"bytes,12,opt,name=otherwise_error,json=otherwiseError,proto3" json:"otherwise_error,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -196,6 +199,20 @@ func (x *Lock) GetFailed() bool {
 func (x *Lock) GetShared() []*Span {
 	if x != nil {
 		return x.Shared
+	}
+	return nil
+}
+
+func (x *Lock) GetThenError() *Error {
+	if x != nil {
+		return x.ThenError
+	}
+	return nil
+}
+
+func (x *Lock) GetOtherwiseError() *Error {
+	if x != nil {
+		return x.OtherwiseError
 	}
 	return nil
 }
@@ -1265,7 +1282,7 @@ const file_commit_proto_rawDesc = "" +
 	"data.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xa8\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\x8e\x03\n" +
 	"\x04Lock\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x1a\n" +
@@ -1277,7 +1294,10 @@ const file_commit_proto_rawDesc = "" +
 	"\x05fence\x18\b \x01(\v2\r.ebb.v1.FenceR\x05fence\x12\x16\n" +
 	"\x06failed\x18\t \x01(\bR\x06failed\x12$\n" +
 	"\x06shared\x18\n" +
-	" \x03(\v2\f.ebb.v1.SpanR\x06shared\"^\n" +
+	" \x03(\v2\f.ebb.v1.SpanR\x06shared\x12,\n" +
+	"\n" +
+	"then_error\x18\v \x01(\v2\r.ebb.v1.ErrorR\tthenError\x126\n" +
+	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\"^\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
@@ -1391,8 +1411,8 @@ var file_commit_proto_goTypes = []any{
 	(*Release)(nil),       // 16: ebb.v1.Release
 	(*Span)(nil),          // 17: ebb.v1.Span
 	(*Txn)(nil),           // 18: ebb.v1.Txn
-	(*Heat)(nil),          // 19: ebb.v1.Heat
-	(*Error)(nil),         // 20: ebb.v1.Error
+	(*Error)(nil),         // 19: ebb.v1.Error
+	(*Heat)(nil),          // 20: ebb.v1.Heat
 	(*TxnResult)(nil),     // 21: ebb.v1.TxnResult
 }
 var file_commit_proto_depIdxs = []int32{
@@ -1401,37 +1421,39 @@ var file_commit_proto_depIdxs = []int32{
 	18, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
 	2,  // 3: ebb.v1.Lock.fence:type_name -> ebb.v1.Fence
 	17, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
-	17, // 5: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	1,  // 6: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	6,  // 7: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
-	6,  // 8: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	19, // 9: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
-	20, // 10: ebb.v1.Effect.error:type_name -> ebb.v1.Error
-	0,  // 11: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	18, // 12: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	17, // 13: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
-	6,  // 14: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
-	6,  // 15: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	21, // 16: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
-	9,  // 17: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	0,  // 18: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
-	9,  // 19: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	17, // 20: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
-	0,  // 21: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
-	0,  // 22: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	17, // 23: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
-	9,  // 24: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 25: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	17, // 26: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 27: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	17, // 28: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	0,  // 29: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	17, // 30: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
+	19, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
+	17, // 7: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	1,  // 8: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
+	6,  // 9: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
+	6,  // 10: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
+	20, // 11: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
+	19, // 12: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	0,  // 13: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
+	18, // 14: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	17, // 15: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	6,  // 16: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
+	6,  // 17: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
+	21, // 18: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	9,  // 19: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
+	0,  // 20: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
+	9,  // 21: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
+	17, // 22: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	0,  // 23: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
+	0,  // 24: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
+	17, // 25: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	9,  // 26: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
+	0,  // 27: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	17, // 28: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 29: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	17, // 30: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	0,  // 31: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	17, // 32: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
