@@ -363,8 +363,11 @@ type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The range's generation when the replica was added. A node that leaves and returns is a new member.
-	Since         uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Learner       bool   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
+	Since   uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Learner bool   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
+	// The life of the node that the leader knew of when it logged the split or addition that made the replica.
+	// In that life the replica can have forgotten nothing. A learner without one is never promoted.
+	Born          uint64 `protobuf:"fixed64,4,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +421,13 @@ func (x *Member) GetLearner() bool {
 		return x.Learner
 	}
 	return false
+}
+
+func (x *Member) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
 }
 
 // Range describes a Raft group. Ranges split and never merge, so an outdated
@@ -2416,11 +2426,12 @@ const file_data_proto_rawDesc = "" +
 	"data.proto\x12\x06ebb.v1\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"L\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"`\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xab\x01\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\x12\x12\n" +
+	"\x04born\x18\x04 \x01(\x06R\x04born\"\xab\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1e\n" +

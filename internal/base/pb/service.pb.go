@@ -229,6 +229,7 @@ type Request struct {
 	//	*Request_Join
 	//	*Request_Report
 	//	*Request_Control
+	//	*Request_Trust
 	//	*Request_StartRewind
 	//	*Request_GetRewind
 	//	*Request_CancelRewind
@@ -647,6 +648,15 @@ func (x *Request) GetControl() *Control {
 	return nil
 }
 
+func (x *Request) GetTrust() *Trust {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Trust); ok {
+			return x.Trust
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetStartRewind() *StartRewind {
 	if x != nil {
 		if x, ok := x.Op.(*Request_StartRewind); ok {
@@ -906,6 +916,10 @@ type Request_Control struct {
 	Control *Control `protobuf:"bytes,45,opt,name=control,proto3,oneof"`
 }
 
+type Request_Trust struct {
+	Trust *Trust `protobuf:"bytes,49,opt,name=trust,proto3,oneof"`
+}
+
 type Request_StartRewind struct {
 	StartRewind *StartRewind `protobuf:"bytes,50,opt,name=start_rewind,json=startRewind,proto3,oneof"`
 }
@@ -1026,6 +1040,8 @@ func (*Request_Join) isRequest_Op() {}
 func (*Request_Report) isRequest_Op() {}
 
 func (*Request_Control) isRequest_Op() {}
+
+func (*Request_Trust) isRequest_Op() {}
 
 func (*Request_StartRewind) isRequest_Op() {}
 
@@ -1547,7 +1563,7 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\x11replication.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
 	"\x04Call\x12\x16\n" +
@@ -1555,7 +1571,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x8b\x13\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xb2\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1604,7 +1620,8 @@ const file_service_proto_rawDesc = "" +
 	"\tbootstrap\x18* \x01(\v2\x11.ebb.v1.BootstrapH\x00R\tbootstrap\x12\"\n" +
 	"\x04join\x18+ \x01(\v2\f.ebb.v1.JoinH\x00R\x04join\x12(\n" +
 	"\x06report\x18, \x01(\v2\x0e.ebb.v1.ReportH\x00R\x06report\x12+\n" +
-	"\acontrol\x18- \x01(\v2\x0f.ebb.v1.ControlH\x00R\acontrol\x128\n" +
+	"\acontrol\x18- \x01(\v2\x0f.ebb.v1.ControlH\x00R\acontrol\x12%\n" +
+	"\x05trust\x181 \x01(\v2\r.ebb.v1.TrustH\x00R\x05trust\x128\n" +
 	"\fstart_rewind\x182 \x01(\v2\x13.ebb.v1.StartRewindH\x00R\vstartRewind\x122\n" +
 	"\n" +
 	"get_rewind\x183 \x01(\v2\x11.ebb.v1.GetRewindH\x00R\tgetRewind\x12;\n" +
@@ -1716,47 +1733,48 @@ var file_service_proto_goTypes = []any{
 	(*Join)(nil),          // 32: ebb.v1.Join
 	(*Report)(nil),        // 33: ebb.v1.Report
 	(*Control)(nil),       // 34: ebb.v1.Control
-	(*StartRewind)(nil),   // 35: ebb.v1.StartRewind
-	(*GetRewind)(nil),     // 36: ebb.v1.GetRewind
-	(*CancelRewind)(nil),  // 37: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),   // 38: ebb.v1.ListRewinds
-	(*PutUser)(nil),       // 39: ebb.v1.PutUser
-	(*DropUser)(nil),      // 40: ebb.v1.DropUser
-	(*ListUsers)(nil),     // 41: ebb.v1.ListUsers
-	(*ChangeUser)(nil),    // 42: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),     // 43: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil), // 44: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),   // 45: ebb.v1.ListFreezes
-	(*Freeze)(nil),        // 46: ebb.v1.Freeze
-	(*GetClocks)(nil),     // 47: ebb.v1.GetClocks
-	(*StepClock)(nil),     // 48: ebb.v1.StepClock
-	(*ReadClock)(nil),     // 49: ebb.v1.ReadClock
-	(*Error)(nil),         // 50: ebb.v1.Error
-	(*Permit)(nil),        // 51: ebb.v1.Permit
-	(*GetResult)(nil),     // 52: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 53: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 54: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 55: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 56: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 57: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 58: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 59: ebb.v1.LookupResult
-	(*Policy)(nil),        // 60: ebb.v1.Policy
-	(*Pin)(nil),           // 61: ebb.v1.Pin
-	(*Status)(nil),        // 62: ebb.v1.Status
-	(*NodeStatus)(nil),    // 63: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 64: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 65: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 66: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 67: ebb.v1.ControlResult
-	(*Job)(nil),           // 68: ebb.v1.Job
-	(*JobList)(nil),       // 69: ebb.v1.JobList
-	(*UserList)(nil),      // 70: ebb.v1.UserList
-	(*User)(nil),          // 71: ebb.v1.User
-	(*FreezeList)(nil),    // 72: ebb.v1.FreezeList
-	(*Clocks)(nil),        // 73: ebb.v1.Clocks
-	(*ClockReading)(nil),  // 74: ebb.v1.ClockReading
-	(*Packet)(nil),        // 75: ebb.v1.Packet
+	(*Trust)(nil),         // 35: ebb.v1.Trust
+	(*StartRewind)(nil),   // 36: ebb.v1.StartRewind
+	(*GetRewind)(nil),     // 37: ebb.v1.GetRewind
+	(*CancelRewind)(nil),  // 38: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),   // 39: ebb.v1.ListRewinds
+	(*PutUser)(nil),       // 40: ebb.v1.PutUser
+	(*DropUser)(nil),      // 41: ebb.v1.DropUser
+	(*ListUsers)(nil),     // 42: ebb.v1.ListUsers
+	(*ChangeUser)(nil),    // 43: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),     // 44: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil), // 45: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),   // 46: ebb.v1.ListFreezes
+	(*Freeze)(nil),        // 47: ebb.v1.Freeze
+	(*GetClocks)(nil),     // 48: ebb.v1.GetClocks
+	(*StepClock)(nil),     // 49: ebb.v1.StepClock
+	(*ReadClock)(nil),     // 50: ebb.v1.ReadClock
+	(*Error)(nil),         // 51: ebb.v1.Error
+	(*Permit)(nil),        // 52: ebb.v1.Permit
+	(*GetResult)(nil),     // 53: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 54: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 55: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 56: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 57: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 58: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 59: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 60: ebb.v1.LookupResult
+	(*Policy)(nil),        // 61: ebb.v1.Policy
+	(*Pin)(nil),           // 62: ebb.v1.Pin
+	(*Status)(nil),        // 63: ebb.v1.Status
+	(*NodeStatus)(nil),    // 64: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 65: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 66: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 67: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 68: ebb.v1.ControlResult
+	(*Job)(nil),           // 69: ebb.v1.Job
+	(*JobList)(nil),       // 70: ebb.v1.JobList
+	(*UserList)(nil),      // 71: ebb.v1.UserList
+	(*User)(nil),          // 72: ebb.v1.User
+	(*FreezeList)(nil),    // 73: ebb.v1.FreezeList
+	(*Clocks)(nil),        // 74: ebb.v1.Clocks
+	(*ClockReading)(nil),  // 75: ebb.v1.ClockReading
+	(*Packet)(nil),        // 76: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1792,57 +1810,58 @@ var file_service_proto_depIdxs = []int32{
 	32, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
 	33, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
 	34, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	35, // 33: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	36, // 34: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	37, // 35: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	38, // 36: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	39, // 37: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	40, // 38: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	41, // 39: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	42, // 40: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	43, // 41: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	44, // 42: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	45, // 43: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	46, // 44: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	47, // 45: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	48, // 46: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	49, // 47: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	50, // 48: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	51, // 49: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	52, // 50: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	53, // 51: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	54, // 52: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	55, // 53: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	56, // 54: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	57, // 55: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	58, // 56: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	59, // 57: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	60, // 58: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	61, // 59: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	62, // 60: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	63, // 61: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	64, // 62: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	65, // 63: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	66, // 64: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	67, // 65: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	68, // 66: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	69, // 67: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	70, // 68: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	71, // 69: ebb.v1.Response.user:type_name -> ebb.v1.User
-	72, // 70: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	73, // 71: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	74, // 72: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	0,  // 73: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 74: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	75, // 75: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 76: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 77: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 78: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	76, // [76:79] is the sub-list for method output_type
-	73, // [73:76] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	35, // 33: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	36, // 34: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	37, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	38, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	39, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	40, // 38: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	41, // 39: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	42, // 40: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	43, // 41: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	44, // 42: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	45, // 43: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	46, // 44: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	47, // 45: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	48, // 46: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	49, // 47: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	50, // 48: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	51, // 49: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	52, // 50: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	53, // 51: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	54, // 52: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	55, // 53: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	56, // 54: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	57, // 55: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	58, // 56: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	59, // 57: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	60, // 58: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	61, // 59: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	62, // 60: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	63, // 61: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	64, // 62: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	65, // 63: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	66, // 64: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	67, // 65: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	68, // 66: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	69, // 67: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	70, // 68: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	71, // 69: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	72, // 70: ebb.v1.Response.user:type_name -> ebb.v1.User
+	73, // 71: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	74, // 72: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	75, // 73: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	0,  // 74: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 75: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	76, // 76: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 77: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 78: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 79: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	77, // [77:80] is the sub-list for method output_type
+	74, // [74:77] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1857,6 +1876,7 @@ func file_service_proto_init() {
 	file_data_proto_init()
 	file_freeze_proto_init()
 	file_replication_proto_init()
+	file_restart_proto_init()
 	file_rewind_proto_init()
 	file_users_proto_init()
 	file_service_proto_msgTypes[3].OneofWrappers = []any{
@@ -1890,6 +1910,7 @@ func file_service_proto_init() {
 		(*Request_Join)(nil),
 		(*Request_Report)(nil),
 		(*Request_Control)(nil),
+		(*Request_Trust)(nil),
 		(*Request_StartRewind)(nil),
 		(*Request_GetRewind)(nil),
 		(*Request_CancelRewind)(nil),
