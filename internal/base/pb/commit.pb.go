@@ -219,11 +219,14 @@ func (x *Lock) GetOtherwiseError() *Error {
 
 // Fence is a prepared rewind. Its decision is the job's record in the meta range.
 type Fence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	OnlyTag       string                 `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	To      int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	OnlyTag string                 `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"` // the filter of a fence without a rule
+	Rule    *Rule                  `protobuf:"bytes,5,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Stage.expires of the attempt, if it has exceptions.
+	Expires       int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,14 +289,31 @@ func (x *Fence) GetOnlyTag() string {
 	return ""
 }
 
+func (x *Fence) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *Fence) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 // Marker is a committed rewind in one range, until it has been settled.
 type Marker struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	OnlyTag       string                 `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
-	Job           uint64                 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Spans   []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	At      int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	To      int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	OnlyTag string                 `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"` // the filter of a marker without a rule
+	Job     uint64                 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	Rule    *Rule                  `protobuf:"bytes,6,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The range's Stage records of this job and attempt hold the exceptions.
+	Attempt       uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +379,20 @@ func (x *Marker) GetOnlyTag() string {
 func (x *Marker) GetJob() uint64 {
 	if x != nil {
 		return x.Job
+	}
+	return 0
+}
+
+func (x *Marker) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *Marker) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -1279,7 +1313,8 @@ var File_commit_proto protoreflect.FileDescriptor
 const file_commit_proto_rawDesc = "" +
 	"\n" +
 	"\fcommit.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\".\n" +
+	"data.proto\x1a\n" +
+	"rule.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x06R\x03low\"\x8e\x03\n" +
@@ -1297,18 +1332,22 @@ const file_commit_proto_rawDesc = "" +
 	" \x03(\v2\f.ebb.v1.SpanR\x06shared\x12,\n" +
 	"\n" +
 	"then_error\x18\v \x01(\v2\r.ebb.v1.ErrorR\tthenError\x126\n" +
-	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\"^\n" +
+	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\"\x9a\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x19\n" +
-	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\"y\n" +
+	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12 \n" +
+	"\x04rule\x18\x05 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xb5\x01\n" +
 	"\x06Marker\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x10\n" +
-	"\x03job\x18\x05 \x01(\x04R\x03job\"b\n" +
+	"\x03job\x18\x05 \x01(\x04R\x03job\x12 \n" +
+	"\x04rule\x18\x06 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
+	"\aattempt\x18\a \x01(\x04R\aattempt\"b\n" +
 	"\aPrepare\x12 \n" +
 	"\x04lock\x18\x01 \x01(\v2\f.ebb.v1.LockR\x04lock\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
@@ -1412,8 +1451,9 @@ var file_commit_proto_goTypes = []any{
 	(*Span)(nil),          // 17: ebb.v1.Span
 	(*Txn)(nil),           // 18: ebb.v1.Txn
 	(*Error)(nil),         // 19: ebb.v1.Error
-	(*Heat)(nil),          // 20: ebb.v1.Heat
-	(*TxnResult)(nil),     // 21: ebb.v1.TxnResult
+	(*Rule)(nil),          // 20: ebb.v1.Rule
+	(*Heat)(nil),          // 21: ebb.v1.Heat
+	(*TxnResult)(nil),     // 22: ebb.v1.TxnResult
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
@@ -1423,37 +1463,39 @@ var file_commit_proto_depIdxs = []int32{
 	17, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
 	19, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
 	19, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
-	17, // 7: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	1,  // 8: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	6,  // 9: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
-	6,  // 10: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	20, // 11: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
-	19, // 12: ebb.v1.Effect.error:type_name -> ebb.v1.Error
-	0,  // 13: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	18, // 14: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	17, // 15: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
-	6,  // 16: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
-	6,  // 17: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	21, // 18: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
-	9,  // 19: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	0,  // 20: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
-	9,  // 21: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	17, // 22: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
-	0,  // 23: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
-	0,  // 24: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	17, // 25: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
-	9,  // 26: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 27: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	17, // 28: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 29: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	17, // 30: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	0,  // 31: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	17, // 32: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 7: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
+	17, // 8: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	20, // 9: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
+	1,  // 10: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
+	6,  // 11: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
+	6,  // 12: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
+	21, // 13: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
+	19, // 14: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	0,  // 15: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
+	18, // 16: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	17, // 17: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	6,  // 18: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
+	6,  // 19: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
+	22, // 20: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	9,  // 21: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
+	0,  // 22: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
+	9,  // 23: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
+	17, // 24: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	0,  // 25: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
+	0,  // 26: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
+	17, // 27: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	9,  // 28: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
+	0,  // 29: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	17, // 30: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 31: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	17, // 32: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	0,  // 33: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	17, // 34: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1462,6 +1504,7 @@ func file_commit_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_rule_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

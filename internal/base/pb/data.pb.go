@@ -45,6 +45,8 @@ const (
 	Code_CONFLICT Code = 12
 	// A freeze refuses the write. Nothing was written.
 	Code_FROZEN Code = 13
+	// The rewind would break its rule, or discard too much. Nothing was changed.
+	Code_REFUSED Code = 15
 	// Ask another replica; routes may name the leader.
 	Code_NOT_LEADER Code = 20
 	// No replica on this node holds all the keys; routes has what the node knows of them.
@@ -76,6 +78,7 @@ var (
 		11: "NOT_FOUND",
 		12: "CONFLICT",
 		13: "FROZEN",
+		15: "REFUSED",
 		20: "NOT_LEADER",
 		21: "WRONG_RANGE",
 		22: "WRONG_NODE",
@@ -98,6 +101,7 @@ var (
 		"NOT_FOUND":       11,
 		"CONFLICT":        12,
 		"FROZEN":          13,
+		"REFUSED":         15,
 		"NOT_LEADER":      20,
 		"WRONG_RANGE":     21,
 		"WRONG_NODE":      22,
@@ -1547,6 +1551,9 @@ type Page struct {
 	//	*Page_Diff
 	//	*Page_Plan
 	//	*Page_Activity
+	//	*Page_Chosen
+	//	*Page_Vacant
+	//	*Page_Chains
 	Query         isPage_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1655,6 +1662,33 @@ func (x *Page) GetActivity() *ActivityQuery {
 	return nil
 }
 
+func (x *Page) GetChosen() *ChosenQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_Chosen); ok {
+			return x.Chosen
+		}
+	}
+	return nil
+}
+
+func (x *Page) GetVacant() *VacantQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_Vacant); ok {
+			return x.Vacant
+		}
+	}
+	return nil
+}
+
+func (x *Page) GetChains() *ChainsQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_Chains); ok {
+			return x.Chains
+		}
+	}
+	return nil
+}
+
 type isPage_Query interface {
 	isPage_Query()
 }
@@ -1679,6 +1713,18 @@ type Page_Activity struct {
 	Activity *ActivityQuery `protobuf:"bytes,8,opt,name=activity,proto3,oneof"`
 }
 
+type Page_Chosen struct {
+	Chosen *ChosenQuery `protobuf:"bytes,20,opt,name=chosen,proto3,oneof"`
+}
+
+type Page_Vacant struct {
+	Vacant *VacantQuery `protobuf:"bytes,21,opt,name=vacant,proto3,oneof"`
+}
+
+type Page_Chains struct {
+	Chains *ChainsQuery `protobuf:"bytes,22,opt,name=chains,proto3,oneof"`
+}
+
 func (*Page_Rows) isPage_Query() {}
 
 func (*Page_History) isPage_Query() {}
@@ -1688,6 +1734,12 @@ func (*Page_Diff) isPage_Query() {}
 func (*Page_Plan) isPage_Query() {}
 
 func (*Page_Activity) isPage_Query() {}
+
+func (*Page_Chosen) isPage_Query() {}
+
+func (*Page_Vacant) isPage_Query() {}
+
+func (*Page_Chains) isPage_Query() {}
 
 type RowsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1856,7 +1908,16 @@ type PlanQuery struct {
 	Summary       bool                   `protobuf:"varint,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	ConflictsOnly bool                   `protobuf:"varint,4,opt,name=conflicts_only,json=conflictsOnly,proto3" json:"conflicts_only,omitempty"`
 	// Lists every version that the rewind discards in Change.discarded.
-	Discarded     bool `protobuf:"varint,5,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Discarded bool `protobuf:"varint,5,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// Without a rule, the rewind is one of disk format 1, whose filter is only_tag.
+	Rule       *Rule         `protobuf:"bytes,6,opt,name=rule,proto3" json:"rule,omitempty"`
+	Exceptions []*Exceptions `protobuf:"bytes,7,rep,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// The rewind has committed, at Page.at itself, so it needs no exceptions.
+	Committed bool `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Lists only the keys that are negative or adds_only.
+	DoubtfulOnly bool `protobuf:"varint,9,opt,name=doubtful_only,json=doubtfulOnly,proto3" json:"doubtful_only,omitempty"`
+	// If set, the answer is the writes of some transactions instead.
+	Writes        *WritesQuery `protobuf:"bytes,10,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,6 +1987,290 @@ func (x *PlanQuery) GetDiscarded() bool {
 	return false
 }
 
+func (x *PlanQuery) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *PlanQuery) GetExceptions() []*Exceptions {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
+func (x *PlanQuery) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *PlanQuery) GetDoubtfulOnly() bool {
+	if x != nil {
+		return x.DoubtfulOnly
+	}
+	return false
+}
+
+func (x *PlanQuery) GetWrites() *WritesQuery {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// WritesQuery names transactions that committed from first to last.
+type WritesQuery struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []byte                 `protobuf:"bytes,1,opt,name=transactions,proto3" json:"transactions,omitempty"` // as in Exceptions
+	First        int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last         int64                  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The spans are left alone by the rewind.
+	Left          bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritesQuery) Reset() {
+	*x = WritesQuery{}
+	mi := &file_data_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritesQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritesQuery) ProtoMessage() {}
+
+func (x *WritesQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritesQuery.ProtoReflect.Descriptor instead.
+func (*WritesQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WritesQuery) GetTransactions() []byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *WritesQuery) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *WritesQuery) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *WritesQuery) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
+// ChosenQuery counts the writes after from that a filter chooses, whether or not a rewind has taken them back.
+// With Page.limit it stops at the first.
+type ChosenQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Filter        *Filter                `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChosenQuery) Reset() {
+	*x = ChosenQuery{}
+	mi := &file_data_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChosenQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChosenQuery) ProtoMessage() {}
+
+func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChosenQuery.ProtoReflect.Descriptor instead.
+func (*ChosenQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ChosenQuery) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ChosenQuery) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// VacantQuery finds the spans, of those in the page, that had a key as of from or a write since.
+type VacantQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VacantQuery) Reset() {
+	*x = VacantQuery{}
+	mi := &file_data_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VacantQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VacantQuery) ProtoMessage() {}
+
+func (x *VacantQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VacantQuery.ProtoReflect.Descriptor instead.
+func (*VacantQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VacantQuery) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+// ChainsQuery reads what the planner of a rewind needs to know of each key.
+type ChainsQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    int64                  `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	Rule  *Rule                  `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The planner has read everything up to this timestamp. It is at least to.
+	Since int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	// The keys, sorted, of which it wants only the writes after that.
+	Known [][]byte `protobuf:"bytes,4,rep,name=known,proto3" json:"known,omitempty"`
+	// The rewind switches nothing in the spans, and wants only to know which transactions wrote there.
+	Tally         bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainsQuery) Reset() {
+	*x = ChainsQuery{}
+	mi := &file_data_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainsQuery) ProtoMessage() {}
+
+func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainsQuery.ProtoReflect.Descriptor instead.
+func (*ChainsQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ChainsQuery) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *ChainsQuery) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetKnown() [][]byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *ChainsQuery) GetTally() bool {
+	if x != nil {
+		return x.Tally
+	}
+	return false
+}
+
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag.
 type ActivityQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1937,7 +2282,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2294,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2307,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -1984,21 +2329,27 @@ type PageResult struct {
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	// If more is set, the page answers only the keys below resume (at or above it, in reverse).
 	// A history continues with Page.at just below its last version.
-	More          bool       `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-	Resume        []byte     `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
-	Count         uint64     `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	Rows          []byte     `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"` // packed; see package rows
-	Versions      []*Version `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
-	Changes       []*Change  `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
-	Summary       *Summary   `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
-	Buckets       []*Bucket  `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	More     bool           `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Resume   []byte         `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Count    uint64         `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Rows     []byte         `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"` // packed; see package rows
+	Versions []*Version     `protobuf:"bytes,6,rep,name=versions,proto3" json:"versions,omitempty"`
+	Changes  []*Change      `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
+	Summary  *Summary       `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	Buckets  []*Bucket      `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Chains   []byte         `protobuf:"bytes,20,opt,name=chains,proto3" json:"chains,omitempty"` // packed; see package chain
+	Writes   []*ListedWrite `protobuf:"bytes,21,rep,name=writes,proto3" json:"writes,omitempty"`
+	// For a ChosenQuery, the timestamp of the first.
+	FirstWrite int64 `protobuf:"varint,22,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
+	// For a VacantQuery, a key in each span that is not vacant.
+	Occupied      [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2361,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2374,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2089,25 +2440,59 @@ func (x *PageResult) GetBuckets() []*Bucket {
 	return nil
 }
 
+func (x *PageResult) GetChains() []byte {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *PageResult) GetWrites() []*ListedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *PageResult) GetFirstWrite() int64 {
+	if x != nil {
+		return x.FirstWrite
+	}
+	return 0
+}
+
+func (x *PageResult) GetOccupied() [][]byte {
+	if x != nil {
+		return x.Occupied
+	}
+	return nil
+}
+
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Before *Version               `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	After  *Version               `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	// The filter's tag wrote the key and another wrote over it, so the rewind leaves it alone.
-	// after is then what the key held before the filter's tag first wrote it.
+	// A write that the rewind set out to switch stays as it is. If the key gets no version, after is undamaged.
 	Conflict  bool       `protobuf:"varint,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	Discarded []*Version `protobuf:"bytes,5,rep,name=discarded,proto3" json:"discarded,omitempty"` // newest first
 	// How many older discarded versions did not fit in the page. The key's history has them.
-	Omitted       uint64 `protobuf:"varint,6,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	Omitted uint64 `protobuf:"varint,6,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	// The rewind gives the key a version.
+	Rewound bool `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	// For a conflict, what the key held before the first write that stays as it is.
+	Undamaged *Version `protobuf:"bytes,8,opt,name=undamaged,proto3" json:"undamaged,omitempty"`
+	// Adds that stay leave the key below zero; they are all that it exists through.
+	Negative      bool `protobuf:"varint,9,opt,name=negative,proto3" json:"negative,omitempty"`
+	AddsOnly      bool `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2504,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2517,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2177,20 +2562,209 @@ func (x *Change) GetOmitted() uint64 {
 	return 0
 }
 
+func (x *Change) GetRewound() bool {
+	if x != nil {
+		return x.Rewound
+	}
+	return false
+}
+
+func (x *Change) GetUndamaged() *Version {
+	if x != nil {
+		return x.Undamaged
+	}
+	return nil
+}
+
+func (x *Change) GetNegative() bool {
+	if x != nil {
+		return x.Negative
+	}
+	return false
+}
+
+func (x *Change) GetAddsOnly() bool {
+	if x != nil {
+		return x.AddsOnly
+	}
+	return false
+}
+
+// ListedWrite is a write of a transaction that a rewind keeps, discards or cuts.
+type ListedWrite struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Key         []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// For the deletion of a span, which is listed beside those of its keys.
+	Span    bool     `protobuf:"varint,3,opt,name=span,proto3" json:"span,omitempty"`
+	End     []byte   `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Version *Version `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// The versions that the transaction wrote in all; 0 if that is not recorded.
+	Count uint64 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	// The write is on after the rewind.
+	On bool `protobuf:"varint,7,opt,name=on,proto3" json:"on,omitempty"`
+	// A write to the same key that is why the transaction is kept or discarded, without its value.
+	Cause         *Version `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedWrite) Reset() {
+	*x = ListedWrite{}
+	mi := &file_data_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedWrite) ProtoMessage() {}
+
+func (x *ListedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
+func (*ListedWrite) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListedWrite) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *ListedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ListedWrite) GetSpan() bool {
+	if x != nil {
+		return x.Span
+	}
+	return false
+}
+
+func (x *ListedWrite) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ListedWrite) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ListedWrite) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ListedWrite) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *ListedWrite) GetCause() *Version {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+type PrefixCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixCount) Reset() {
+	*x = PrefixCount{}
+	mi := &file_data_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixCount) ProtoMessage() {}
+
+func (x *PrefixCount) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
+func (*PrefixCount) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PrefixCount) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *PrefixCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Summary totals changes. Summaries of disjoint spans add up.
 type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
 	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
 	// The sum of Write.share over the discarded versions: not zero if a transaction is cut.
-	Shares        uint32 `protobuf:"fixed32,3,opt,name=shares,proto3" json:"shares,omitempty"`
+	Shares uint32 `protobuf:"fixed32,3,opt,name=shares,proto3" json:"shares,omitempty"`
+	// The keys whose number only ever rose, and that a rewind lowers, by prefix.
+	Lowered []*PrefixCount `protobuf:"bytes,4,rep,name=lowered,proto3" json:"lowered,omitempty"`
+	// How many writes it brings back that an earlier rewind took back.
+	BroughtBack   uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2776,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2789,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -2239,6 +2813,20 @@ func (x *Summary) GetShares() uint32 {
 	return 0
 }
 
+func (x *Summary) GetLowered() []*PrefixCount {
+	if x != nil {
+		return x.Lowered
+	}
+	return nil
+}
+
+func (x *Summary) GetBroughtBack() uint64 {
+	if x != nil {
+		return x.BroughtBack
+	}
+	return 0
+}
+
 // TagSummary counts keys by the tag of their newest version.
 type TagSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2257,7 +2845,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2857,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2870,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -2341,7 +2929,7 @@ func (x *TagSummary) GetLastWrite() int64 {
 	return 0
 }
 
-// Bucket counts one tag's versions in (from + index*width, from + (index+1)*width].
+// Bucket counts one user's versions with one tag in (from + index*width, from + (index+1)*width].
 type Bucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2349,13 +2937,14 @@ type Bucket struct {
 	Writes        uint64                 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
 	FirstWrite    int64                  `protobuf:"varint,4,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
 	LastWrite     int64                  `protobuf:"varint,5,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	User          string                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2956,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2969,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -2418,12 +3007,20 @@ func (x *Bucket) GetLastWrite() int64 {
 	return 0
 }
 
+func (x *Bucket) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\".\n" +
+	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
+	"rule.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"`\n" +
@@ -2542,7 +3139,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04rate\x18\x02 \x01(\rR\x04rate\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xbb\x02\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xc8\x03\n" +
 	"\x04Page\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -2551,7 +3148,10 @@ const file_data_proto_rawDesc = "" +
 	"\ahistory\x18\x05 \x01(\v2\x14.ebb.v1.HistoryQueryH\x00R\ahistory\x12'\n" +
 	"\x04diff\x18\x06 \x01(\v2\x11.ebb.v1.DiffQueryH\x00R\x04diff\x12'\n" +
 	"\x04plan\x18\a \x01(\v2\x11.ebb.v1.PlanQueryH\x00R\x04plan\x123\n" +
-	"\bactivity\x18\b \x01(\v2\x15.ebb.v1.ActivityQueryH\x00R\bactivityB\a\n" +
+	"\bactivity\x18\b \x01(\v2\x15.ebb.v1.ActivityQueryH\x00R\bactivity\x12-\n" +
+	"\x06chosen\x18\x14 \x01(\v2\x13.ebb.v1.ChosenQueryH\x00R\x06chosen\x12-\n" +
+	"\x06vacant\x18\x15 \x01(\v2\x13.ebb.v1.VacantQueryH\x00R\x06vacant\x12-\n" +
+	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chainsB\a\n" +
 	"\x05query\"a\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
@@ -2562,16 +3162,40 @@ const file_data_proto_rawDesc = "" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\"9\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\bR\asummary\"\x95\x01\n" +
+	"\asummary\x18\x02 \x01(\bR\asummary\"\xdb\x02\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\bR\asummary\x12%\n" +
 	"\x0econflicts_only\x18\x04 \x01(\bR\rconflictsOnly\x12\x1c\n" +
-	"\tdiscarded\x18\x05 \x01(\bR\tdiscarded\"9\n" +
+	"\tdiscarded\x18\x05 \x01(\bR\tdiscarded\x12 \n" +
+	"\x04rule\x18\x06 \x01(\v2\f.ebb.v1.RuleR\x04rule\x122\n" +
+	"\n" +
+	"exceptions\x18\a \x03(\v2\x12.ebb.v1.ExceptionsR\n" +
+	"exceptions\x12\x1c\n" +
+	"\tcommitted\x18\b \x01(\bR\tcommitted\x12#\n" +
+	"\rdoubtful_only\x18\t \x01(\bR\fdoubtfulOnly\x12+\n" +
+	"\x06writes\x18\n" +
+	" \x01(\v2\x13.ebb.v1.WritesQueryR\x06writes\"o\n" +
+	"\vWritesQuery\x12\"\n" +
+	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x03R\x04last\x12\x12\n" +
+	"\x04left\x18\x04 \x01(\bR\x04left\"I\n" +
+	"\vChosenQuery\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
+	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\"!\n" +
+	"\vVacantQuery\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\x81\x01\n" +
+	"\vChainsQuery\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
+	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05known\x18\x04 \x03(\fR\x05known\x12\x14\n" +
+	"\x05tally\x18\x05 \x01(\bR\x05tally\"9\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\x03R\x05width\"\x9e\x02\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\"\xa0\x03\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -2582,18 +3206,42 @@ const file_data_proto_rawDesc = "" +
 	"\bversions\x18\x06 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12(\n" +
 	"\achanges\x18\a \x03(\v2\x0e.ebb.v1.ChangeR\achanges\x12)\n" +
 	"\asummary\x18\b \x01(\v2\x0f.ebb.v1.SummaryR\asummary\x12(\n" +
-	"\abuckets\x18\t \x03(\v2\x0e.ebb.v1.BucketR\abuckets\"\xcf\x01\n" +
+	"\abuckets\x18\t \x03(\v2\x0e.ebb.v1.BucketR\abuckets\x12\x16\n" +
+	"\x06chains\x18\x14 \x01(\fR\x06chains\x12+\n" +
+	"\x06writes\x18\x15 \x03(\v2\x13.ebb.v1.ListedWriteR\x06writes\x12\x1f\n" +
+	"\vfirst_write\x18\x16 \x01(\x03R\n" +
+	"firstWrite\x12\x1a\n" +
+	"\boccupied\x18\x17 \x03(\fR\boccupied\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
 	"\x05after\x18\x03 \x01(\v2\x0f.ebb.v1.VersionR\x05after\x12\x1a\n" +
 	"\bconflict\x18\x04 \x01(\bR\bconflict\x12-\n" +
 	"\tdiscarded\x18\x05 \x03(\v2\x0f.ebb.v1.VersionR\tdiscarded\x12\x18\n" +
-	"\aomitted\x18\x06 \x01(\x04R\aomitted\"s\n" +
+	"\aomitted\x18\x06 \x01(\x04R\aomitted\x12\x18\n" +
+	"\arewound\x18\a \x01(\bR\arewound\x12-\n" +
+	"\tundamaged\x18\b \x01(\v2\x0f.ebb.v1.VersionR\tundamaged\x12\x1a\n" +
+	"\bnegative\x18\t \x01(\bR\bnegative\x12\x1b\n" +
+	"\tadds_only\x18\n" +
+	" \x01(\bR\baddsOnly\"\xdf\x01\n" +
+	"\vListedWrite\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
+	"\x04span\x18\x03 \x01(\bR\x04span\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12)\n" +
+	"\aversion\x18\x05 \x01(\v2\x0f.ebb.v1.VersionR\aversion\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\x04R\x05count\x12\x0e\n" +
+	"\x02on\x18\a \x01(\bR\x02on\x12%\n" +
+	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
+	"\vPrefixCount\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12\x16\n" +
-	"\x06shares\x18\x03 \x01(\aR\x06shares\"\xe8\x01\n" +
+	"\x06shares\x18\x03 \x01(\aR\x06shares\x12-\n" +
+	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12!\n" +
+	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBack\"\xe8\x01\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
@@ -2605,7 +3253,7 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\a \x01(\x03R\n" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\b \x01(\x03R\tlastWrite\"\x88\x01\n" +
+	"last_write\x18\b \x01(\x03R\tlastWrite\"\x9c\x01\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x16\n" +
@@ -2613,7 +3261,8 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\x04 \x01(\x03R\n" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\x05 \x01(\x03R\tlastWrite*\xb2\x02\n" +
+	"last_write\x18\x05 \x01(\x03R\tlastWrite\x12\x12\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user*\xbf\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -2633,7 +3282,8 @@ const file_data_proto_rawDesc = "" +
 	"\tNOT_FOUND\x10\v\x12\f\n" +
 	"\bCONFLICT\x10\f\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\r\x12\x0e\n" +
+	"\x06FROZEN\x10\r\x12\v\n" +
+	"\aREFUSED\x10\x0f\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x14\x12\x0f\n" +
 	"\vWRONG_RANGE\x10\x15\x12\x0e\n" +
@@ -2656,7 +3306,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -2683,12 +3333,21 @@ var file_data_proto_goTypes = []any{
 	(*HistoryQuery)(nil),      // 22: ebb.v1.HistoryQuery
 	(*DiffQuery)(nil),         // 23: ebb.v1.DiffQuery
 	(*PlanQuery)(nil),         // 24: ebb.v1.PlanQuery
-	(*ActivityQuery)(nil),     // 25: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 26: ebb.v1.PageResult
-	(*Change)(nil),            // 27: ebb.v1.Change
-	(*Summary)(nil),           // 28: ebb.v1.Summary
-	(*TagSummary)(nil),        // 29: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 30: ebb.v1.Bucket
+	(*WritesQuery)(nil),       // 25: ebb.v1.WritesQuery
+	(*ChosenQuery)(nil),       // 26: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 27: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 28: ebb.v1.ChainsQuery
+	(*ActivityQuery)(nil),     // 29: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 30: ebb.v1.PageResult
+	(*Change)(nil),            // 31: ebb.v1.Change
+	(*ListedWrite)(nil),       // 32: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 33: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 34: ebb.v1.Summary
+	(*TagSummary)(nil),        // 35: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 36: ebb.v1.Bucket
+	(*Rule)(nil),              // 37: ebb.v1.Rule
+	(*Exceptions)(nil),        // 38: ebb.v1.Exceptions
+	(*Filter)(nil),            // 39: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -2713,21 +3372,34 @@ var file_data_proto_depIdxs = []int32{
 	22, // 19: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
 	23, // 20: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
 	24, // 21: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	25, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	10, // 23: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	27, // 24: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	28, // 25: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	30, // 26: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	10, // 27: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	10, // 28: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	10, // 29: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	29, // 30: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	27, // 31: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	26, // 23: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	27, // 24: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	28, // 25: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	37, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	38, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	25, // 28: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	39, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	37, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	10, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	31, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	34, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	36, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	32, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	10, // 36: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	10, // 37: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	10, // 38: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	10, // 39: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	10, // 40: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	10, // 41: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	35, // 42: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	31, // 43: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	33, // 44: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2735,12 +3407,17 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_filter_proto_init()
+	file_rule_proto_init()
 	file_data_proto_msgTypes[16].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
 		(*Page_Plan)(nil),
 		(*Page_Activity)(nil),
+		(*Page_Chosen)(nil),
+		(*Page_Vacant)(nil),
+		(*Page_Chains)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2748,7 +3425,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

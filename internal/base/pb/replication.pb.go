@@ -887,10 +887,13 @@ type Command struct {
 	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
 	LeftShare float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
 	// With writes: Txn.user, Txn.alone and Outcome.count.
-	User          string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
-	Alone         bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
-	Count         uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
-	Freeze        *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	User   string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
+	Alone  bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	Count  uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
+	Freeze *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Stage  *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Drops the staged pieces that have expired by the stamp, and have no fence or marker.
+	ExpireStaged  bool `protobuf:"varint,31,opt,name=expire_staged,json=expireStaged,proto3" json:"expire_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1045,20 @@ func (x *Command) GetFreeze() *Freeze {
 		return x.Freeze
 	}
 	return nil
+}
+
+func (x *Command) GetStage() *Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *Command) GetExpireStaged() bool {
+	if x != nil {
+		return x.ExpireStaged
+	}
+	return false
 }
 
 // Applied is the record that a replica rewrites with every batch.
@@ -1245,7 +1262,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\"\x81\x03\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\"\x81\x03\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1331,7 +1348,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\x9e\x04\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xe8\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1351,7 +1368,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x04user\x18\x0e \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
-	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\"\xdb\x01\n" +
+	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
+	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12#\n" +
+	"\rexpire_staged\x18\x1f \x01(\bR\fexpireStaged\"\xdb\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1405,6 +1424,7 @@ var file_replication_proto_goTypes = []any{
 	(*Decision)(nil),       // 15: ebb.v1.Decision
 	(*LockID)(nil),         // 16: ebb.v1.LockID
 	(*Freeze)(nil),         // 17: ebb.v1.Freeze
+	(*Stage)(nil),          // 18: ebb.v1.Stage
 }
 var file_replication_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1423,12 +1443,13 @@ var file_replication_proto_depIdxs = []int32{
 	11, // 13: ebb.v1.Command.range:type_name -> ebb.v1.Range
 	11, // 14: ebb.v1.Command.right:type_name -> ebb.v1.Range
 	17, // 15: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	11, // 16: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 16: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	11, // 17: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1439,6 +1460,7 @@ func file_replication_proto_init() {
 	file_commit_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
+	file_repair_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -89,7 +89,7 @@ type Job struct {
 	Spans           []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"` // in a listing, only the first few
 	SpanCount       uint64                 `protobuf:"varint,3,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	To              int64                  `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	OnlyTag         string                 `protobuf:"bytes,5,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
+	OnlyTag         string                 `protobuf:"bytes,5,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"` // the filter of a job without a rule
 	Undoes          uint64                 `protobuf:"varint,6,opt,name=undoes,proto3" json:"undoes,omitempty"`
 	User            string                 `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	Reason          string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -102,8 +102,18 @@ type Job struct {
 	Coordinator     uint32                 `protobuf:"varint,15,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
 	Attempt         uint64                 `protobuf:"varint,16,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Setbacks        []*Setback             `protobuf:"bytes,17,rep,name=setbacks,proto3" json:"setbacks,omitempty"` // oldest first: the first and the latest few
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Rule            *Rule                  `protobuf:"bytes,21,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Keys that are never switched. spans include them.
+	Leave       []*Span `protobuf:"bytes,22,rep,name=leave,proto3" json:"leave,omitempty"`
+	MaxDiscards *uint64 `protobuf:"varint,23,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	// Set as a job that is not plain commits, or is refused.
+	Account *Account `protobuf:"bytes,24,opt,name=account,proto3" json:"account,omitempty"`
+	// The kind of error that the job failed with.
+	Failure Code `protobuf:"varint,25,opt,name=failure,proto3,enum=ebb.v1.Code" json:"failure,omitempty"`
+	// Not stored: what the user has no right to see has been left out.
+	Partial       bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -255,6 +265,48 @@ func (x *Job) GetSetbacks() []*Setback {
 	return nil
 }
 
+func (x *Job) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *Job) GetLeave() []*Span {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
+}
+
+func (x *Job) GetMaxDiscards() uint64 {
+	if x != nil && x.MaxDiscards != nil {
+		return *x.MaxDiscards
+	}
+	return 0
+}
+
+func (x *Job) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *Job) GetFailure() Code {
+	if x != nil {
+		return x.Failure
+	}
+	return Code_INTERNAL
+}
+
+func (x *Job) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // Setback is something that ended one of a job's attempts, or held it up.
 type Setback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -333,8 +385,12 @@ type StartRewind struct {
 	To      int64   `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	OnlyTag string  `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
 	// If set, the spans, the time and the filter come from that job.
-	Undoes uint64 `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
-	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Undoes      uint64          `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Reason      string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Filter      *Filter         `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	Dependents  Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
+	Leave       []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
+	MaxDiscards *uint64         `protobuf:"varint,10,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
 	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -411,6 +467,34 @@ func (x *StartRewind) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StartRewind) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *StartRewind) GetDependents() Rule_Dependents {
+	if x != nil {
+		return x.Dependents
+	}
+	return Rule_KEEP
+}
+
+func (x *StartRewind) GetLeave() []*Span {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
+}
+
+func (x *StartRewind) GetMaxDiscards() uint64 {
+	if x != nil && x.MaxDiscards != nil {
+		return *x.MaxDiscards
+	}
+	return 0
 }
 
 func (x *StartRewind) GetTicket() uint64 {
@@ -628,7 +712,8 @@ var File_rewind_proto protoreflect.FileDescriptor
 const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xb9\x04\n" +
+	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
+	"rule.proto\"\xa5\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -648,7 +733,13 @@ const file_rewind_proto_rawDesc = "" +
 	"\x06detail\x18\x0e \x01(\tR\x06detail\x12 \n" +
 	"\vcoordinator\x18\x0f \x01(\rR\vcoordinator\x12\x18\n" +
 	"\aattempt\x18\x10 \x01(\x04R\aattempt\x12+\n" +
-	"\bsetbacks\x18\x11 \x03(\v2\x0f.ebb.v1.SetbackR\bsetbacks\"T\n" +
+	"\bsetbacks\x18\x11 \x03(\v2\x0f.ebb.v1.SetbackR\bsetbacks\x12 \n" +
+	"\x04rule\x18\x15 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\"\n" +
+	"\x05leave\x18\x16 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12&\n" +
+	"\fmax_discards\x18\x17 \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12)\n" +
+	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
+	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
+	"\apartial\x18\x1a \x01(\bR\apartial\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -657,20 +748,29 @@ const file_rewind_proto_rawDesc = "" +
 	"\x04DONE\x10\x03\x12\r\n" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\"n\n" +
+	"\x06FAILED\x10\x05B\x0f\n" +
+	"\r_max_discards\"n\n" +
 	"\aSetback\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xba\x01\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xf8\x02\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x16\n" +
 	"\x06undoes\x18\x05 \x01(\x04R\x06undoes\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06ticket\x18\x14 \x01(\x06R\x06ticket\"L\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12&\n" +
+	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x127\n" +
+	"\n" +
+	"dependents\x18\b \x01(\x0e2\x17.ebb.v1.Rule.DependentsR\n" +
+	"dependents\x12\"\n" +
+	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x12&\n" +
+	"\fmax_discards\x18\n" +
+	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12\x16\n" +
+	"\x06ticket\x18\x14 \x01(\x06R\x06ticketB\x0f\n" +
+	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x1b\n" +
@@ -707,19 +807,31 @@ var file_rewind_proto_goTypes = []any{
 	(*ListRewinds)(nil),  // 6: ebb.v1.ListRewinds
 	(*JobList)(nil),      // 7: ebb.v1.JobList
 	(*Span)(nil),         // 8: ebb.v1.Span
+	(*Rule)(nil),         // 9: ebb.v1.Rule
+	(*Account)(nil),      // 10: ebb.v1.Account
+	(Code)(0),            // 11: ebb.v1.Code
+	(*Filter)(nil),       // 12: ebb.v1.Filter
+	(Rule_Dependents)(0), // 13: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
-	8, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
-	0, // 1: ebb.v1.Job.phase:type_name -> ebb.v1.Job.Phase
-	2, // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
-	0, // 3: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	8, // 4: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	1, // 5: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
+	0,  // 1: ebb.v1.Job.phase:type_name -> ebb.v1.Job.Phase
+	2,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
+	9,  // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
+	8,  // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
+	10, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
+	11, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
+	0,  // 7: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	8,  // 8: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	12, // 9: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	13, // 10: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	8,  // 11: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	1,  // 12: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
@@ -728,6 +840,11 @@ func file_rewind_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_filter_proto_init()
+	file_repair_proto_init()
+	file_rule_proto_init()
+	file_rewind_proto_msgTypes[0].OneofWrappers = []any{}
+	file_rewind_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -234,6 +234,8 @@ type Request struct {
 	//	*Request_GetRewind
 	//	*Request_CancelRewind
 	//	*Request_ListRewinds
+	//	*Request_PreviewRewind
+	//	*Request_Stage
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -693,6 +695,24 @@ func (x *Request) GetListRewinds() *ListRewinds {
 	return nil
 }
 
+func (x *Request) GetPreviewRewind() *PreviewRewind {
+	if x != nil {
+		if x, ok := x.Op.(*Request_PreviewRewind); ok {
+			return x.PreviewRewind
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetStage() *Stage {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Stage); ok {
+			return x.Stage
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -936,6 +956,14 @@ type Request_ListRewinds struct {
 	ListRewinds *ListRewinds `protobuf:"bytes,53,opt,name=list_rewinds,json=listRewinds,proto3,oneof"`
 }
 
+type Request_PreviewRewind struct {
+	PreviewRewind *PreviewRewind `protobuf:"bytes,54,opt,name=preview_rewind,json=previewRewind,proto3,oneof"`
+}
+
+type Request_Stage struct {
+	Stage *Stage `protobuf:"bytes,55,opt,name=stage,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1051,6 +1079,10 @@ func (*Request_CancelRewind) isRequest_Op() {}
 
 func (*Request_ListRewinds) isRequest_Op() {}
 
+func (*Request_PreviewRewind) isRequest_Op() {}
+
+func (*Request_Stage) isRequest_Op() {}
+
 func (*Request_PutUser) isRequest_Op() {}
 
 func (*Request_DropUser) isRequest_Op() {}
@@ -1103,6 +1135,7 @@ type Response struct {
 	//	*Response_Control
 	//	*Response_Job
 	//	*Response_Jobs
+	//	*Response_Preview
 	//	*Response_Ticket
 	//	*Response_Users
 	//	*Response_User
@@ -1355,6 +1388,15 @@ func (x *Response) GetJobs() *JobList {
 	return nil
 }
 
+func (x *Response) GetPreview() *PreviewResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Preview); ok {
+			return x.Preview
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetTicket() uint64 {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Ticket); ok {
@@ -1485,6 +1527,10 @@ type Response_Jobs struct {
 	Jobs *JobList `protobuf:"bytes,51,opt,name=jobs,proto3,oneof"`
 }
 
+type Response_Preview struct {
+	Preview *PreviewResult `protobuf:"bytes,52,opt,name=preview,proto3,oneof"`
+}
+
 type Response_Ticket struct {
 	// The answer to a StartRewind that has started nothing, and is to be sent again with this ticket.
 	Ticket uint64 `protobuf:"fixed64,59,opt,name=ticket,proto3,oneof"`
@@ -1546,6 +1592,8 @@ func (*Response_Job) isResponse_Result() {}
 
 func (*Response_Jobs) isResponse_Result() {}
 
+func (*Response_Preview) isResponse_Result() {}
+
 func (*Response_Ticket) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
@@ -1563,7 +1611,7 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
 	"\bRequests\x12+\n" +
 	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
 	"\x04Call\x12\x16\n" +
@@ -1571,7 +1619,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xb2\x13\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x99\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1626,7 +1674,9 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"get_rewind\x183 \x01(\v2\x11.ebb.v1.GetRewindH\x00R\tgetRewind\x12;\n" +
 	"\rcancel_rewind\x184 \x01(\v2\x14.ebb.v1.CancelRewindH\x00R\fcancelRewind\x128\n" +
-	"\flist_rewinds\x185 \x01(\v2\x13.ebb.v1.ListRewindsH\x00R\vlistRewinds\x12,\n" +
+	"\flist_rewinds\x185 \x01(\v2\x13.ebb.v1.ListRewindsH\x00R\vlistRewinds\x12>\n" +
+	"\x0epreview_rewind\x186 \x01(\v2\x15.ebb.v1.PreviewRewindH\x00R\rpreviewRewind\x12%\n" +
+	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -1644,7 +1694,7 @@ const file_service_proto_rawDesc = "" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02op\"\xbd\t\n" +
+	"\x02op\"\xf0\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1671,7 +1721,8 @@ const file_service_proto_rawDesc = "" +
 	"\x06report\x18& \x01(\v2\x14.ebb.v1.ReportResultH\x00R\x06report\x121\n" +
 	"\acontrol\x18' \x01(\v2\x15.ebb.v1.ControlResultH\x00R\acontrol\x12\x1f\n" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
-	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x12\x18\n" +
+	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x121\n" +
+	"\apreview\x184 \x01(\v2\x15.ebb.v1.PreviewResultH\x00R\apreview\x12\x18\n" +
 	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
@@ -1738,43 +1789,46 @@ var file_service_proto_goTypes = []any{
 	(*GetRewind)(nil),     // 37: ebb.v1.GetRewind
 	(*CancelRewind)(nil),  // 38: ebb.v1.CancelRewind
 	(*ListRewinds)(nil),   // 39: ebb.v1.ListRewinds
-	(*PutUser)(nil),       // 40: ebb.v1.PutUser
-	(*DropUser)(nil),      // 41: ebb.v1.DropUser
-	(*ListUsers)(nil),     // 42: ebb.v1.ListUsers
-	(*ChangeUser)(nil),    // 43: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),     // 44: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil), // 45: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),   // 46: ebb.v1.ListFreezes
-	(*Freeze)(nil),        // 47: ebb.v1.Freeze
-	(*GetClocks)(nil),     // 48: ebb.v1.GetClocks
-	(*StepClock)(nil),     // 49: ebb.v1.StepClock
-	(*ReadClock)(nil),     // 50: ebb.v1.ReadClock
-	(*Error)(nil),         // 51: ebb.v1.Error
-	(*Permit)(nil),        // 52: ebb.v1.Permit
-	(*GetResult)(nil),     // 53: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 54: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 55: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 56: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 57: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 58: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 59: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 60: ebb.v1.LookupResult
-	(*Policy)(nil),        // 61: ebb.v1.Policy
-	(*Pin)(nil),           // 62: ebb.v1.Pin
-	(*Status)(nil),        // 63: ebb.v1.Status
-	(*NodeStatus)(nil),    // 64: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 65: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 66: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 67: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 68: ebb.v1.ControlResult
-	(*Job)(nil),           // 69: ebb.v1.Job
-	(*JobList)(nil),       // 70: ebb.v1.JobList
-	(*UserList)(nil),      // 71: ebb.v1.UserList
-	(*User)(nil),          // 72: ebb.v1.User
-	(*FreezeList)(nil),    // 73: ebb.v1.FreezeList
-	(*Clocks)(nil),        // 74: ebb.v1.Clocks
-	(*ClockReading)(nil),  // 75: ebb.v1.ClockReading
-	(*Packet)(nil),        // 76: ebb.v1.Packet
+	(*PreviewRewind)(nil), // 40: ebb.v1.PreviewRewind
+	(*Stage)(nil),         // 41: ebb.v1.Stage
+	(*PutUser)(nil),       // 42: ebb.v1.PutUser
+	(*DropUser)(nil),      // 43: ebb.v1.DropUser
+	(*ListUsers)(nil),     // 44: ebb.v1.ListUsers
+	(*ChangeUser)(nil),    // 45: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),     // 46: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil), // 47: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),   // 48: ebb.v1.ListFreezes
+	(*Freeze)(nil),        // 49: ebb.v1.Freeze
+	(*GetClocks)(nil),     // 50: ebb.v1.GetClocks
+	(*StepClock)(nil),     // 51: ebb.v1.StepClock
+	(*ReadClock)(nil),     // 52: ebb.v1.ReadClock
+	(*Error)(nil),         // 53: ebb.v1.Error
+	(*Permit)(nil),        // 54: ebb.v1.Permit
+	(*GetResult)(nil),     // 55: ebb.v1.GetResult
+	(*TxnResult)(nil),     // 56: ebb.v1.TxnResult
+	(*PageResult)(nil),    // 57: ebb.v1.PageResult
+	(*PrepareResult)(nil), // 58: ebb.v1.PrepareResult
+	(*CommitResult)(nil),  // 59: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 60: ebb.v1.Outcome
+	(*HelloResult)(nil),   // 61: ebb.v1.HelloResult
+	(*LookupResult)(nil),  // 62: ebb.v1.LookupResult
+	(*Policy)(nil),        // 63: ebb.v1.Policy
+	(*Pin)(nil),           // 64: ebb.v1.Pin
+	(*Status)(nil),        // 65: ebb.v1.Status
+	(*NodeStatus)(nil),    // 66: ebb.v1.NodeStatus
+	(*RangeList)(nil),     // 67: ebb.v1.RangeList
+	(*JoinResult)(nil),    // 68: ebb.v1.JoinResult
+	(*ReportResult)(nil),  // 69: ebb.v1.ReportResult
+	(*ControlResult)(nil), // 70: ebb.v1.ControlResult
+	(*Job)(nil),           // 71: ebb.v1.Job
+	(*JobList)(nil),       // 72: ebb.v1.JobList
+	(*PreviewResult)(nil), // 73: ebb.v1.PreviewResult
+	(*UserList)(nil),      // 74: ebb.v1.UserList
+	(*User)(nil),          // 75: ebb.v1.User
+	(*FreezeList)(nil),    // 76: ebb.v1.FreezeList
+	(*Clocks)(nil),        // 77: ebb.v1.Clocks
+	(*ClockReading)(nil),  // 78: ebb.v1.ClockReading
+	(*Packet)(nil),        // 79: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
@@ -1815,53 +1869,56 @@ var file_service_proto_depIdxs = []int32{
 	37, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
 	38, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
 	39, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	40, // 38: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	41, // 39: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	42, // 40: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	43, // 41: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	44, // 42: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	45, // 43: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	46, // 44: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	47, // 45: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	48, // 46: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	49, // 47: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	50, // 48: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	51, // 49: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	52, // 50: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	53, // 51: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	54, // 52: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	55, // 53: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	56, // 54: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	57, // 55: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	58, // 56: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	59, // 57: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	60, // 58: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	61, // 59: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	62, // 60: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	63, // 61: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	64, // 62: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	65, // 63: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	66, // 64: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	67, // 65: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	68, // 66: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	69, // 67: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	70, // 68: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	71, // 69: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	72, // 70: ebb.v1.Response.user:type_name -> ebb.v1.User
-	73, // 71: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	74, // 72: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	75, // 73: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	0,  // 74: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 75: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	76, // 76: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 77: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 78: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 79: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	77, // [77:80] is the sub-list for method output_type
-	74, // [74:77] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	40, // 38: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	41, // 39: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	42, // 40: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	43, // 41: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	44, // 42: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	45, // 43: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	46, // 44: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	47, // 45: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	48, // 46: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	49, // 47: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	50, // 48: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	51, // 49: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	52, // 50: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	53, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	54, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	55, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	56, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	57, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	58, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	59, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	60, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	61, // 59: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	62, // 60: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	63, // 61: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	64, // 62: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	65, // 63: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	66, // 64: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	67, // 65: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	68, // 66: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	69, // 67: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	70, // 68: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	71, // 69: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	72, // 70: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	73, // 71: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	74, // 72: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	75, // 73: ebb.v1.Response.user:type_name -> ebb.v1.User
+	76, // 74: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	77, // 75: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	78, // 76: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	0,  // 77: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 78: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	79, // 79: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 80: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 81: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 82: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	80, // [80:83] is the sub-list for method output_type
+	77, // [77:80] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1875,6 +1932,7 @@ func file_service_proto_init() {
 	file_control_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
+	file_repair_proto_init()
 	file_replication_proto_init()
 	file_restart_proto_init()
 	file_rewind_proto_init()
@@ -1915,6 +1973,8 @@ func file_service_proto_init() {
 		(*Request_GetRewind)(nil),
 		(*Request_CancelRewind)(nil),
 		(*Request_ListRewinds)(nil),
+		(*Request_PreviewRewind)(nil),
+		(*Request_Stage)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
@@ -1946,6 +2006,7 @@ func file_service_proto_init() {
 		(*Response_Control)(nil),
 		(*Response_Job)(nil),
 		(*Response_Jobs)(nil),
+		(*Response_Preview)(nil),
 		(*Response_Ticket)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
