@@ -34,8 +34,8 @@ type RewindPlan struct {
 	Undo uint64
 	// Reason is kept in the rewind's record.
 	Reason string
-	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets
-	// the rewind that it started, whatever the rest of the plan says. It may have up to 64 bytes.
+	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the
+	// rewind that it started, or ErrConflict if the plans differ in more than Reason. It may have up to 64 bytes.
 	Token string
 }
 
@@ -146,7 +146,7 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 }
 
 // StartRewind has the cluster record a rewind and carry it out, whatever becomes of this client.
-// After ErrUnknownOutcome, Rewinds shows whether it was recorded.
+// After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	req, err := plan.wire()
 	if err != nil {
@@ -156,7 +156,16 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 	if plan.Token == "" {
 		req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
 	}
-	return c.askRewind(ctx, req)
+	ctx, cancel := c.bounded(ctx)
+	defer cancel()
+	for {
+		resp, err := c.ask(ctx, req)
+		if resp.GetTicket() == 0 {
+			return rewindOf(resp.GetJob()), err
+		}
+		req = req.CloneVT()
+		req.GetStartRewind().Ticket = resp.GetTicket()
+	}
 }
 
 // WaitRewind waits until a rewind has committed, and always returns the last state that it saw.

@@ -266,8 +266,14 @@ func (c *cluster) call(i int, req *pb.Request) (resp *pb.Response, err error) {
 }
 
 func (c *cluster) try(i int, start *pb.StartRewind) (*pb.Job, error) {
-	resp, err := c.call(i, &pb.Request{User: "ann", Op: &pb.Request_StartRewind{StartRewind: start}})
-	return resp.GetJob(), err
+	for ticket := uint64(0); ; {
+		start = start.CloneVT()
+		start.Ticket = ticket
+		resp, err := c.call(i, &pb.Request{User: "ann", Op: &pb.Request_StartRewind{StartRewind: start}})
+		if ticket = resp.GetTicket(); ticket == 0 {
+			return resp.GetJob(), err
+		}
+	}
 }
 
 func (c *cluster) start(i int, spans []*pb.Span) uint64 {

@@ -1,9 +1,12 @@
 package rewind
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -27,7 +30,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	var err error
 	switch op := req.GetOp().(type) {
 	case *pb.Request_StartRewind:
-		job, err = j.start(ctx, req.User, op.StartRewind)
+		if job, err = j.start(ctx, req.User, op.StartRewind); errors.Is(err, errNoTicket) {
+			return j.issueTicket(ctx)
+		}
 	case *pb.Request_GetRewind:
 		job, err = j.get(ctx, op.GetRewind, time.Duration(req.TimeoutMs)*time.Millisecond)
 	case *pb.Request_CancelRewind:
@@ -45,6 +50,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 
 // start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
 func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb.Job, error) {
+	if req.Ticket == 0 {
+		return nil, errNoTicket
+	}
 	plan, err := j.plan(ctx, req)
 	if err != nil {
 		return nil, err
@@ -59,7 +67,11 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			return err
 		}
 		if isNew = token.At == 0; !isNew {
+			tx.Delete(keyOf(ticketPrefix, req.Ticket))
 			job, err = getJob(tx, decodeID(token.Value))
+			return err
+		}
+		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
 		if job, err = j.record(ctx, tx, plan); err == nil && len(req.Token) > 0 {
@@ -70,11 +82,26 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if err != nil {
 		return nil, err
 	}
-	if isNew {
-		j.launch(job, plan.Spans, 0)
+	if !isNew {
+		return job, j.checkSamePlan(ctx, job, plan)
 	}
+	j.launch(job, plan.Spans, 0)
 	return job, nil
 }
+
+// checkSamePlan refuses a plan whose token has started a job that does something else. The reason may differ.
+func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
+	spans, err := j.allSpans(ctx, job)
+	if err != nil {
+		return err
+	}
+	if job.To != plan.To || job.OnlyTag != plan.OnlyTag || job.Undoes != plan.Undoes || !slices.EqualFunc(spans, plan.Spans, sameSpan) {
+		return pb.Errorf(pb.Code_CONFLICT, "the token has already started rewind %d, which has another plan; nothing was started", job.Id)
+	}
+	return nil
+}
+
+func sameSpan(a, b *pb.Span) bool { return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) }
 
 // plan returns what a request asks for, as a job with all its spans and no id.
 func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
@@ -130,6 +157,11 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 		patience = limit - min(limit/4, time.Second) // the answer needs time to get back
 	}
 	job, err := j.await(ctx, req.GetId(), patience)
+	if pb.Is(err, pb.Code_NOT_FOUND) {
+		if err = j.voidTickets(ctx); err == nil {
+			job, err = j.read(ctx, req.GetId())
+		}
+	}
 	if err == nil && req.GetAllSpans() {
 		job.Spans, err = j.allSpans(ctx, job)
 	}
@@ -173,6 +205,8 @@ func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, err
 	opts := []meta.Option{meta.Reverse(), meta.Limit(int(min(cmp.Or(req.GetLimit(), maxListed), maxListed)))}
 	if req.GetBefore() != 0 {
 		opts = append(opts, meta.Below(keyOf(jobPrefix, req.Before)))
+	} else if err := j.voidTickets(ctx); err != nil {
+		return nil, err
 	}
 	entries, err := j.cfg.Meta.List(ctx, jobPrefix, opts...)
 	if err != nil {

@@ -288,8 +288,10 @@ func (c *call) judge(from target, e *pb.Error) step {
 
 // hasEffect reports whether a user must be told that the request may have been carried out.
 func (c *call) hasEffect() bool {
-	switch c.req.Op.(type) {
-	case *pb.Request_Commit, *pb.Request_StartRewind, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
+	switch op := c.req.Op.(type) {
+	case *pb.Request_StartRewind:
+		return op.StartRewind.GetTicket() != 0
+	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
 		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
