@@ -54,6 +54,7 @@ func (p *Process) WithTimeout(ctx context.Context, d time.Duration) (context.Con
 			s.err = context.DeadlineExceeded
 		} else {
 			s.expiry = p.After(p.trueDuration(d), func() { s.end(context.DeadlineExceeded) })
+			s.expiry.timer = true
 		}
 	}
 	return s, func() {

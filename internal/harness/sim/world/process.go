@@ -2,6 +2,7 @@ package world
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -16,6 +17,8 @@ type Clock struct {
 	Drift int64
 	// Offset is how far the wall clock is ahead. Changing it steps the clock.
 	Offset time.Duration
+	// Missed is how far freezes have put the wall clock behind, until someone sets it again.
+	Missed time.Duration
 }
 
 // Process is one life of a program, and its sched.Runtime.
@@ -26,7 +29,10 @@ type Process struct {
 	tasks  int
 	paused bool
 	killed bool
-	held   []*Event
+	// frozen says that the clocks have stood still since frozenAt. missed is how long they did before.
+	frozen           bool
+	frozenAt, missed time.Duration
+	held             []*Event
 }
 
 var _ sched.Runtime = (*Process)(nil)
@@ -41,11 +47,17 @@ func (p *Process) World() *World { return p.world }
 
 // Mono implements sched.Runtime.
 func (p *Process) Mono() time.Duration {
-	return p.origin + p.world.now + p.world.now*time.Duration(p.clock.Drift)/1e6
+	ran := p.world.now - p.missed - p.frozenFor()
+	return p.origin + ran + ran*time.Duration(p.clock.Drift)/1e6
 }
 
 // Wall implements sched.Runtime.
-func (p *Process) Wall() time.Time { return epoch.Add(p.world.now + p.clock.Offset) }
+func (p *Process) Wall() time.Time {
+	return epoch.Add(p.world.now + p.clock.Offset - p.clock.Missed - p.frozenFor())
+}
+
+// Timestamp returns what a correct wall clock reads at a true time, in Unix microseconds.
+func Timestamp(at time.Duration) int64 { return epoch.Add(at).UnixMicro() }
 
 // Uint64 implements sched.Runtime.
 func (p *Process) Uint64() uint64 { return p.world.Rand.Uint64() }
@@ -68,11 +80,47 @@ func (p *Process) Sleep(d time.Duration) { sched.Sleep(context.Background(), p, 
 // Pause stops the process's tasks and events, but not its clocks.
 func (p *Process) Pause() { p.paused = true }
 
+// Freeze is Pause as a hypervisor does it: the clocks stand still too, and the process cannot tell.
+func (p *Process) Freeze() {
+	if !p.frozen {
+		p.paused, p.frozen, p.frozenAt = true, true, p.world.now
+	}
+}
+
+func (p *Process) frozenFor() time.Duration {
+	if p.frozen {
+		return p.world.now - p.frozenAt
+	}
+	return 0
+}
+
+// thaw starts the clocks again, and puts off the timers by as long as they stood still.
+func (p *Process) thaw() {
+	w, missed := p.world, p.frozenFor()
+	p.frozen, p.missed, p.clock.Missed = false, p.missed+missed, p.clock.Missed+missed
+	postpone := func(e *Event) {
+		if e.process == p && e.timer && e.at > p.frozenAt {
+			w.schedule(e, e.at+missed-w.now)
+		}
+	}
+	for _, e := range slices.Clone(w.queue) {
+		postpone(e)
+	}
+	for _, e := range p.held {
+		if e.held {
+			postpone(e)
+		}
+	}
+}
+
 // Paused reports whether the process is paused.
 func (p *Process) Paused() bool { return p.paused }
 
-// Resume runs what fell due during a pause, in any order.
+// Resume ends a pause or a freeze, and runs what fell due meanwhile, in any order.
 func (p *Process) Resume() {
+	if p.frozen {
+		p.thaw()
+	}
 	for _, e := range p.held {
 		if e.held {
 			p.world.schedule(e, p.world.lateness())

@@ -8,6 +8,7 @@ type Event struct {
 	sequence uint64 // breaks ties
 	position int    // in the queue, from 1; 0 if not queued
 	held     bool   // it fell due while its process was paused
+	timer    bool   // it is due by its process's clock, and so later if that is frozen
 	process  *Process
 	run      func()
 }

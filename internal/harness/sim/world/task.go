@@ -59,6 +59,7 @@ func (t *task) park() {
 func (t *task) wakeAfter(d time.Duration) {
 	w := t.wake.process.world
 	w.schedule(&t.wake, d+w.lateness())
+	t.wake.timer = d > 0
 }
 
 // signal implements sched.Signal.
