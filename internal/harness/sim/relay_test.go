@@ -41,7 +41,9 @@ func TestRelayArrivesAfterANewerEntryCommitted(t *testing.T) {
 			case transferee == nil && has(func(m *pb.RangeMessage) bool { return isType(m, raftpb.MsgAppResp) && !m.Reject }):
 				transferee = c.at(to)
 			}
-			return 0, p != nil && transferee != nil && from == transferee.address
+			// Only the bare ping that its read needs gets through, and that says nothing of commits.
+			bare := p.GetPing() && p.Heartbeat == nil && p.Closed == nil && len(p.Messages) == 0
+			return 0, p != nil && transferee != nil && from == transferee.address && !bare
 		}
 		c.admin.timeout = 100 * time.Millisecond
 		c.require("the old leader's write", &c.admin.put("", "a").Call, check.Unknown)

@@ -61,6 +61,7 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	}
 	_, leased := r.safeTime()
 	if leased && at > r.closedTime() && !r.env.Clock.Observe(at) {
+		r.underLease(q) // a leader that was paused may take the present for the future
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
@@ -187,6 +188,7 @@ func (r *Replica) offload(q *Request, bulk bool, read func(*mvcc.Reader) (*pb.Re
 	if err != nil {
 		return q.fail(err)
 	}
+	q.awaitEcho()
 	host := r.env.Host
 	accepted := host.Offload(bulk, func() {
 		response, err := read(reader)

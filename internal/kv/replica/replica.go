@@ -45,6 +45,8 @@ type Env struct {
 	Reads, Writes, Refused, Collected uint64
 
 	epochs uint64
+	// confirming are the leaders that have answers waiting for an echo.
+	confirming []*Replica
 }
 
 // Host is the store, as its replicas see it. Only Later may be called from outside the loop.
@@ -120,6 +122,9 @@ type leadership struct {
 	cacheEpoch uint64
 
 	pipeline
+	// unconfirmed are the requests whose answers wait for an echo, in the order of their turns.
+	unconfirmed []*Request
+
 	holds   []hold
 	retries map[requestID]retry
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
@@ -246,6 +251,7 @@ func (r *Replica) noticeTerm() {
 		lead := r.lead
 		r.lead, r.stirred = nil, true
 		lead.abandon(r.NotLeader())
+		r.refuseUnconfirmed(lead)
 		r.env.Host.Republish(r)
 	}
 	if leading && r.lead == nil {

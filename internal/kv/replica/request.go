@@ -36,6 +36,8 @@ type Request struct {
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
 	rest   rest
+
+	confirmation confirmation
 }
 
 // rest names a lock that must go, or else the stamp of a command that must apply, before a request is
@@ -143,11 +145,6 @@ func (q *Request) isBulk() bool {
 
 func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(err)) }
 
-func (q *Request) reply(response *pb.Response) (answered bool) {
-	q.Done(response)
-	return true
-}
-
 // wait leaves a request unanswered.
 func (q *Request) wait(why string) (answered bool) {
 	q.why = why
@@ -158,6 +155,7 @@ func (q *Request) wait(why string) (answered bool) {
 func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
 	q.arrived, q.age = r.now(), ageOf(q.Request, r.env.Clock.Now())
+	q.confirmation.turn = r.env.Leases.Turn()
 	r.load.count(q)
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
@@ -232,6 +230,7 @@ func (r *Replica) retryWaiters() {
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
 	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
+	q.confirmation.by = nil
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}
@@ -247,6 +246,7 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	if !leased {
 		return r.withoutLease(q)
 	}
+	r.underLease(q)
 	if s := r.lead.splitting; s != nil && keys.Overlap(s, keys.Hull(q.keys())) {
 		// The right half may elect a leader of its own before this one has applied the split.
 		return q.wait("a split")

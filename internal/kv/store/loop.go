@@ -65,7 +65,7 @@ func (s *Store) passCeiling() {
 }
 
 func (s *Store) untilDue() time.Duration {
-	due := s.env.Leases.NextLapse(s.timers.heartbeat)
+	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue())
 	if len(s.awake.replicas) > 0 {
 		due = min(due, s.timers.tick)
 	}
@@ -78,13 +78,16 @@ func (s *Store) untilDue() time.Duration {
 	return max(0, due-s.now())
 }
 
-// turn reads the clock once, after taking the mail. A lease that holds at that moment therefore
-// held after every request in the mail was sent, however long the turn then takes.
+// turn takes its number and reads the clock once, after taking the mail. So its packets leave after
+// every request in the mail was sent, however long the turn takes.
 func (s *Store) turn(m *mail) {
 	s.env.Leases.Advance(s.cfg.Clock.Tick())
 	s.receiveAll(m.packets)
 	for _, call := range m.calls {
 		call()
+	}
+	if len(m.packets) > 0 {
+		s.sendConfirmed()
 	}
 	s.releaseSynced()
 	for _, q := range m.requests {
@@ -95,6 +98,7 @@ func (s *Store) turn(m *mail) {
 	s.releaseProposals()
 	s.advance()
 	s.receiveStrays()
+	s.sendPings()
 	if s.now() >= s.timers.heartbeat {
 		// Neighbours beat at the same moments of cluster time, so an idle node wakes once for them all.
 		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval

@@ -90,7 +90,7 @@ func (s *Store) flushPackets() {
 
 func (s *Store) flushPacket(n *neighbour) {
 	if n.packet != nil && s.ctx.Err() == nil {
-		n.packet.Clock = s.cfg.Clock.Now()
+		s.env.Leases.Stamp(n.Peer, n.packet)
 		s.cfg.Send(n.packet)
 		s.neighbours.sent++
 	}
@@ -110,6 +110,9 @@ func (s *Store) receive(p *pb.Packet) {
 	}
 	if !n.Is(p.Boot) {
 		return
+	}
+	if s.env.Leases.Hear(n.Peer, p); p.Ping {
+		s.packetFor(n)
 	}
 	for _, m := range p.Messages {
 		if r := s.replicas.byID[m.Range]; r != nil {
@@ -204,6 +207,7 @@ func (s *Store) heartbeat() {
 			n.packet.Closed = set
 		}
 	}
+	s.timeEchoes()
 	for _, p := range leases.Prune() {
 		delete(s.neighbours.byNode, p.Node)
 	}

@@ -91,6 +91,7 @@ type Store struct {
 	ready, awake, changed worklist
 	timers                timers
 	batching              proposalBatching
+	pings                 pings
 	traffic               traffic
 	batches               batches
 	neighbours            neighbours

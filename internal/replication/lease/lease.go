@@ -57,6 +57,8 @@ type Table struct {
 	changed func(*Peer)
 
 	started, now time.Duration
+	// turn counts the calls of Advance.
+	turn uint64
 	// stalled is when this node last woke from a stall.
 	stalled time.Duration
 	// ceiling is on disk, and no bound asked for or promised is above it.
@@ -105,6 +107,7 @@ func (t *Table) Advance(now time.Duration) {
 		t.stalled = now
 	}
 	t.now = now
+	t.turn++
 	for _, p := range t.peers {
 		lapsed := p.given.epoch != 0 && now >= p.given.until
 		if lapsed {
@@ -217,6 +220,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		}
 		t.lapse(p)
 		p.previous, p.boot, p.adopted, p.given, p.held = p.boot, boot, t.now, promise{}, promise{}
+		p.echoes = echoes{}
 		t.review(p)
 		t.changed(p)
 		answer = true

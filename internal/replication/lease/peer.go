@@ -19,6 +19,8 @@ type Peer struct {
 	echoBoot uint64
 	echo     int64
 
+	echoes echoes
+
 	given, held   promise
 	holds, recent bool
 

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// A leader whose machine was paused, clocks and all, wakes up believing in a lease that ended long ago.
+// So whatever a leader answers from its own state is kept back until a quorum has confirmed, by echo,
+// that it still led after the request arrived (see package lease).
+//
+// serve marks every request that it lets past the lease, and reply keeps back every answer to a marked
+// request, so a new kind of answer is covered unless it is excused here. The answer to a logged command
+// does not pass through reply: its commit shows the same thing. Nor is a read at a closed timestamp
+// marked, since every later leader stamps above it.
+
+// maxUnconfirmed bounds the answers that one range keeps back.
+const maxUnconfirmed = 8192
+
+// confirmation is a request's wait for its echo. The answer may be worked out meanwhile, off the loop,
+// and whichever of the two comes second sends it.
+type confirmation struct {
+	// by is the replica under whose lease the request is being served, in the leadership lead, or nil.
+	by   *Replica
+	lead *leadership
+	// turn is one whose packets left after the request arrived.
+	turn uint64
+
+	awaited           bool
+	parts             atomic.Int32
+	response, refusal *pb.Response
+}
+
+// underLease marks a request whose answer will rest on this replica being the leader.
+func (r *Replica) underLease(q *Request) {
+	// What an Update reads is no answer until its transaction has checked it.
+	if get := q.GetGet(); get.GetClaim() == nil && !get.GetCountClaims() {
+		q.confirmation.by, q.confirmation.lead = r, r.lead
+	}
+}
+
+// isVerdict reports whether a response says anything but that the request should be tried again.
+func isVerdict(response *pb.Response) bool {
+	switch response.Error.GetCode() {
+	case pb.Code_NOT_LEADER, pb.Code_WRONG_RANGE, pb.Code_OVERLOADED, pb.Code_UNAVAILABLE, pb.Code_CONFLICT, pb.Code_STALE:
+		return false
+	default:
+		return true
+	}
+}
+
+// reply answers a request. It may be called off the loop only after awaitEcho.
+func (q *Request) reply(response *pb.Response) (answered bool) {
+	c := &q.confirmation
+	if !c.awaited && isVerdict(response) {
+		q.awaitEcho()
+	}
+	if !c.awaited {
+		q.Done(response)
+		return true
+	}
+	c.response = response
+	q.meet()
+	return true
+}
+
+// awaitEcho starts the wait, if the request needs one. The request must then be answered with reply.
+func (q *Request) awaitEcho() {
+	c := &q.confirmation
+	r := c.by
+	if r == nil {
+		return
+	}
+	c.by = nil
+	switch r.noticeTerm(); {
+	case r.lead != c.lead:
+		c.awaited = true
+		q.endWait(r.NotLeader())
+	case r.group.Confirmed() >= c.turn:
+	case len(r.lead.unconfirmed) >= maxUnconfirmed:
+		r.env.Refused++
+		c.awaited = true
+		q.endWait(pb.Errorf(pb.Code_OVERLOADED, "too many answers in range %d wait for a majority of its replicas", r.desc.Id))
+	default:
+		if len(r.lead.unconfirmed) == 0 && !slices.Contains(r.env.confirming, r) {
+			r.env.confirming = append(r.env.confirming, r)
+		}
+		c.awaited, c.turn = true, r.env.Leases.Turn() // which keeps the queue in order
+		r.lead.unconfirmed = append(r.lead.unconfirmed, q)
+	}
+}
+
+// endWait lets the answer go, or with a refusal replaces it.
+func (q *Request) endWait(refusal *pb.Error) {
+	if refusal != nil {
+		q.confirmation.refusal = pb.Failure(refusal)
+	}
+	q.meet()
+}
+
+func (q *Request) meet() {
+	switch c := &q.confirmation; {
+	case c.parts.Add(1) < 2:
+	case c.refusal != nil:
+		q.Done(c.refusal)
+	default:
+		q.Done(c.response)
+	}
+}
+
+// refuseUnconfirmed sends the requests of a leadership that has ended elsewhere.
+func (r *Replica) refuseUnconfirmed(lead *leadership) {
+	for _, q := range lead.unconfirmed {
+		q.endWait(r.NotLeader())
+	}
+	lead.unconfirmed = nil
+}
+
+// SendConfirmed sends the answers that echoes have confirmed. It returns the earliest turn that any
+// other waits for, or 0.
+func (e *Env) SendConfirmed() (earliest uint64) {
+	e.confirming = slices.DeleteFunc(e.confirming, func(r *Replica) bool {
+		if r.noticeTerm(); r.lead == nil {
+			return true
+		}
+		waiting, confirmed, n := r.lead.unconfirmed, r.group.Confirmed(), 0
+		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
+			waiting[n].endWait(nil)
+		}
+		if r.lead.unconfirmed = slices.Delete(waiting, 0, n); n == len(waiting) {
+			return true
+		}
+		if turn := r.lead.unconfirmed[0].confirmation.turn; earliest == 0 || turn < earliest {
+			earliest = turn
+		}
+		return false
+	})
+	return earliest
+}
+
+// Confirming reports whether any answer may be waiting for an echo.
+func (e *Env) Confirming() bool { return len(e.confirming) > 0 }
+
+// AskForEchoes calls ping for as few neighbours as will confirm every waiting answer.
+func (e *Env) AskForEchoes(ping func(*lease.Peer)) {
+	for _, r := range e.confirming {
+		if r.lead == nil || len(r.lead.unconfirmed) == 0 {
+			continue
+		}
+		turn := r.lead.unconfirmed[len(r.lead.unconfirmed)-1].confirmation.turn
+		for p := r.group.NextToPing(turn); p != nil; p = r.group.NextToPing(turn) {
+			ping(p)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// Confirmed returns the latest of this node's turns at whose start no later leader can have been
+// elected: a quorum has echoed it, each member under the epoch in which it supports this leader.
+// Unlike Lease it rests on no clock. It is meaningful only while the replica leads.
+func (g *Group) Confirmed() uint64 {
+	return uint64(reached(g.desc, func(node uint32) int64 {
+		if node == g.env.Node {
+			return math.MaxInt64
+		}
+		f := g.otherOn(node)
+		return int64(f.peer.Echoed(f.epoch))
+	}))
+}
+
+// NextToPing returns a follower to ping so that a turn is confirmed. It returns nil once enough
+// echoes are on their way and none is late, or there is nobody left to ask.
+func (g *Group) NextToPing(turn uint64) *lease.Peer {
+	now := g.now()
+	expected := func(node uint32) bool {
+		if node == g.env.Node {
+			return true
+		}
+		f := g.otherOn(node)
+		_, late := f.peer.EchoTime(now)
+		return f.peer.Echoed(f.epoch) >= turn || f.peer.Backs(f.epoch) != 0 && f.peer.Pinged() >= turn && !late
+	}
+	if quorum(g.desc, expected) {
+		return nil
+	}
+	var best *lease.Peer
+	var soonest time.Duration
+	for _, f := range g.others {
+		if !votes(g.desc, g.desc.Member(f.peer.Node)) || f.peer.Backs(f.epoch) == 0 || max(f.peer.Pinged(), f.peer.Echoed(f.epoch)) >= turn {
+			continue
+		}
+		if likely, _ := f.peer.EchoTime(now); best == nil || likely < soonest {
+			best, soonest = f.peer, likely
+		}
+	}
+	return best
+}
