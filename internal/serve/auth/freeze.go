@@ -18,12 +18,13 @@ func vetFreezes(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 		return nil, err
 	}
 	own := keys.Normalize(slices.Concat(u.spans[pb.Grant_WRITE], u.spans[pb.Grant_REWIND]))
-	list := resp.GetFreezes()
-	list.Freezes = slices.DeleteFunc(list.Freezes, func(f *pb.Freeze) bool {
-		f.Spans = keys.Subtract(f.Spans, keys.Subtract(f.Spans, own))
-		return len(f.Spans) == 0
-	})
-	return resp, nil
+	seen := new(pb.FreezeList)
+	for _, f := range resp.GetFreezes().GetFreezes() {
+		if f.Spans = keys.Subtract(f.Spans, keys.Subtract(f.Spans, own)); len(f.Spans) > 0 {
+			seen.Freezes = append(seen.Freezes, f)
+		}
+	}
+	return &pb.Response{Clock: resp.Clock, Result: &pb.Response_Freezes{Freezes: seen}}, nil
 }
 
 // vetReleaseFreeze needs the right to rewind all of a freeze's keys. It ties the request to the freeze
