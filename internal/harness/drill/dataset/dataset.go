@@ -133,6 +133,14 @@ func (d *Set) invoiceOf(k Key) (account, slot Key, ok bool) {
 	return (k - d.accounts) / Slots, (k - d.accounts) % Slots, true
 }
 
+// AccountOf returns the account that k is, or that it is an invoice slot of.
+func (d *Set) AccountOf(k Key) (account int, isInvoice bool) {
+	if owner, _, ok := d.invoiceOf(k); ok {
+		return int(owner), true
+	}
+	return int(k), false
+}
+
 // Loaded reports whether k is written by the load.
 func (d *Set) Loaded(k Key) bool {
 	_, slot, ok := d.invoiceOf(k)

@@ -20,24 +20,26 @@ var (
 	Billing = Mix{Puts: 0.16, Transfers: 0.02, Creates: 0.02, Lists: 0.016}
 )
 
-type kind uint8
+// Kind is what a request does.
+type Kind uint8
 
+// The kinds of request, reads first.
 const (
-	get kind = iota
-	list
-	put
-	create
-	transfer
+	Get Kind = iota
+	List
+	Overwrite
+	Create
+	Transfer
 )
 
-// Request is one drawn request.
+// Request is one drawn request. A list or a transfer names accounts, and a creation no key.
 type Request struct {
-	kind       kind
-	key, other dataset.Key
+	Kind       Kind
+	Key, Other dataset.Key
 }
 
 // IsWrite reports whether the request writes.
-func (r Request) IsWrite() bool { return r.kind >= put }
+func (r Request) IsWrite() bool { return r.Kind >= Overwrite }
 
 // Chooser draws a mix's requests.
 type Chooser struct {
@@ -64,45 +66,45 @@ func NewChooser(data *dataset.Set, mix Mix, hottest float64) *Chooser {
 // Draw returns the next request.
 func (c *Chooser) Draw(random *rand.Rand) Request {
 	account := func() dataset.Key { return c.data.OwnAccount(c.accounts.draw(random, c.mostForAccount)) }
-	r, u := Request{kind: get}, random.Float64()
+	r, u := Request{Kind: Get}, random.Float64()
 	switch m := c.mix; {
 	case u < m.Creates:
-		return Request{kind: create}
+		return Request{Kind: Create}
 	case u < m.Creates+m.Lists:
-		return Request{kind: list, key: account()}
+		return Request{Kind: List, Key: account()}
 	case u < m.Creates+m.Lists+m.Transfers:
-		r = Request{kind: transfer, key: account(), other: account()}
-		for r.other == r.key {
-			r.other = account()
+		r = Request{Kind: Transfer, Key: account(), Other: account()}
+		for r.Other == r.Key {
+			r.Other = account()
 		}
 		return r
 	case u < m.Creates+m.Lists+m.Transfers+m.Puts:
-		r.kind = put
+		r.Kind = Overwrite
 	}
-	r.key = c.data.OwnLoaded(c.keys.draw(random, c.mostForKey))
+	r.Key = c.data.OwnLoaded(c.keys.draw(random, c.mostForKey))
 	return r
 }
 
 // Do sends a request.
 func (c *Client) Do(ctx context.Context, r Request) error {
-	switch r.kind {
-	case list:
-		return c.List(ctx, r.key)
-	case put:
-		return c.Put(ctx, r.key)
-	case create:
+	switch r.Kind {
+	case List:
+		return c.List(ctx, r.Key)
+	case Overwrite:
+		return c.Put(ctx, r.Key)
+	case Create:
 		return c.Put(ctx, c.Record.Issue())
-	case transfer:
-		return c.Transfer(ctx, r.key, r.other)
+	case Transfer:
+		return c.Transfer(ctx, r.Key, r.Other)
 	default:
-		return c.Get(ctx, r.key)
+		return c.Get(ctx, r.Key)
 	}
 }
 
-// inside reports whether a request touches the damaged spans.
-func (c *Client) inside(r Request) bool {
-	if r.kind == list {
-		return c.Data.Damaged(c.Data.InvoicesOf(r.key).Start)
+// Inside reports whether a request touches the damaged spans.
+func (c *Client) Inside(r Request) bool {
+	if r.Kind == List {
+		return c.Data.Damaged(c.Data.InvoicesOf(r.Key).Start)
 	}
-	return c.Data.Damaged(r.key)
+	return c.Data.Damaged(r.Key)
 }

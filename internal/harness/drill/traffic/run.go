@@ -30,12 +30,22 @@ type Load struct {
 	Rate      float64 // requests a second
 	HotKeyCap float64 // requests a second for one key; 0 for no cap
 	Timeout   time.Duration
+	// Poisson spaces requests at random, as independent callers do, instead of evenly.
+	Poisson bool
 }
 
-// Run is traffic in progress. It is an open loop: the nth request is due at start + n/rate whatever
+// Server carries out a mix's requests, and has their answers checked. *Client is one.
+type Server interface {
+	Do(context.Context, Request) error
+	// Inside reports whether a request touches the damaged spans.
+	Inside(Request) bool
+}
+
+// Run is traffic in progress. It is an open loop: each request is due at its own time, whatever
 // became of the others, and its latency counts from then.
 type Run struct {
-	client  *Client
+	server  Server
+	data    *dataset.Set
 	load    Load
 	chooser *Chooser
 	start   time.Time
@@ -65,11 +75,16 @@ type job struct {
 
 // Start begins to offer a load, in the named phase.
 func (c *Client) Start(ctx context.Context, load Load, phase string) *Run {
+	return Start(ctx, c, c.Data, load, phase)
+}
+
+// Start begins to offer a server a load over data's keys, in the named phase.
+func Start(ctx context.Context, server Server, data *dataset.Set, load Load, phase string) *Run {
 	hottest := 1.0
 	if load.HotKeyCap > 0 {
 		hottest = load.HotKeyCap / load.Rate
 	}
-	r := &Run{client: c, load: load, chooser: NewChooser(c.Data, load.Mix, hottest), start: time.Now()}
+	r := &Run{server: server, data: data, load: load, chooser: NewChooser(data, load.Mix, hottest), start: time.Now()}
 	r.SetPhase(phase)
 	for range min(runtime.GOMAXPROCS(0), int(load.Rate/laneRate)+1) {
 		r.lanes = append(r.lanes, &lane{idle: make(chan job)})
@@ -109,12 +124,12 @@ func (r *Run) FirstError() error {
 func (r *Run) pace(ctx context.Context, n int) {
 	l := r.lanes[n]
 	defer close(l.idle)
-	data := r.client.Data
+	data := r.data
 	random := rand.New(rand.NewPCG(data.Seed, dataset.Mix(uint64(data.Worker)<<40+uint64(r.load.Rate)<<8+uint64(n))))
 	var shared context.Context
 	var sharedUntil time.Duration
-	for ; ctx.Err() == nil; n += len(r.lanes) {
-		due := time.Duration(float64(n) / r.load.Rate * float64(time.Second))
+	for place := float64(n); ctx.Err() == nil; place += float64(len(r.lanes)) * r.gap(random) {
+		due := time.Duration(place / r.load.Rate * float64(time.Second))
 		now := r.Elapsed()
 		if now < due {
 			time.Sleep(due - now)
@@ -133,6 +148,14 @@ func (r *Run) pace(ctx context.Context, n int) {
 			r.dispatch(l, j)
 		}
 	}
+}
+
+// gap returns the time between two requests, as a share of its mean.
+func (r *Run) gap(random *rand.Rand) float64 {
+	if r.load.Poisson {
+		return random.ExpFloat64()
+	}
+	return 1
 }
 
 func expiring(parent context.Context, deadline time.Time) context.Context {
@@ -161,7 +184,7 @@ func (r *Run) send(l *lane, j job) {
 	const keep, longIdle = 64, 50 * time.Millisecond
 	for idleSince, ok := j.due, true; ok; j, ok = <-l.idle {
 		spare := j.due-idleSince > longIdle
-		idleSince = r.finish(l, j, r.client.Do(j.ctx, j.Request))
+		idleSince = r.finish(l, j, r.server.Do(j.ctx, j.Request))
 		if n := l.senders.Load(); spare && n > keep && l.senders.CompareAndSwap(n, n-1) {
 			return
 		}
@@ -174,7 +197,7 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	if err != nil {
 		r.firstError.CompareAndSwap(nil, new(err))
 	}
-	sample := latency.Sample{Took: now - j.due, Write: j.IsWrite(), Transfer: j.kind == transfer, Inside: r.client.inside(j.Request), Failed: err != nil}
+	sample := latency.Sample{Took: now - j.due, Write: j.IsWrite(), Transfer: j.Kind == Transfer, Inside: r.server.Inside(j.Request), Failed: err != nil}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)

@@ -155,21 +155,21 @@ func TestAStallCountsAgainstEveryRequestDueInIt(t *testing.T) {
 func TestMixesHaveTheirSharesAndSkew(t *testing.T) {
 	const draws = 500_000
 	data, _ := dataset.New(dataset.Shape{Prefix: "d/", Invoices: 1_000_000, Spans: 1, ValueSize: 8, Workers: 1}, 0)
-	tally := func(mix Mix, hottest float64) (kinds map[kind]float64, top float64) {
-		kinds = map[kind]float64{}
+	tally := func(mix Mix, hottest float64) (kinds map[Kind]float64, top float64) {
+		kinds = map[Kind]float64{}
 		keys := map[dataset.Key]float64{}
 		chooser, random := NewChooser(data, mix, hottest), rand.New(rand.NewPCG(1, 2))
 		for range draws {
 			r := chooser.Draw(random)
-			kinds[r.kind] += 1.0 / draws
-			keys[r.key] += 1.0 / draws
-			top = max(top, keys[r.key])
+			kinds[r.Kind] += 1.0 / draws
+			keys[r.Key] += 1.0 / draws
+			top = max(top, keys[r.Key])
 		}
 		return kinds, top
 	}
 	near := func(got, want float64) bool { return math.Abs(got/want-1) < 0.1 }
 	kinds, _ := tally(Billing, 1)
-	for k, want := range map[kind]float64{get: 0.784, list: 0.016, put: 0.16, create: 0.02, transfer: 0.02} {
+	for k, want := range map[Kind]float64{Get: 0.784, List: 0.016, Overwrite: 0.16, Create: 0.02, Transfer: 0.02} {
 		if !near(kinds[k], want) {
 			t.Errorf("kind %d has the share %.4f, want %v", k, kinds[k], want)
 		}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// Books is what one reading of the whole ledger adds up to.
+type Books struct {
+	At int64
+	// Rows and Checksum describe every row, for Replay.
+	Rows, Checksum int64
+	// Unbalanced counts the accounts whose balance, invoices, index and postings disagree, each a sign of a cut transaction.
+	Unbalanced int
+
+	accounts []account
+}
+
+// account has sums that are each zero if an account's rows agree.
+type account struct {
+	// unexplained is the balance, less the invoices, plus the payments and what was moved out.
+	unexplained int64
+	// unindexed and unpaid are checksums: of the invoices less the index entries, and of the paid invoices less the payments.
+	unindexed, unpaid int64
+}
+
+// Books reads the ledger as of a time, and checks every account against its own rows.
+func (s *Service) Books(ctx context.Context, at client.Timestamp) (*Books, error) {
+	const readers = 8
+	parts, splits := make([]Books, readers), s.Splits(100*readers)
+	group, ctx := errgroup.WithContext(ctx)
+	for n := range parts {
+		span := s.Span()
+		if n > 0 {
+			span.Start = splits[len(splits)*n/readers]
+		}
+		if n < readers-1 {
+			span.End = splits[len(splits)*(n+1)/readers]
+		}
+		parts[n].accounts = make([]account, s.accounts())
+		group.Go(func() error { return s.read(ctx, span, at, &parts[n]) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("reading the ledger as of %v: %w", at, err)
+	}
+	return s.total(int64(at), parts), nil
+}
+
+func (s *Service) read(ctx context.Context, span client.Span, at client.Timestamp, b *Books) error {
+	if bytes.Equal(span.Start, span.End) {
+		return nil
+	}
+	for row, err := range s.Client().Scan(ctx, []client.Span{span}, client.ScanOptions{At: at}).Borrow() {
+		if err != nil {
+			return err
+		}
+		if err := b.enter(row.Key[len(s.Prefix):], row.Value); err != nil {
+			s.Check(false, "%s as of %v: %v", row.Key, at, err)
+		}
+		b.Rows, b.Checksum = b.Rows+1, b.Checksum+rowID(keyID(row.Key), valueID(row.Value))
+	}
+	return nil
+}
+
+// enter adds one row to the accounts that it concerns.
+func (b *Books) enter(key, value []byte) (err error) {
+	of := func(n int) *account {
+		if n < 0 || n >= len(b.accounts) {
+			err = fmt.Errorf("there is no account %d", n)
+			return new(account)
+		}
+		return &b.accounts[n]
+	}
+	fields := append(bytes.Split(key, []byte("/")), nil, nil)
+	first, _ := strconv.Atoi(string(fields[1])) // a malformed key is caught by the checksum
+	second, _ := strconv.Atoi(string(fields[2]))
+	switch string(fields[0]) + "/" {
+	case balances:
+		of(first).unexplained += valueID(value)
+	case index:
+		of(first).unindexed -= rowID(uint64(second), valueID(value))
+	case invoices:
+		var row invoice
+		err = json.Unmarshal(value, &row)
+		a, id := of(row.Account), rowID(uint64(row.Number), row.Total)
+		if a.unexplained, a.unindexed = a.unexplained-row.Total, a.unindexed+id; row.Paid {
+			a.unpaid += id
+		}
+	case postings:
+		var row posting
+		err = json.Unmarshal(value, &row)
+		if of(row.From).unexplained += row.Amount; row.Invoice != 0 {
+			of(row.From).unpaid -= rowID(uint64(row.Invoice), row.Amount)
+		} else {
+			of(row.To).unexplained -= row.Amount
+		}
+	}
+	return err
+}
+
+func (s *Service) total(at int64, parts []Books) *Books {
+	b := &Books{At: at}
+	for _, part := range parts {
+		b.Rows, b.Checksum = b.Rows+part.Rows, b.Checksum+part.Checksum
+	}
+	for n := range s.accounts() {
+		var sum account
+		for _, part := range parts {
+			a := part.accounts[n]
+			sum = account{sum.unexplained + a.unexplained, sum.unindexed + a.unindexed, sum.unpaid + a.unpaid}
+		}
+		if sum != (account{}) {
+			b.Unbalanced++
+		}
+		s.Check(sum == account{}, "as of %d account %d does not balance: its balance is off by %d; its index agrees: %t; its payments agree: %t",
+			at, n, sum.unexplained, sum.unindexed == 0, sum.unpaid == 0)
+	}
+	return b
+}

@@ -1,0 +1,150 @@
+// Package ledger is a small billing service, and an auditor of its books.
+//
+//	drill/bal/000000042                    what account 42 owes: a decimal number, changed by adds
+//	drill/count/00000004                   the last invoice number of tenant 4, which has accounts 40 to 49
+//	drill/idx/000000042/00000017           the index entry of that tenant's invoice 17: its total
+//	drill/inv/00000004/00000017            the invoice, as JSON
+//	drill/last/00000004                    with Chained, the tenant's latest invoice
+//	drill/note/000000042                   a record that nothing else depends on
+//	drill/post/000000042/0000000000012345  a payment or a transfer, as JSON
+//
+// The service keeps a journal of what was acknowledged and what it read. The audit has two independent
+// halves. Books checks that one reading of the store balances, from the rows alone. Replay works out from
+// the journal what every read and every rewind should have given.
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+)
+
+const (
+	accountsPerTenant = 10
+	invoicesPerTenant = accountsPerTenant * dataset.InvoicesPerAccount
+
+	// BadTag is on the bad deploy's invoices, and on nothing else.
+	BadTag = "deploy-4711/invoice"
+)
+
+// The tables, in key order.
+const (
+	balances = "bal/"
+	counters = "count/"
+	index    = "idx/"
+	invoices = "inv/"
+	latest   = "last/"
+	notes    = "note/"
+	postings = "post/"
+)
+
+// Schema names a ledger's keys.
+type Schema struct {
+	Prefix   string
+	Invoices int // at the start, rounded up to whole tenants
+}
+
+func (s Schema) tenants() int  { return (s.Invoices + invoicesPerTenant - 1) / invoicesPerTenant }
+func (s Schema) accounts() int { return s.tenants() * accountsPerTenant }
+
+func (s Schema) ofAccount(table string, account int) []byte {
+	return fmt.Appendf(nil, "%s%s%09d", s.Prefix, table, account)
+}
+
+func (s Schema) ofTenant(table string, tenant int) []byte {
+	return fmt.Appendf(nil, "%s%s%08d", s.Prefix, table, tenant)
+}
+
+func (s Schema) invoiceKey(tenant, number int) []byte {
+	return fmt.Appendf(s.ofTenant(invoices, tenant), "/%08d", number)
+}
+
+func (s Schema) indexKey(account, number int) []byte {
+	return fmt.Appendf(s.ofAccount(index, account), "/%08d", number)
+}
+
+func (s Schema) postingKey(account int, id uint64) []byte {
+	return fmt.Appendf(s.ofAccount(postings, account), "/%016d", id)
+}
+
+// Counters returns the prefix that a repair must leave, or numbers would be issued again.
+func (s Schema) Counters() []byte { return []byte(s.Prefix + counters) }
+
+// Span returns all the ledger's keys.
+func (s Schema) Span() client.Span {
+	return client.Span{Start: []byte(s.Prefix), End: []byte(s.Prefix + "~")}
+}
+
+// Splits returns where ranges should start so that about this many hold the ledger, in proportion to each table's bytes and load.
+func (s Schema) Splits(ranges int) (splits [][]byte) {
+	for _, t := range []struct {
+		table   string
+		key     func(string, int) []byte
+		rows    int
+		percent int
+	}{
+		{balances, s.ofAccount, s.accounts(), 10},
+		{counters, s.ofTenant, s.tenants(), 5},
+		{index, s.ofAccount, s.accounts(), 25},
+		{invoices, s.ofTenant, s.tenants(), 50},
+		{latest, s.ofTenant, s.tenants(), 3},
+		{notes, s.ofAccount, s.accounts(), 2},
+		{postings, s.ofAccount, s.accounts(), 5},
+	} {
+		parts := max(1, ranges*t.percent/100)
+		for part := range parts {
+			splits = append(splits, t.key(t.table, t.rows*part/parts))
+		}
+	}
+	return slices.CompactFunc(splits, bytes.Equal)
+}
+
+// invoice is a row of invoices.
+type invoice struct {
+	Account int    `json:"account"`
+	Number  int    `json:"number"`
+	Total   int64  `json:"total"`
+	Paid    bool   `json:"paid"`
+	ID      uint64 `json:"id"`
+	Memo    string `json:"memo"`
+}
+
+// posting is a row of postings. It takes Amount off what From owes: as the payment of an invoice, or else by moving it to To.
+type posting struct {
+	From    int   `json:"from"`
+	To      int   `json:"to"`
+	Invoice int   `json:"invoice,omitempty"`
+	Amount  int64 `json:"amount"`
+}
+
+func encode(row any) []byte {
+	value, _ := json.Marshal(row) // neither kind of row can fail
+	return value
+}
+
+func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+
+// keyID and valueID stand for keys and values in the journal, which so holds no pointer for each.
+func keyID(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// valueID is a number's own value, so that adds can be replayed on it.
+func valueID(value []byte) int64 {
+	if len(value) <= 20 {
+		if n, err := strconv.ParseInt(string(value), 10, 64); err == nil {
+			return n
+		}
+	}
+	return int64(xxhash.Sum64(value))
+}
+
+// rowID is one row's share of a checksum.
+func rowID(key uint64, value int64) int64 {
+	return int64(dataset.Mix(key + dataset.Mix(uint64(value))))
+}

@@ -1,0 +1,287 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+)
+
+// Options describe a service.
+type Options struct {
+	Schema
+	// InvoiceSize is the least size of an invoice's JSON, about.
+	InvoiceSize int
+	// Chained makes each invoice build on its tenant's last, by a put that the repair does not leave.
+	Chained bool
+	// ByUpdate makes transfers read both balances and put them, instead of adding.
+	ByUpdate bool
+	// Client returns the client for the next request.
+	Client func() *client.Client
+	// Check counts an answer that can be judged at once.
+	Check func(right bool, format string, args ...any)
+}
+
+// Service runs a ledger's transactions, and journals every answer. It is safe for concurrent use.
+type Service struct {
+	Options
+	Journal
+
+	lastID  atomic.Uint64
+	tenants []tenant
+	// floors has, for each account, a timestamp of its balance that has been acknowledged or read.
+	floors []atomic.Int64
+}
+
+// tenant is what the service remembers of a counter. The store has the last word: each invoice is conditional on it.
+type tenant struct {
+	issuing sync.Mutex
+	count   atomic.Int64
+}
+
+// New returns a service whose ledger has yet to be loaded.
+func New(o Options) *Service {
+	return &Service{Options: o, tenants: make([]tenant, o.tenants()), floors: make([]atomic.Int64, o.accounts())}
+}
+
+// draft is a transaction being put together, both to send and to journal.
+type draft struct {
+	txn
+	sent     client.Txn
+	accounts []int // whose balances it changes
+	// key and value are a put that no other transaction makes.
+	key, value []byte
+}
+
+func (d *draft) put(kind writeKind, key, value []byte) {
+	d.sent.Then = append(d.sent.Then, client.Put(key, value))
+	d.writes = append(d.writes, write{keyID(key), valueID(value), kind})
+}
+
+func (d *draft) putUnique(key, value []byte) {
+	d.put(put, key, value)
+	d.key, d.value = key, value
+}
+
+func (s *Service) addToBalance(d *draft, account int, amount int64) {
+	key := s.ofAccount(balances, account)
+	d.sent.Then, d.accounts = append(d.sent.Then, client.Add(key, amount)), append(d.accounts, account)
+	d.writes = append(d.writes, write{keyID(key), amount, add})
+}
+
+// putInvoice adds an invoice and its index entry to d, and returns its total.
+func (s *Service) putInvoice(d *draft, account, number int) int64 {
+	row := invoice{Account: account, Number: number, Total: 100 + rand.Int64N(9900), ID: s.lastID.Add(1)}
+	if d.bad {
+		row.Total *= 100
+	}
+	const fields = 80 // the bytes of all but the memo
+	var memo strings.Builder
+	for memo.Len() < s.InvoiceSize-fields {
+		fmt.Fprintf(&memo, "item %08x; ", rand.Uint32())
+	}
+	row.Memo = memo.String()
+	d.putUnique(s.invoiceKey(account/accountsPerTenant, number), encode(row))
+	entry := s.indexKey(account, number)
+	d.put(put, entry, decimal(row.Total))
+	d.writes = append(d.writes, write{keyID(s.ofAccount(index, account)), rowID(keyID(entry), row.Total), derived})
+	return row.Total
+}
+
+// send runs a draft and journals its outcome.
+func (s *Service) send(ctx context.Context, d *draft) (client.TxnResult, error) {
+	result, err := s.Client().Txn(ctx, d.sent)
+	s.ended(d, result.At, err)
+	return result, err
+}
+
+func (s *Service) ended(d *draft, at client.Timestamp, err error) {
+	switch {
+	case err == nil:
+		d.at = int64(at)
+		s.committed(d.txn)
+		for _, account := range d.accounts {
+			raise(&s.floors[account], d.at)
+		}
+	case errors.Is(err, client.ErrUnknownOutcome):
+		s.doubt(doubt{d.txn, d.key, d.value})
+	}
+}
+
+func raise(floor *atomic.Int64, to int64) {
+	for old := floor.Load(); old < to && !floor.CompareAndSwap(old, to); {
+		old = floor.Load()
+	}
+}
+
+// Tenants returns how many tenants there are.
+func (s *Service) Tenants() int { return len(s.tenants) }
+
+// Open writes a tenant's accounts and first invoices, in one transaction.
+func (s *Service) Open(ctx context.Context, tenant int) error {
+	d := &draft{sent: client.Txn{Tag: "billing/open"}}
+	for a := range accountsPerTenant {
+		account, owed := tenant*accountsPerTenant+a, int64(0)
+		for n := range dataset.InvoicesPerAccount {
+			owed += s.putInvoice(d, account, a*dataset.InvoicesPerAccount+n+1)
+		}
+		d.put(put, s.ofAccount(balances, account), decimal(owed))
+	}
+	d.put(left, s.ofTenant(counters, tenant), decimal(invoicesPerTenant))
+	s.tenants[tenant].count.Store(invoicesPerTenant)
+	_, err := s.send(ctx, d)
+	return err
+}
+
+// Issue bills one of a tenant's accounts under the tenant's next number, and returns that. A bad invoice is a hundred times too large.
+func (s *Service) Issue(ctx context.Context, tenant int, bad bool) (number int, err error) {
+	t, counter := &s.tenants[tenant], s.ofTenant(counters, tenant)
+	t.issuing.Lock()
+	defer t.issuing.Unlock()
+	for {
+		last, account := t.count.Load(), tenant*accountsPerTenant+rand.IntN(accountsPerTenant)
+		d := &draft{txn: txn{bad: bad}, sent: client.Txn{Tag: "billing/invoice", If: []client.Condition{client.ValueIs(counter, decimal(last))}}}
+		if bad {
+			d.sent.Tag = BadTag
+		}
+		s.addToBalance(d, account, s.putInvoice(d, account, int(last+1)))
+		d.invoice = keyID(d.key)
+		d.put(left, counter, decimal(last+1))
+		if s.Chained {
+			d.put(put, s.ofTenant(latest, tenant), d.key)
+		}
+		if _, err = s.send(ctx, d); err == nil {
+			t.count.Store(last + 1)
+		}
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return int(last + 1), err
+		}
+		v, _, err := s.get(ctx, counter)
+		if err != nil {
+			return 0, err
+		}
+		t.count.Store(valueID(v.Value))
+	}
+}
+
+// Pay pays an invoice in full, if it is there and unpaid.
+func (s *Service) Pay(ctx context.Context, tenant, number int) error {
+	key := s.invoiceKey(tenant, number)
+	v, _, err := s.get(ctx, key)
+	if err != nil || !v.Exists {
+		return err
+	}
+	var row invoice
+	if err := json.Unmarshal(v.Value, &row); err != nil || row.Paid {
+		return err
+	}
+	row.Paid = true
+	d := &draft{sent: client.Txn{Tag: "billing/payment", If: []client.Condition{client.ValueIs(key, v.Value)}}}
+	d.put(put, key, encode(row))
+	d.putUnique(s.postingKey(row.Account, s.lastID.Add(1)), encode(posting{From: row.Account, Invoice: number, Amount: row.Total}))
+	s.addToBalance(d, row.Account, -row.Total)
+	result, err := s.send(ctx, d)
+	if err == nil {
+		s.observe(key, result.At-1, holds, valueID(v.Value))
+	} else if errors.Is(err, client.ErrConditionFailed) {
+		return nil
+	}
+	return err
+}
+
+// transfer moves an amount between two accounts, unless that would take the first below zero.
+func (s *Service) transfer(ctx context.Context, from, to int) error {
+	amount, source := 1+rand.Int64N(1000), s.ofAccount(balances, from)
+	d := &draft{sent: client.Txn{Tag: "billing/transfer", If: []client.Condition{client.AtLeast(source, amount)}}}
+	d.putUnique(s.postingKey(from, s.lastID.Add(1)), encode(posting{From: from, To: to, Amount: amount}))
+	if s.ByUpdate {
+		return s.transferByUpdate(ctx, d, [2]int{from, to}, amount)
+	}
+	s.addToBalance(d, from, -amount)
+	s.addToBalance(d, to, amount)
+	result, err := s.send(ctx, d)
+	if err == nil {
+		s.observe(source, result.At-1, atLeast, amount)
+	} else if errors.Is(err, client.ErrConditionFailed) {
+		s.observe(source, result.ReadAt, below, amount)
+		return nil
+	}
+	return err
+}
+
+var errOverdraft = errors.New("the account has too little")
+
+// transferByUpdate finishes a draft that holds only the posting.
+func (s *Service) transferByUpdate(ctx context.Context, d *draft, accounts [2]int, amount int64) error {
+	keys := [][]byte{s.ofAccount(balances, accounts[0]), s.ofAccount(balances, accounts[1])}
+	var saw [2]int64
+	at, err := s.Client().WithTag(d.sent.Tag).Update(ctx, keys, func(current []client.Version) ([]client.Write, error) {
+		if saw = [2]int64{valueID(current[0].Value), valueID(current[1].Value)}; saw[0] < amount {
+			return nil, errOverdraft
+		}
+		d.sent.Then, d.writes, d.accounts = d.sent.Then[:1], d.writes[:1], accounts[:]
+		d.put(put, keys[0], decimal(saw[0]-amount))
+		d.put(put, keys[1], decimal(saw[1]+amount))
+		return d.sent.Then, nil
+	})
+	if errors.Is(err, errOverdraft) {
+		return nil
+	}
+	if s.ended(d, at, err); err == nil {
+		s.observe(keys[0], at-1, holds, saw[0])
+		s.observe(keys[1], at-1, holds, saw[1])
+	}
+	return err
+}
+
+func (s *Service) note(ctx context.Context, account int) error {
+	d := &draft{sent: client.Txn{Tag: "billing/note"}}
+	d.putUnique(s.ofAccount(notes, account), fmt.Appendf(nil, "note %0*d", s.InvoiceSize-len("note "), s.lastID.Add(1)))
+	_, err := s.send(ctx, d)
+	return err
+}
+
+func (s *Service) get(ctx context.Context, key []byte) (client.Version, client.Timestamp, error) {
+	versions, at, err := s.Client().GetMany(ctx, [][]byte{key}, client.Current)
+	if err != nil {
+		return client.Version{}, 0, err
+	}
+	if v := versions[0]; v.Exists {
+		s.observe(key, at, holds, valueID(v.Value))
+	} else {
+		s.observe(key, at, absent, 0)
+	}
+	return versions[0], at, nil
+}
+
+func (s *Service) balance(ctx context.Context, account int) error {
+	floor := s.floors[account].Load()
+	v, at, err := s.get(ctx, s.ofAccount(balances, account))
+	if err == nil {
+		if int64(at) < floor {
+			s.Check(false, "account %d was read at %d, though it was known up to %d", account, at, floor)
+		}
+		raise(&s.floors[account], int64(v.At))
+	}
+	return err
+}
+
+func (s *Service) list(ctx context.Context, account int) error {
+	prefix, sum := s.ofAccount(index, account), int64(0)
+	rows := s.Client().Scan(ctx, []client.Span{client.Prefix(prefix)}, client.ScanOptions{})
+	for row, err := range rows.Borrow() {
+		if err != nil {
+			return err
+		}
+		sum += rowID(keyID(row.Key), valueID(row.Value))
+	}
+	s.observe(prefix, rows.At(), sumsTo, sum)
+	return nil
+}
