@@ -189,7 +189,16 @@ func CheckTxn(t *pb.Txn) error {
 	if len(t.Reads) > 0 {
 		err = CheckSpans(t.Reads)
 	}
-	return cmp.Or(err, checkBranch(t.Then), checkBranch(t.Otherwise), within("the transaction", txnBytes(t), "bytes", MaxTxnBytes))
+	if err := cmp.Or(err, checkBranch(t.Then), checkBranch(t.Otherwise)); err != nil {
+		return err
+	}
+	if len(t.Anchor) > 0 && !WritesKey(t.Then, t.Anchor) {
+		return invalid("the anchor %q is not a key that the transaction writes", t.Anchor)
+	}
+	if t.Alone && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {
+		return invalid("a batch may only put, delete and add to single keys")
+	}
+	return within("the transaction", txnBytes(t), "bytes", MaxTxnBytes)
 }
 
 func txnBytes(t *pb.Txn) (n int) {
@@ -219,6 +228,8 @@ func checkCondition(c *pb.Condition) error {
 		return cmp.Or(CheckKey(c.Key), checkTime(c.At))
 	case pb.Condition_VALUE:
 		return cmp.Or(CheckKey(c.Key), within("the value", len(c.Value), "bytes", MaxValue))
+	case pb.Condition_NUMBER:
+		return CheckKey(c.Key)
 	case pb.Condition_UNCHANGED_SINCE:
 		return cmp.Or(checkSpan(c.Key, c.End), checkTime(c.At))
 	}
@@ -230,10 +241,12 @@ func checkWrite(w *pb.Write) error {
 	case w == nil:
 		return invalid("a write is missing")
 	case w.Kind != pb.Write_PUT && len(w.Value) > 0:
-		return invalid("a deletion has a value")
+		return invalid("only a put has a value")
+	case w.Kind != pb.Write_ADD && w.Amount != 0:
+		return invalid("only an add has an amount")
 	case w.Kind == pb.Write_DELETE_SPAN:
 		return checkSpan(w.Key, w.End)
-	case w.Kind == pb.Write_PUT, w.Kind == pb.Write_DELETE:
+	case w.Kind == pb.Write_PUT, w.Kind == pb.Write_DELETE, w.Kind == pb.Write_ADD:
 		return cmp.Or(CheckKey(w.Key), within("the value", len(w.Value), "bytes", MaxValue))
 	}
 	return invalid("unknown kind of write %d", w.Kind)

@@ -70,7 +70,7 @@ func TestCheck(t *testing.T) {
 		{then(puts(4, MaxValue-4)...), "LIMIT the transaction has 16777220 bytes"},
 		{then(nil), "INVALID a write is missing"},
 		{then(&pb.Write{Key: k, Kind: 9}), "INVALID unknown kind of write"},
-		{then(&pb.Write{Key: k, Kind: pb.Write_DELETE, Value: k}), "INVALID a deletion has a value"},
+		{then(&pb.Write{Key: k, Kind: pb.Write_DELETE, Value: k}), "INVALID only a put has a value"},
 		{then(&pb.Write{Key: k}, &pb.Write{Key: long(1)}, &pb.Write{Key: k, Kind: pb.Write_DELETE}), `INVALID the transaction writes the key "k" twice`},
 		{then(&pb.Write{Key: k}, &pb.Write{Key: k, Kind: pb.Write_DELETE_SPAN}), ""},
 		{then(&pb.Write{Key: k, End: k, Kind: pb.Write_DELETE_SPAN}), "INVALID the span"},

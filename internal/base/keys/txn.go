@@ -1,6 +1,11 @@
 package keys
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 // Anchor returns the key whose range coordinates a transaction and remembers that it committed.
 // The transaction must name at least one key or span.
@@ -27,6 +32,32 @@ func firstPointWrite(t *pb.Txn) *pb.Write {
 		}
 	}
 	return nil
+}
+
+// Branch returns the writes that a transaction makes if its conditions hold, or if they do not.
+func Branch(t *pb.Txn, succeeded bool) []*pb.Write {
+	if succeeded {
+		return t.GetThen()
+	}
+	return t.GetOtherwise()
+}
+
+// DeletesSpan reports whether a write names a span, and not one key.
+func DeletesSpan(w *pb.Write) bool { return w.Kind == pb.Write_DELETE_SPAN }
+
+// WritesKey reports whether a branch puts, deletes or adds to a key by name.
+func WritesKey(branch []*pb.Write, key []byte) bool {
+	return slices.ContainsFunc(branch, func(w *pb.Write) bool { return !DeletesSpan(w) && bytes.Equal(w.Key, key) })
+}
+
+// Added returns the keys that a branch adds to, in its order.
+func Added(branch []*pb.Write) (added [][]byte) {
+	for _, w := range branch {
+		if w.Kind == pb.Write_ADD {
+			added = append(added, w.Key)
+		}
+	}
+	return added
 }
 
 // OfWrite returns the keys that a write may change.

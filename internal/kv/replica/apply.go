@@ -7,7 +7,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // Apply takes a committed entry. Every replica must reach the same state from it.
@@ -62,7 +61,7 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	r.env.Clock.Forward(c.Stamp)
 	b := r.env.Batch
 
-	r.write(c.Writes, c.Stamp, c.Tag, requestID{c.Client, c.Sequence})
+	r.write(writeSetOf(c))
 	switch {
 	case c.Decision != nil:
 		r.addDecision(b, c.Decision)
@@ -84,27 +83,6 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	case c.Range != nil:
 		r.applyMembers(c.Range, change)
 	}
-}
-
-func (r *Replica) write(writes []*pb.Write, at int64, tag string, by requestID) {
-	if len(writes) == 0 {
-		return
-	}
-	space, bytes := Space(r.desc.Id), 0
-	for _, w := range writes {
-		bytes += len(w.Key) + len(w.Value)
-	}
-	r.env.Batch.Grow(bytes)
-	for _, w := range writes {
-		exists := w.Kind == pb.Write_PUT
-		stored := mvcc.Stored{Exists: exists, Value: w.Value, Tag: tag, Client: by.client, Sequence: by.sequence, Share: w.Share, Format1: true}
-		r.env.Batch.Write(space, w.Key, at, stored)
-		if r.lead != nil {
-			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, at, exists, tag, w.Value)
-		}
-		r.applied.Bytes += mvcc.Size(w.Key, stored)
-	}
-	r.noteWrite(at)
 }
 
 // commitsBy is false for an abort, and for a late copy of a prepare whose first lock has been resolved.
@@ -131,14 +109,7 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 		r.checkMaintenance()
 		return
 	}
-	r.write(branch(l.Txn, res.Outcome.Succeeded), at, l.Txn.Tag, requestID{l.Txn.Client, l.Txn.Sequence})
-}
-
-func branch(t *pb.Txn, succeeded bool) []*pb.Write {
-	if succeeded {
-		return t.Then
-	}
-	return t.Otherwise
+	r.write(l.writeSet(res.Outcome))
 }
 
 func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {

@@ -51,12 +51,15 @@ func (r *Replica) foresee(q *Request) (next *pb.Version) {
 	if len(ks) != 1 || r.lead.changing {
 		return nil
 	}
-	put := func(writes []*pb.Write, at int64, tag string, pending bool) *pb.Version {
-		i := slices.IndexFunc(writes, func(w *pb.Write) bool { return bytes.Equal(w.Key, ks[0]) })
-		if i < 0 || writes[i].Kind != pb.Write_PUT {
+	put := func(s writeSet, pending bool) *pb.Version {
+		i := slices.IndexFunc(s.writes, func(w *pb.Write) bool { return bytes.Equal(w.Key, ks[0]) })
+		if i < 0 || s.writes[i].Kind != pb.Write_PUT {
 			return nil
 		}
-		return &pb.Version{At: at, Exists: true, Value: writes[i].Value, Tag: tag, Pending: pending}
+		stored := s.stored(s.writes[i])
+		v := stored.Version(s.at)
+		v.Pending = pending
+		return v
 	}
 	// Nothing else that touches a key is logged while it is locked.
 	l := r.lockBelow(q, math.MaxInt64)
@@ -66,7 +69,7 @@ func (r *Replica) foresee(q *Request) (next *pb.Version) {
 		case l != nil:
 			if c.Resolve != nil && idOf(c.Resolve.Id) == idOf(l.Id) {
 				if outcome := c.Resolve.Outcome; l.commitsBy(outcome) && l.Fence == nil {
-					return put(branch(l.Txn, outcome.Succeeded), outcome.At, l.Txn.Tag, false)
+					return put(l.writeSet(outcome), false)
 				}
 				return nil
 			}
@@ -75,7 +78,7 @@ func (r *Replica) foresee(q *Request) (next *pb.Version) {
 			// If the write were lost, a later leader could give its timestamp to another.
 			return nil
 		default:
-			next = put(c.Writes, c.Stamp, c.Tag, true)
+			next = put(writeSetOf(c), true)
 		}
 	}
 	return next

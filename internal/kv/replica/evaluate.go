@@ -40,23 +40,86 @@ func (e *evaluator) close() {
 	}
 }
 
-// holds reports whether all conditions hold.
-func (e *evaluator) holds(conditions []*pb.Condition) (bool, error) {
-	for _, c := range conditions {
-		if ok, err := e.holdsOne(c); !ok || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
+// verdict is what a transaction's part comes to, whichever way the other ranges decide.
+type verdict struct {
+	// holds says that no condition is false. If one is, then is empty.
+	holds           bool
+	then, otherwise effect
 }
 
-func (e *evaluator) holdsOne(c *pb.Condition) (bool, error) {
-	if c.Target == pb.Condition_UNCHANGED_SINCE {
+// effect is one branch as it is logged, or why it cannot be carried out.
+type effect struct {
+	writes []*pb.Write
+	err    *pb.Error
+}
+
+func (v verdict) taken(succeeded bool) effect {
+	if succeeded {
+		return v.then
+	}
+	return v.otherwise
+}
+
+func (f effect) count() (versions uint64) {
+	for _, w := range f.writes {
+		if !keys.DeletesSpan(w) {
+			versions++
+		}
+	}
+	return versions
+}
+
+func (f effect) sums() (sums []int64) {
+	for _, w := range f.writes {
+		if adds(w) {
+			sum, _ := keys.Number(true, w.Value)
+			sums = append(sums, sum)
+		}
+	}
+	return sums
+}
+
+func adds(w *pb.Write) bool { return w.Kind == pb.Write_ADD }
+
+// needsData reports whether what a write leaves depends on what is there.
+func needsData(w *pb.Write) bool { return keys.DeletesSpan(w) || adds(w) }
+
+func (e *evaluator) evaluate(t *pb.Txn) (v verdict, err error) {
+	v.holds = true
+	for _, c := range t.GetConditions() {
+		switch ok, err := e.holds(c); {
+		case pb.Is(err, pb.Code_INVALID):
+			// A false condition wins over one that cannot be judged, in whatever range each is.
+			v.then.err = cmp.Or(v.then.err, pb.AsError(err))
+		case err != nil:
+			return v, err
+		case !ok:
+			v = verdict{}
+		}
+		if !v.holds {
+			break
+		}
+	}
+	if v.holds && v.then.err == nil {
+		if v.then, err = e.effect(t.GetThen()); err != nil {
+			return v, err
+		}
+	}
+	v.otherwise, err = e.effect(t.GetOtherwise())
+	return v, err
+}
+
+func (e *evaluator) holds(c *pb.Condition) (bool, error) {
+	switch c.Target {
+	case pb.Condition_UNCHANGED_SINCE:
 		if err := cmp.Or(e.r.checkThreshold(c.At, e.r.applied.Threshold), e.open()); err != nil {
 			return false, err
 		}
 		changed, err := e.reader.ChangedSince(keys.OfCondition(c), c.At, maxSpanKeys)
 		return !changed, err
+	case pb.Condition_NUMBER:
+		n, err := e.number(c.Key)
+		return satisfies(cmp.Compare(n, c.Number), c.Comparison), err
 	}
 	v, err := e.newest(c.Key)
 	switch {
@@ -69,6 +132,18 @@ func (e *evaluator) holdsOne(c *pb.Condition) (bool, error) {
 	default:
 		return satisfies(cmp.Compare(0, c.At), c.Comparison), nil
 	}
+}
+
+func (e *evaluator) number(key []byte) (int64, error) {
+	v, err := e.newest(key)
+	if err != nil {
+		return 0, err
+	}
+	n, ok := keys.Number(v.Exists, v.Value)
+	if !ok {
+		return 0, pb.Errorf(pb.Code_INVALID, "the value of %q is not a signed 64-bit integer in decimal", key)
+	}
+	return n, nil
 }
 
 func (e *evaluator) newest(key []byte) (*pb.Version, error) {
@@ -89,32 +164,67 @@ func satisfies(order int, c pb.Condition_Comparison) bool {
 		return order != 0
 	case pb.Condition_LESS:
 		return order < 0
+	case pb.Condition_AT_LEAST:
+		return order >= 0
+	case pb.Condition_AT_MOST:
+		return order <= 0
 	default:
 		return order > 0
 	}
 }
 
-func deletesSpan(w *pb.Write) bool { return w.Kind == pb.Write_DELETE_SPAN }
-
-// expand replaces each deletion of a span with deletions of the keys that are there now.
-func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
-	if !slices.ContainsFunc(writes, deletesSpan) {
-		return writes, nil
+// effect keeps an error that is the branch's own, since it matters only if the branch is taken.
+func (e *evaluator) effect(writes []*pb.Write) (effect, error) {
+	if !slices.ContainsFunc(writes, needsData) {
+		return effect{writes: writes}, nil
 	}
+	writes, err := e.sum(writes)
+	if err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
+		writes, err = e.expand(writes)
+	}
+	if pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_LIMIT) {
+		return effect{err: pb.AsError(err)}, nil
+	}
+	return effect{writes: writes}, err
+}
+
+// sum returns a copy of writes in which each add has its result.
+func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
+	writes = slices.Clone(writes)
+	for i, w := range writes {
+		if !adds(w) {
+			continue
+		}
+		n, err := e.number(w.Key)
+		if err != nil {
+			return nil, err
+		}
+		sum, ok := keys.Add(n, w.Amount)
+		if !ok {
+			return nil, pb.Errorf(pb.Code_INVALID, "adding %d to %q, which is %d, overflows a signed 64-bit integer", w.Amount, w.Key, n)
+		}
+		writes[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: keys.NumberValue(sum), Share: w.Share}
+	}
+	return writes, nil
+}
+
+// expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set.
+func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
 	if err := e.open(); err != nil {
 		return nil, err
 	}
 	var expanded []*pb.Write
 	var doomed, written []*pb.Span
 	for _, w := range writes {
-		if deletesSpan(w) {
+		if keys.DeletesSpan(w) {
 			doomed = append(doomed, keys.OfWrite(w))
 		} else {
 			written, expanded = append(written, keys.OfWrite(w)), append(expanded, w)
 		}
 	}
+	doomed = keys.Normalize(doomed)
 	size := 0
-	for _, span := range keys.Subtract(keys.Normalize(doomed), keys.Normalize(written)) {
+	for _, span := range keys.Subtract(doomed, keys.Normalize(written)) {
 		live, err := e.reader.LiveKeys(span, maxSpanKeys)
 		if err != nil {
 			return nil, err
@@ -127,5 +237,24 @@ func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
 			return nil, pb.Errorf(pb.Code_LIMIT, "a transaction may delete at most %d keys, or %d MiB of keys, in one range", maxSpanKeys, keys.MaxTxnBytes>>20)
 		}
 	}
+	for _, span := range doomed {
+		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})
+	}
 	return expanded, nil
+}
+
+// recall fills in the sums of a transaction's part that an earlier attempt committed.
+func (e *evaluator) recall(t *pb.Txn, result *pb.TxnResult) error {
+	for _, key := range keys.Added(keys.Branch(t, result.Succeeded)) {
+		if err := e.open(); err != nil {
+			return err
+		}
+		v, err := e.reader.Get(key, result.At)
+		if err != nil {
+			return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the result of its add to %q cannot be read: %v", key, err)
+		}
+		sum, _ := keys.Number(v.Exists, v.Value)
+		result.Sums = append(result.Sums, sum)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -14,7 +15,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		return q.wait("a write in flight")
 	}
 	if l := r.lock(asked.Id); l != nil {
-		return q.reply(prepareResponse(l.Stamp, !l.Failed))
+		return q.reply(prepareResponse(l.Lock))
 	}
 	if ok, answered := r.admit(q, writeAccess(asked.Txn, true, p.Holding)); !ok {
 		return answered
@@ -22,13 +23,14 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 
 	e := evaluator{r: r}
 	defer e.close()
-	succeeded, err := e.holds(asked.Txn.GetConditions())
+	v, err := e.evaluate(asked.Txn)
 	if err != nil {
 		return q.fail(err)
 	}
-	if succeeded = r.takeTurn(q, asked.Txn) && succeeded; !succeeded && p.FailFast {
+	succeeded := r.takeTurn(q, asked.Txn) && v.holds
+	if !succeeded && p.FailFast {
 		if at, ok := r.readTime(q, safe); ok {
-			return q.reply(prepareResponse(at, false))
+			return q.reply(prepareResponse(&pb.Lock{Stamp: at, Failed: true}))
 		}
 		return q.wait("earlier writes to replicate")
 	}
@@ -36,31 +38,34 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
 	if l.Fence != nil {
 		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
-	} else if err = cmp.Or(r.checkFrozen(asked.Txn, branch(asked.Txn, succeeded), asked.Txn.Otherwise), r.checkRoom()); err == nil {
-		l.Txn, err = e.effects(asked.Txn, succeeded)
+	} else {
+		t := asked.Txn
+		err = cmp.Or(r.checkFrozen(t, keys.Branch(t, succeeded), t.Otherwise), r.checkRoom())
+		l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}
+		l.Txn.Otherwise, l.OtherwiseError = v.otherwise.writes, v.otherwise.err
+		if succeeded {
+			l.Txn.Then, l.ThenError = v.then.writes, v.then.err
+		}
 	}
 	if err != nil {
 		return q.fail(err)
 	}
 	l.Stamp = r.env.Clock.Stamp()
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, prepareResponse(l.Stamp, succeeded))
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, prepareResponse(l))
 	return true
 }
 
-// effects returns what a prepared transaction may write, whichever way the other ranges decide.
-func (e *evaluator) effects(t *pb.Txn, succeeded bool) (_ *pb.Txn, err error) {
-	effects := &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag}
-	if succeeded {
-		if effects.Then, err = e.expand(t.Then); err != nil {
-			return nil, err
+func prepareResponse(l *pb.Lock) *pb.Response {
+	report := func(f effect) *pb.Effect {
+		if len(f.writes) == 0 && f.err == nil {
+			return nil
 		}
+		return &pb.Effect{Count: f.count(), Sums: f.sums(), Error: f.err}
 	}
-	effects.Otherwise, err = e.expand(t.Otherwise)
-	return effects, err
-}
-
-func prepareResponse(stamp int64, succeeded bool) *pb.Response {
-	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: stamp, Succeeded: succeeded}}}
+	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{
+		Stamp: l.Stamp, Succeeded: !l.Failed,
+		Then: report(effect{l.Txn.GetThen(), l.ThenError}), Otherwise: report(effect{l.Txn.GetOtherwise(), l.OtherwiseError}),
+	}}}
 }
 
 // locking reports whether a lock is in flight.

@@ -66,7 +66,10 @@ func (r *Replica) divide(right *state) {
 	for _, l := range slices.Clone(r.locks) {
 		r.dropLock(b, l)
 		for _, half := range halves {
-			part := &pb.Lock{Id: l.Id, Stamp: l.Stamp, Deadline: l.Deadline, Age: l.Age, Anchor: l.Anchor, Fence: l.Fence, Failed: l.Failed}
+			part := &pb.Lock{
+				Id: l.Id, Stamp: l.Stamp, Deadline: l.Deadline, Age: l.Age, Anchor: l.Anchor, Fence: l.Fence, Failed: l.Failed,
+				Shared: keys.Clip(l.Shared, half.desc.Span), ThenError: l.ThenError, OtherwiseError: l.OtherwiseError,
+			}
 			if l.Txn != nil {
 				part.Txn = keys.ClipTxn(l.Txn, half.desc.Span)
 			}

@@ -10,7 +10,7 @@ import (
 
 // isBlind reports whether a transaction's effect depends on nothing that it could read.
 func isBlind(t *pb.Txn) bool {
-	return len(t.Conditions) == 0 && len(t.Reads) == 0 && len(t.Otherwise) == 0 && !slices.ContainsFunc(t.Then, deletesSpan)
+	return len(t.Conditions) == 0 && len(t.Reads) == 0 && len(t.Otherwise) == 0 && !slices.ContainsFunc(t.Then, needsData)
 }
 
 // transact runs a transaction whose keys are all in this range: a commit with nothing prepared.
@@ -40,15 +40,26 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		if result, err := e.earlier(c); err != nil {
 			return q.fail(err)
 		} else if result != nil {
+			if err := e.recall(t, result); err != nil {
+				return q.fail(err)
+			}
 			return q.reply(commitResponse(c, result, &pb.Outcome{}))
 		}
 	}
-	succeeded, err := e.holds(t.Conditions)
+	v, err := e.evaluate(t)
 	if err != nil {
 		return q.fail(err)
 	}
-	succeeded = succeeded && turn && c.PreparedSucceeded
+	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites
+	here, elsewhere := v.taken(succeeded), c.PreparedOtherwise
+	if succeeded {
+		elsewhere = c.PreparedThen
+	}
+	if err := cmp.Or(here.err, elsewhere.GetError()); err != nil {
+		// The other ranges may have changed since they were read, unless their locks still stand.
+		return q.fail(cmp.Or[error](r.checkUndecided(c, r.env.Clock.Now()), err))
+	}
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		at, ok := r.readTime(q, safe)
 		if !ok {
@@ -57,29 +68,36 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		r.env.Reads++
 		return q.reply(commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{}))
 	}
-	writes, err := e.expand(branch(t, succeeded))
-	if err != nil {
-		return q.fail(err)
-	}
-	return r.logCommit(q, c, writes, succeeded, wrote)
+	return r.logCommit(q, c, here, here.count()+elsewhere.GetCount(), succeeded, wrote)
 }
 
-func (r *Replica) logCommit(q *Request, c *pb.Commit, writes []*pb.Write, succeeded, wrote bool) (answered bool) {
-	if err := cmp.Or(r.checkFrozen(c.Txn, branch(c.Txn, succeeded)), r.checkRoom()); err != nil {
+// checkUndecided refuses an attempt that may have been aborted by the time at.
+func (r *Replica) checkUndecided(c *pb.Commit, at int64) error {
+	if c.Id != nil && (at > c.Deadline || r.decided[idOf(c.Id)] != nil || r.deciding(c.Id)) {
+		return pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited")
+	}
+	return nil
+}
+
+func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64, succeeded, wrote bool) (answered bool) {
+	if err := cmp.Or(r.checkFrozen(c.Txn, keys.Branch(c.Txn, succeeded)), r.checkRoom()); err != nil {
 		return q.fail(err)
 	}
 	t, at := c.Txn, r.env.Clock.Stamp()
-	if c.Id != nil && (at > c.Deadline || r.decided[idOf(c.Id)] != nil || r.deciding(c.Id)) {
-		return q.fail(pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited"))
+	if err := r.checkUndecided(c, at); err != nil {
+		return q.fail(err)
 	}
-	command := &pb.Command{Stamp: at, Writes: writes, Tag: t.Tag, Client: t.Client, Sequence: t.Sequence}
+	command := &pb.Command{
+		Stamp: at, Writes: here.writes, Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: count, Alone: t.Alone,
+	}
 	result := written(at, succeeded)
+	result.Sums = here.sums()
 	if !wrote {
 		result.At = result.ReadAt
 	}
 	var outcome *pb.Outcome
 	if receipt := c.Receipt && wrote; receipt || c.Id != nil {
-		outcome = &pb.Outcome{At: at, Succeeded: succeeded}
+		outcome = &pb.Outcome{At: at, Succeeded: succeeded, Count: count}
 		d := &pb.Decision{Id: c.Id, Anchor: c.Anchor, Outcome: outcome, KeepUntil: c.Deadline, Prepared: c.Prepared}
 		if receipt {
 			d.Client, d.Sequence, d.KeepUntil = t.Client, t.Sequence, max(d.KeepUntil, t.Start+receiptLife)

@@ -355,6 +355,7 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.GetTxn() != nil && req.GetTxn().Attempt == 0 }
 		_, err := f.r.Txn(f.ctx, &pb.Txn{
 			Conditions: []*pb.Condition{{Key: key(0)}}, Then: writes, Otherwise: writes, Reads: span(0, 1), Tag: "t", Claim: 1, Yields: true,
+			User: "u", Alone: true, Anchor: key(0),
 		})
 		f.succeeds(err)
 		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })

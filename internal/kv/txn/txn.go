@@ -110,6 +110,8 @@ type attempt struct {
 	decision *pb.Decision
 	// unlocked says that the attempt is known to hold no lock.
 	unlocked bool
+	// prepared has the answers of the other ranges.
+	prepared []part
 }
 
 func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error) {
@@ -130,7 +132,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 
 	response, err := a.local(ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{
 		Id: d.Id, Txn: keys.ClipTxn(t, home), Anchor: d.Anchor, Deadline: d.KeepUntil,
-		Prepared: d.Prepared, PreparedSucceeded: failed == nil,
+		Prepared: d.Prepared, PreparedSucceeded: failed == nil, PreparedThen: a.total(true), PreparedOtherwise: a.total(false),
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: failFast,
 	}}})
 	if pb.Is(err, pb.Code_INTERRUPTED) {
@@ -141,19 +143,21 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 		return nil, err
 	}
 	d.Outcome = response.GetCommit().Outcome
-	return response.GetCommit().Result, nil
+	result := response.GetCommit().Result
+	result.Sums, err = a.sums(ctx, home, result)
+	return result, err
 }
 
 // prepare locks the other ranges. failed is the answer of one whose conditions do not hold, if any.
 func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.PrepareResult, err error) {
 	var mu sync.Mutex
 	d := a.decision
-	err = a.router.Each(ctx, d.Prepared, width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		hull := keys.Hull(part)
+	err = a.router.Each(ctx, d.Prepared, width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+		hull := keys.Hull(spans)
 		alone := keys.Encloses(hull, keys.Hull(d.Prepared))
 		response, err := a.router.Do(ctx, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{
 			Lock: &pb.Lock{
-				Id: d.Id, Deadline: d.KeepUntil, Age: a.txn.Start, Spans: part, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
+				Id: d.Id, Deadline: d.KeepUntil, Age: a.txn.Start, Spans: spans, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
 			},
 			Holding: !alone, FailFast: failFast,
 		}}})
@@ -162,9 +166,10 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 		}
 		result := response.GetPrepare()
 		a.clock.Forward(result.Stamp)
+		mu.Lock()
+		defer mu.Unlock()
+		a.prepared = append(a.prepared, part{hull, result})
 		if !result.Succeeded {
-			mu.Lock()
-			defer mu.Unlock()
 			failed, a.unlocked = result, alone && failFast
 		}
 		return nil
@@ -228,7 +233,7 @@ func Share(rt sched.Runtime, t *pb.Txn) *pb.Txn {
 		var last *pb.Write
 		for i, w := range writes {
 			if w.Kind != pb.Write_DELETE_SPAN {
-				last = &pb.Write{Kind: w.Kind, Key: w.Key, Value: w.Value, Share: uint32(rt.Uint64())}
+				last = &pb.Write{Kind: w.Kind, Key: w.Key, Value: w.Value, Amount: w.Amount, Share: uint32(rt.Uint64())}
 				writes[i], sum = last, sum+last.Share
 			}
 		}

@@ -62,11 +62,11 @@ func (c *Cache) Get(epoch uint64, key []byte) *pb.Version {
 }
 
 // Put records a write. If the version is too large to hold, the key is forgotten instead.
-func (c *Cache) Put(epoch uint64, key []byte, at int64, exists bool, tag string, value []byte) {
+func (c *Cache) Put(epoch uint64, key []byte, v *pb.Version) {
 	h := hash(epoch, key)
 	c.puts++
 	c.lastPut[h%putSlots] = c.puts
-	c.set(h, epoch, key, at, exists, tag, value)
+	c.set(h, epoch, key, v)
 }
 
 // Ticket returns a token for Fill. Take it no later than the view of storage that will be read.
@@ -75,16 +75,16 @@ func (c *Cache) Ticket() uint64 { return c.puts }
 // Fill records a version read from storage, unless the key may have been Put since the ticket was taken.
 func (c *Cache) Fill(ticket, epoch uint64, key []byte, v *pb.Version) {
 	if h := hash(epoch, key); c.lastPut[h%putSlots] <= ticket {
-		c.set(h, epoch, key, v.At, v.Exists, v.Tag, v.Value)
+		c.set(h, epoch, key, v)
 	}
 }
 
-func (c *Cache) set(h, epoch uint64, key []byte, at int64, exists bool, tag string, value []byte) {
-	size := entrySize(len(key) + len(tag) + len(value))
+func (c *Cache) set(h, epoch uint64, key []byte, v *pb.Version) {
+	size := entrySize(key, v)
 	if position, ok := c.index[h]; ok {
 		e := c.entry(position)
 		if size <= e.size() && e.size() <= 2*size {
-			e.fill(epoch, key, at, exists, tag, value)
+			e.fill(epoch, key, v)
 			return
 		}
 		e[flagsAt] = flagDead
@@ -97,7 +97,7 @@ func (c *Cache) set(h, epoch uint64, key []byte, at int64, exists bool, tag stri
 	c.index[h] = position
 	e := c.entry(position)
 	e.init(size)
-	e.fill(epoch, key, at, exists, tag, value)
+	e.fill(epoch, key, v)
 }
 
 // allocate returns the position of size free bytes.

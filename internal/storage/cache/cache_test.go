@@ -32,8 +32,11 @@ func TestHitIsAlwaysTheLatestWrite(t *testing.T) {
 			case r.IntN(3) == 0 || truth[k] == nil:
 				size := []int{0, 10, 250, 260, 3000, maxEntryBytes}[r.IntN(1+r.IntN(6))]
 				v := &pb.Version{At: at, Exists: size != 10, Tag: "tag"[:r.IntN(4)], Value: bytes.Repeat([]byte{byte(at)}, size)}
+				if v.User = "user"[:r.IntN(5)]; r.IntN(2) == 0 {
+					v.Added, v.Amount = true, int64(r.Uint64())
+				}
 				truth[k] = v
-				c.Put(k.epoch, key, v.At, v.Exists, v.Tag, v.Value)
+				c.Put(k.epoch, key, v)
 			case got == nil:
 				ticket, v := c.Ticket(), truth[k]
 				fills = append(fills, func() { c.Fill(ticket, k.epoch, key, v) })
@@ -59,7 +62,7 @@ func TestFill(t *testing.T) {
 		t.Error("an absent key is not held in its epoch alone")
 	}
 	ticket := c.Ticket()
-	c.Put(1, key, 20, true, "", make([]byte, maxEntryBytes))
+	c.Put(1, key, &pb.Version{At: 20, Exists: true, Value: make([]byte, maxEntryBytes)})
 	c.Fill(ticket, 1, key, &pb.Version{At: 10})
 	if v := c.Get(1, key); v != nil {
 		t.Errorf("a read from before a write that was too large to hold left %v", v)
@@ -67,10 +70,10 @@ func TestFill(t *testing.T) {
 }
 
 func TestKeysThatAreReadOutliveAStreamOfWrites(t *testing.T) {
-	c, value := New(1<<20), make([]byte, 256)
-	c.Put(1, []byte("hot"), 1, true, "", value)
+	c, v := New(1<<20), &pb.Version{At: 1, Exists: true, Value: make([]byte, 256)}
+	c.Put(1, []byte("hot"), v)
 	for i := range 50_000 {
-		c.Put(1, fmt.Append(nil, i), 1, true, "", value)
+		c.Put(1, fmt.Append(nil, i), v)
 		if i%100 == 0 && c.Get(1, []byte("hot")) == nil {
 			t.Fatalf("evicted after %d writes", i)
 		}
@@ -95,7 +98,7 @@ func BenchmarkPlainMix(b *testing.B) {
 		rank := ranks[i%len(ranks)]
 		key[0], key[1], key[2] = byte(rank), byte(rank>>8), byte(rank>>16)
 		if i%5 == 0 {
-			c.Put(1, key[:], 1, true, "", v.Value)
+			c.Put(1, key[:], v)
 		} else if reads++; c.Get(1, key[:]) != nil {
 			hits++
 		} else {

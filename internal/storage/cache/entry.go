@@ -6,7 +6,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// entry is a chunk's bytes from the start of one entry: a header, then the key, tag and value.
+// entry is a chunk's bytes from the start of one entry: a header, then the key, tag, user and
+// value, and for an add its amount.
 type entry []byte
 
 // Offsets in the header.
@@ -16,20 +17,28 @@ const (
 	sizeAt      = 16
 	keyLenAt    = 18
 	tagLenAt    = 20
-	valueLenAt  = 22
-	flagsAt     = 24
-	headerBytes = 25
+	userLenAt   = 22
+	valueLenAt  = 24
+	flagsAt     = 26
+	headerBytes = 27
 )
 
 const (
 	flagExists = 1 << iota
-	flagRead   // since the last sweep
-	flagDead   // no longer in the index
+	flagAdded
+	flagRead // since the last sweep
+	flagDead // no longer in the index
 )
 
 // entrySize rounds up, so that a value that grows a little is overwritten in place, and so that
 // tiny entries cannot make the index outgrow the chunks.
-func entrySize(payload int) int { return max(64, (headerBytes+payload+15)&^15) }
+func entrySize(key []byte, v *pb.Version) int {
+	size := headerBytes + len(key) + len(v.Tag) + len(v.User) + len(v.Value)
+	if v.Added {
+		size += 8
+	}
+	return max(64, (size+15)&^15)
+}
 
 func (e entry) number(at int) int { return int(binary.LittleEndian.Uint16(e[at:])) }
 func (e entry) size() int         { return e.number(sizeAt) }
@@ -41,29 +50,44 @@ func (e entry) init(size int) {
 	e[flagsAt] = 0
 }
 
-func (e entry) fill(epoch uint64, key []byte, at int64, exists bool, tag string, value []byte) {
+func (e entry) fill(epoch uint64, key []byte, v *pb.Version) {
 	binary.LittleEndian.PutUint64(e[epochAt:], epoch)
-	binary.LittleEndian.PutUint64(e[stampAt:], uint64(at))
+	binary.LittleEndian.PutUint64(e[stampAt:], uint64(v.At))
 	binary.LittleEndian.PutUint16(e[keyLenAt:], uint16(len(key)))
-	binary.LittleEndian.PutUint16(e[tagLenAt:], uint16(len(tag)))
-	binary.LittleEndian.PutUint16(e[valueLenAt:], uint16(len(value)))
-	e[flagsAt] &^= flagExists
-	if exists {
-		e[flagsAt] |= flagExists
-	}
+	binary.LittleEndian.PutUint16(e[tagLenAt:], uint16(len(v.Tag)))
+	binary.LittleEndian.PutUint16(e[userLenAt:], uint16(len(v.User)))
+	binary.LittleEndian.PutUint16(e[valueLenAt:], uint16(len(v.Value)))
 	rest := e[headerBytes:]
 	rest = rest[copy(rest, key):]
-	rest = rest[copy(rest, tag):]
-	copy(rest, value)
+	rest = rest[copy(rest, v.Tag):]
+	rest = rest[copy(rest, v.User):]
+	rest = rest[copy(rest, v.Value):]
+	e[flagsAt] &^= flagExists | flagAdded
+	if v.Exists {
+		e[flagsAt] |= flagExists
+	}
+	if v.Added {
+		e[flagsAt] |= flagAdded
+		binary.LittleEndian.PutUint64(rest, uint64(v.Amount))
+	}
 }
 
 func (e entry) version() *pb.Version {
 	rest := e[headerBytes+e.number(keyLenAt):]
-	tagLen := e.number(tagLenAt)
-	return &pb.Version{
+	field := func(lenAt int) (f []byte) {
+		f, rest = rest[:e.number(lenAt)], rest[e.number(lenAt):]
+		return f
+	}
+	v := &pb.Version{
 		At:     int64(binary.LittleEndian.Uint64(e[stampAt:])),
 		Exists: e[flagsAt]&flagExists != 0,
-		Tag:    string(rest[:tagLen]),
-		Value:  append([]byte(nil), rest[tagLen:][:e.number(valueLenAt)]...),
+		Added:  e[flagsAt]&flagAdded != 0,
+		Tag:    string(field(tagLenAt)),
+		User:   string(field(userLenAt)),
+		Value:  append([]byte(nil), field(valueLenAt)...),
 	}
+	if v.Added {
+		v.Amount = int64(binary.LittleEndian.Uint64(rest))
+	}
+	return v
 }

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// writeSet is what a committed transaction writes in one range.
+type writeSet struct {
+	writes []*pb.Write
+	at     int64
+	// by has the fields that all its versions share.
+	by mvcc.Stored
+}
+
+func writeSetOf(c *pb.Command) writeSet {
+	return writeSet{c.Writes, c.Stamp, mvcc.Stored{
+		Tag: c.Tag, User: c.User, Client: c.Client, Sequence: c.Sequence, Count: c.Count, Alone: c.Alone,
+	}}
+}
+
+// writeSet is for a transaction's lock, and an outcome by which it commits.
+func (l *lock) writeSet(outcome *pb.Outcome) writeSet {
+	t := l.Txn
+	return writeSet{keys.Branch(t, outcome.Succeeded), outcome.At, mvcc.Stored{
+		Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: outcome.Count, Alone: t.Alone,
+	}}
+}
+
+// stored returns the version that one of the set's writes of a single key leaves.
+func (s *writeSet) stored(w *pb.Write) mvcc.Stored {
+	v := s.by
+	v.Exists, v.Value, v.Added, v.Amount, v.Share = w.Kind != pb.Write_DELETE, w.Value, adds(w), w.Amount, w.Share
+	// A log entry or a decision without a count was stored in format 1.
+	v.Format1 = v.Count == 0
+	if v.Alone {
+		v.Count = 1
+	}
+	return v
+}
+
+func (r *Replica) write(s writeSet) {
+	if len(s.writes) == 0 {
+		return
+	}
+	space, bytes := Space(r.desc.Id), 0
+	for _, w := range s.writes {
+		bytes += len(w.Key) + len(w.Value)
+	}
+	r.env.Batch.Grow(bytes)
+	for _, w := range s.writes {
+		if keys.DeletesSpan(w) {
+			r.env.Batch.NoteSpanDelete(r.desc.Id, space, keys.OfWrite(w), s.at, s.by)
+			continue
+		}
+		stored := s.stored(w)
+		r.env.Batch.Write(space, w.Key, s.at, stored)
+		if r.lead != nil {
+			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, stored.Version(s.at))
+		}
+		r.applied.Bytes += mvcc.Size(w.Key, stored)
+	}
+	r.noteWrite(s.at)
+}

@@ -1,0 +1,75 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// part is one range's answer to a prepare of the transaction's keys within hull.
+type part struct {
+	hull *pb.Span
+	*pb.PrepareResult
+}
+
+func (p part) effect(succeeded bool) *pb.Effect {
+	if succeeded {
+		return p.Then
+	}
+	return p.Otherwise
+}
+
+// total returns what a branch does in all the prepared ranges.
+func (a *attempt) total(succeeded bool) *pb.Effect {
+	total := &pb.Effect{}
+	for _, p := range a.prepared {
+		f := p.effect(succeeded)
+		total.Count, total.Error = total.Count+f.GetCount(), cmp.Or(total.Error, f.GetError())
+	}
+	return total
+}
+
+// sums returns the results of all the adds that committed, given the anchor's answer with those in home.
+func (a *attempt) sums(ctx context.Context, home *pb.Span, result *pb.TxnResult) ([]int64, error) {
+	added := keys.Added(keys.Branch(a.txn, result.Succeeded))
+	if len(added) == 0 {
+		return nil, nil
+	}
+	sums := make([]int64, len(added))
+	place := func(within *pb.Span, part []int64) {
+		for i, key := range added {
+			if keys.Contains(within, key) {
+				sums[i], part = part[0], part[1:]
+			}
+		}
+	}
+	place(home, result.Sums)
+	if a.decision.Outcome.GetAt() != 0 {
+		for _, p := range a.prepared {
+			place(p.hull, p.effect(result.Succeeded).GetSums())
+		}
+		return sums, nil
+	}
+
+	// An earlier attempt committed, so this one's prepares added a second time, and are aborted.
+	others := slices.DeleteFunc(slices.Clone(added), func(key []byte) bool { return keys.Contains(home, key) })
+	if len(others) == 0 {
+		return sums, nil
+	}
+	read, err := a.router.Get(ctx, others, result.At, route.ReadOptions{Pinned: true})
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)
+	}
+	versions := read.Versions
+	for i, key := range added {
+		if !keys.Contains(home, key) {
+			sums[i], _ = keys.Number(versions[0].Exists, versions[0].Value)
+			versions = versions[1:]
+		}
+	}
+	return sums, nil
+}
