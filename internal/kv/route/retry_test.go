@@ -355,11 +355,16 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.GetTxn() != nil && req.GetTxn().Attempt == 0 }
 		_, err := f.r.Txn(f.ctx, &pb.Txn{
 			Conditions: []*pb.Condition{{Key: key(0)}}, Then: writes, Otherwise: writes, Reads: span(0, 1), Tag: "t", Claim: 1, Yields: true,
-			User: "u", Alone: true, Anchor: key(0),
+			User: "u", Anchor: key(0),
 		})
 		f.succeeds(err)
 		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })
-		sent := f.delivered[last].GetTxn().ProtoReflect()
+		retry := f.delivered[last].GetTxn().CloneVT()
+		// A batch cannot have the other fields.
+		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true})
+		f.succeeds(err)
+		retry.Alone = f.delivered[len(f.delivered)-1].GetTxn().GetAlone()
+		sent := retry.ProtoReflect()
 		for fields, i := sent.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 			f.require(sent.Has(fields.Get(i)), "%s was not sent", fields.Get(i).Name())
 		}
