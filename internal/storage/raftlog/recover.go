@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // recovery rebuilds a log's index from its files.
 type recovery struct {
 	log   *Log
 	floor uint64 // from the last floorRecord
+	// synced is the position up to which the frames themselves show that the log is on disk.
+	synced uint64
 }
 
 // recover replays every segment, and leaves the stream ending at the last whole frame.
@@ -21,10 +25,6 @@ func (l *Log) recover() error {
 	}
 	l.segments = slices.Clone(dir.segments)
 	first, last := l.segments[0], l.segments[len(l.segments)-1]
-	// A killed process leaves writes that can be read but are not yet on disk.
-	if err := last.file.SyncData(); err != nil {
-		return err
-	}
 	r := recovery{log: l}
 	var data []byte
 	end := first.start
@@ -43,6 +43,9 @@ func (l *Log) recover() error {
 	}
 	if first.start > r.floor {
 		return fmt.Errorf("%w: the files before %s are missing", ErrCorrupt, first.name())
+	}
+	if err := last.rewrite(data, max(r.synced, last.start), end); err != nil {
+		return err
 	}
 	l.open.start = end
 	if end == last.start { // it holds nothing, and the next segment needs its name
@@ -68,13 +71,24 @@ func (r *recovery) segment(s *segment, data []byte) (uint64, error) {
 		}
 		d := decoder{rest: body, end: end + frameHeaderBytes + uint64(len(body))}
 		for len(d.rest) > 0 {
-			r.record(&d)
+			if kind := d.field(); !d.failed && !r.record(kind, &d) {
+				return 0, fmt.Errorf("%s, byte %d: a record has the unknown kind %d: %w", s.name(), s.offset(end), kind, pb.ErrUnknown)
+			}
 		}
 		if d.failed {
 			return 0, s.corrupt(end, "a frame holds a malformed record")
 		}
-		end = d.end
+		end, r.synced = d.end, frameDurable(rest)
 	}
+}
+
+// rewrite makes the frames between two positions durable, given the file's contents. They may be only in
+// the kernel's cache, and a sync alone is not enough: after one has failed, Linux keeps the pages but counts them clean.
+func (s *segment) rewrite(data []byte, from, to uint64) error {
+	if _, err := s.file.WriteAt(data[s.offset(from):s.offset(to)], s.offset(from)); err != nil {
+		return err
+	}
+	return s.file.SyncData()
 }
 
 // wasSynced looks in rest, which starts with a bad frame at position, for a frame written after that one was
@@ -88,8 +102,9 @@ func (s *segment) wasSynced(rest []byte, position uint64) bool {
 	return false
 }
 
-func (r *recovery) record(d *decoder) {
-	switch d.field() {
+// record replays one record, and reports whether its kind is known.
+func (r *recovery) record(kind uint64, d *decoder) bool {
+	switch kind {
 	case uint64(groupRecord):
 		r.group(d)
 	case uint64(removeRecord):
@@ -99,8 +114,9 @@ func (r *recovery) record(d *decoder) {
 	case uint64(floorRecord):
 		r.floor = d.field()
 	default:
-		d.fail()
+		return false
 	}
+	return true
 }
 
 // group replays one record. If the entry that it follows is unknown, then either the group restarted there,
