@@ -18,12 +18,14 @@ type Status struct {
 	// Earliest is the start of the window that is really available.
 	Now, Earliest                        Timestamp
 	Ranges, Unavailable, UnderReplicated int
+	// ClusterVersion rises once every node runs a build that has the next. Problems say what holds it back.
+	ClusterVersion int
 }
 
 // Problem is something wrong with the cluster.
 type Problem struct {
 	// Kind is range_unavailable, node_down, disk_full, under_replicated, rewind_stuck, closed_lag,
-	// clock_offset or collection_held.
+	// clock_offset, collection_held or version_held.
 	Kind    string
 	Message string
 	// Range and Node are 0 unless the problem is with one.
@@ -93,6 +95,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
 		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
 		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
+		ClusterVersion: int(s.GetPolicy().ClusterVersion()),
 	}, err
 }
 

@@ -58,7 +58,7 @@ func statusJSON(s client.Status) object {
 	}
 	return addSettings(object{
 		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
-		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated,
+		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
 	}, s.Policy.Settings)
 }
 
@@ -79,6 +79,7 @@ func (a *app) printStatus(s client.Status) error {
 		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
 		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(oldest.At)))
 	}
+	t.row("Version", fmt.Sprintf("cluster version %d", s.ClusterVersion))
 	t.row("Closed lag", view.Lag(all.Laggard))
 	if all.Markers > 0 {
 		t.row("Settling", text.Count(all.Markers, "rewind marker"))

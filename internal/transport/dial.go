@@ -52,7 +52,7 @@ type link struct {
 // connect dials an address, opens a stream, and waits for the node's greeting.
 func (p *Pool) connect(address, method string) (*link, *pb.Error) {
 	l := new(link)
-	l.ctx, l.cancel = context.WithCancelCause(p.ctx)
+	l.ctx, l.cancel = context.WithCancelCause(withVersions(p.ctx))
 	if p.config.TLS != nil && p.config.Token != "" {
 		l.ctx = metadata.AppendToOutgoingContext(l.ctx, TokenHeader, p.config.Token)
 	}
@@ -88,9 +88,11 @@ func (p *Pool) open(l *link, address, method string) error {
 	if l.stream, err = client.NewStream(l.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
 		return err
 	}
-	err = l.stream.RecvMsg(new(pb.Responses))
+	if err = l.stream.RecvMsg(new(pb.Responses)); err != nil {
+		return err
+	}
 	l.setup = now() - began
-	return err
+	return meetNode(l.stream)
 }
 
 // refusal explains why nothing could be sent to an address.
@@ -104,6 +106,9 @@ func (p *Pool) refusal(address string, err error) *pb.Error {
 	// To a node, a stranger at a peer's address is only an absent peer.
 	if !p.config.Node && (untrusted || plain || s.Code() == codes.Unauthenticated) {
 		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %s", address, s.Message())
+	}
+	if !p.config.Node && errors.Is(err, errOtherBuild) {
+		return pb.Errorf(pb.Code_INVALID, "%s: %v", address, err)
 	}
 	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %s", address, s.Message())
 }

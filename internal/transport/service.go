@@ -87,6 +87,9 @@ func (s *Service) NewServer(options ...grpc.ServerOption) *grpc.Server {
 
 func (s *Service) handler(serve func(grpc.ServerStream, Caller) error) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
+		if err := meetCaller(stream); err != nil {
+			return err
+		}
 		caller, err := s.accept(stream.Context())
 		if err != nil {
 			return err

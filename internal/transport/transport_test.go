@@ -265,14 +265,14 @@ func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	pipe, err := pb.NewEbbClient(conn).Pipe(context.Background())
+	pipe, err := pb.NewEbbClient(conn).Pipe(withVersions(context.Background()))
 	if err != nil {
 		t.Fatal(err)
 	}
 	batch := new(pb.Requests)
 	for range asked {
 		batch.Requests = append(batch.Requests, get([]byte("k")))
-		call, err := conn.NewStream(context.Background(), new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
+		call, err := conn.NewStream(withVersions(context.Background()), new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
 		if err != nil {
 			t.Fatal(err)
 		}

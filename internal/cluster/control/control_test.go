@@ -44,7 +44,7 @@ func newRig(t *testing.T) *rig {
 		Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) { return &pb.Response{}, nil },
 		Greet: func(context.Context, string) (*pb.HelloResult, error) {
 			r.left.Store(r.leavesAtGreeting.Load())
-			return &pb.HelloResult{Node: &pb.Node{Token: r.greeter.Load()}}, nil
+			return &pb.HelloResult{Node: &pb.Node{Token: r.greeter.Load()}, Versions: pb.BuildVersions()}, nil
 		},
 		Adopt: func(context.Context) ([]*pb.Problem, error) { return nil, nil },
 	})

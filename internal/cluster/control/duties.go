@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return l.Meta.ExpirePins(ctx, records)
+	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records))
 }
 
 func (l *leader) adopt(ctx context.Context) error {

@@ -172,6 +172,9 @@ func (l *leader) join(ctx context.Context, joiner *pb.Node) (*pb.JoinResult, err
 	if hello.GetNode().GetToken() != joiner.GetToken() {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "another node answers at the advertised address %q", joiner.GetAddress())
 	}
+	if err := l.checkJoiner(hello); err != nil {
+		return nil, err
+	}
 	id, err := sched.WithLock(ctx, l.counters, func() (uint32, error) { return l.Meta.Register(ctx, joiner) })
 	if err != nil {
 		return nil, err

@@ -58,6 +58,7 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 	})
 	d.stores()
 	d.history(f)
+	d.version(f)
 	for _, problem := range f.Problems {
 		d.add(problem)
 	}
@@ -121,7 +122,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 		return
 	}
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
-	s.Starting, s.Stopping = last.GetStarting(), last.GetStopping()
+	s.Starting, s.Stopping, s.Versions = last.GetStarting(), last.GetStopping(), last.GetVersions()
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch _, failed := f.failures[n.Id]; {
 	case s.Live && failed:

@@ -107,6 +107,7 @@ func (db *DB) Configure(ctx context.Context, change *pb.Settings) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
+		Version: settings.GetVersion(),
 	})
 }
 
@@ -115,6 +116,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		Retention:   cmp.Or(top.GetRetention(), base.Retention),
 		RangeBytes:  cmp.Or(top.GetRangeBytes(), base.RangeBytes),
 		RepairAfter: cmp.Or(top.GetRepairAfter(), base.RepairAfter),
+		Version:     base.Version,
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
 // What a data folder holds.
@@ -23,10 +24,11 @@ const (
 	storeFolder  = "store"
 )
 
-// A small file is magic, a format version, a message and a checksum of all three.
+// A small file is magic, a format version, a message and a checksum of all three. Every build reads the
+// identity before it touches anything else, so that file's format is the whole folder's.
 const (
 	magic         = "ebb\x00"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"
@@ -60,7 +62,7 @@ func (f *folder) identify(token uint64) (*pb.Identity, error) {
 	_, err := f.fs.Stat(f.path(storeFolder))
 	hasStore := err == nil
 	id := &pb.Identity{}
-	switch err := f.read(identityFile, id); {
+	switch format, err := f.readFormat(identityFile, id); {
 	case errors.Is(err, fs.ErrNotExist) && hasStore:
 		return nil, f.damaged(identityFile, "is missing")
 	case errors.Is(err, fs.ErrNotExist):
@@ -68,6 +70,8 @@ func (f *folder) identify(token uint64) (*pb.Identity, error) {
 		return id, f.write(identityFile, id)
 	case err == nil && id.Cluster != 0 && !hasStore:
 		return nil, f.damaged(storeFolder, "is missing")
+	case err == nil && format < formatVersion:
+		return id, f.write(identityFile, id)
 	default:
 		return id, err
 	}
@@ -79,10 +83,13 @@ func (f *folder) damaged(name, how string) error {
 	return fmt.Errorf("%s %s; %s", f.path(name), how, remedy)
 }
 
-// storeFailed words a failure of the store's files on one line. Only an operator can tell damage from, say, a wrong mount.
+// storeFailed words a failure of the store's files on one line. It advises giving them up only if they are damaged.
 func (f *folder) storeFailed(err error) error {
 	first, _, _ := strings.Cut(err.Error(), "\n")
-	return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)
+	if store.Damaged(err) {
+		return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)
+	}
+	return errors.New(first)
 }
 
 // emptyStore makes the store's folder, dropping whatever an interrupted attempt to join left there.
@@ -116,24 +123,32 @@ func (f *folder) syncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-func (f *folder) read(name string, m interface{ UnmarshalVT([]byte) error }) error {
+func (f *folder) read(name string, m pb.Stored) error {
+	_, err := f.readFormat(name, m)
+	return err
+}
+
+func (f *folder) readFormat(name string, m pb.Stored) (format byte, err error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(file)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	end := len(data) - crc32.Size
 	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
-		return f.damaged(name, "is corrupt")
+		return 0, f.damaged(name, "is corrupt")
 	}
-	if version := data[len(magic)]; version != formatVersion {
-		return fmt.Errorf("%s has disk format %d, and this build of ebb reads format %d", f.path(name), version, formatVersion)
+	if format = data[len(magic)]; format > formatVersion {
+		return 0, fmt.Errorf("%s has disk format %d, and this build reads up to format %d: %w", f.path(name), format, formatVersion, pb.ErrUnknown)
 	}
-	return m.UnmarshalVT(data[len(magic)+1 : end])
+	if err := pb.DecodeStored(m, data[len(magic)+1:end]); err != nil {
+		return 0, fmt.Errorf("%s: %w", f.path(name), err)
+	}
+	return format, nil
 }
 
 // write replaces a small file, atomically and durably.

@@ -73,6 +73,9 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 		return nil, pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began cluster %016x with other split keys; repeat it as it was, or empty every data folder", begun)
 	}
 	plan := &pb.Bootstrap{Cluster: cluster, Nodes: founders, Meta: metaRange, Ranges: ranges, Settings: meta.WithDefaults(init.GetSettings())}
+	if plan.Settings.Version, err = foundingVersion(hellos); err != nil {
+		return nil, err
+	}
 	if err := n.bootstrapAll(ctx, plan); err != nil {
 		return nil, err
 	}

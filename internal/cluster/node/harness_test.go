@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
@@ -34,6 +35,8 @@ type machine struct {
 	join    []string
 	disk    *vfs.MemFS
 	clock   world.Clock
+	// versions stands for another build, if it is set.
+	versions *pb.Versions
 
 	node     *node.Node // nil while it is down
 	endpoint *simnet.Endpoint
@@ -146,7 +149,8 @@ func (l *lab) boot(m *machine) (err error) {
 	m.endpoint, m.fatal = l.network.Attach(m.address, p), nil
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: m.disk, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
-		Network: m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
+		Versions: m.versions,
+		Network:  m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {
 		m.endpoint.Close()

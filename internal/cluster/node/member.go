@@ -77,6 +77,9 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	if m.self().GetToken() != id.Token {
 		return n.folder.damaged(knownFile, "belongs to another node")
 	}
+	if err := n.checkVersion(known.Policy); err != nil {
+		return err
+	}
 	m.ctx, m.cancel = m.rt.WithCancel(n.ctx)
 	m.router = route.New(route.Config{Runtime: m.rt, Network: cfg.Network, Seeds: cfg.Join, Clock: n.clock, Local: n.Handle, Self: m.id})
 	m.router.Directory().SetCluster(m.cluster)
@@ -171,6 +174,7 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	}
 	s := &pb.NodeStatus{
 		Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load(), Starting: !m.rejoined.Load(),
+		Versions: m.node.cfg.Versions,
 	}
 	if usage := m.node.cfg.Usage; usage != nil {
 		s.CpuSeconds, s.PeakMemory = usage()

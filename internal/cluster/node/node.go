@@ -32,6 +32,8 @@ type Config struct {
 	// Address is where other nodes and clients reach this one.
 	Address       string
 	Zone, Version string
+	// Versions is the cluster versions that the node can run at. Only a test needs other than the build's.
+	Versions *pb.Versions
 	// Join lists nodes of the cluster, or of the cluster to be. It may include Address.
 	Join []string
 	// Memory is the store's budget in bytes.
@@ -74,6 +76,7 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
+	cfg.Versions = cmp.Or(cfg.Versions, pb.BuildVersions())
 	f, id, err := openFolder(cfg.FS, cfg.Dir, max(1, rt.Uint64()))
 	if err != nil {
 		return nil, err
@@ -196,7 +199,7 @@ func (n *Node) describe() *pb.Node {
 }
 
 func (n *Node) hello() *pb.HelloResult {
-	h := &pb.HelloResult{Node: n.describe(), Join: n.cfg.Join, Version: n.cfg.Version}
+	h := &pb.HelloResult{Node: n.describe(), Join: n.cfg.Join, Version: n.cfg.Version, Versions: n.cfg.Versions}
 	if m := n.member.Load(); m != nil {
 		h.Cluster, h.Founding = m.cluster, m.known.Load().Edition == nil
 		h.Node.Id, h.Node.State = m.id, m.self().State

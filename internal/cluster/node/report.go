@@ -181,6 +181,11 @@ func (r *reporter) report() (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if err := r.node.checkVersion(result.Update.GetRules()); err != nil {
+		r.cancel()
+		r.node.cfg.Fatal(err)
+		return false, err
+	}
 	if result.Meta != nil {
 		r.router.Directory().SetMeta(result.Meta)
 	}

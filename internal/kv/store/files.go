@@ -25,6 +25,11 @@ const (
 // roomRetry is the pause between tries of a write for which the disk has no room.
 const roomRetry = 100 * time.Millisecond
 
+// Damaged reports whether a failure of the store says that its files are damaged or lost.
+func Damaged(err error) bool {
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, mvcc.ErrCorrupt)
+}
+
 // openPair opens a log and its engine, and refuses one without the other: starting afresh would hide
 // the loss. An engine is made first, then the log gets a ceiling, and only then the engine any record.
 func openPair(fs vfs.FS, dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvcc.Engine, error) {
@@ -43,7 +48,7 @@ func openPair(fs vfs.FS, dir string, l raftlog.Options, e mvcc.Options) (*raftlo
 	}
 	records, err := engine.Records()
 	if len(records) > 0 {
-		err = fmt.Errorf("the Raft log in %s is missing", l.Dir)
+		err = fmt.Errorf("%w: its files in %s are missing", raftlog.ErrCorrupt, l.Dir)
 	}
 	if err == nil {
 		log.SetCeiling(1)

@@ -35,7 +35,7 @@ func (e *Engine) checkBlobs() error {
 			return nil
 		}
 	}
-	return fmt.Errorf("a blob file is missing or corrupt: the whole ones have %d bytes, of %d", have, want)
+	return fmt.Errorf("%w: a blob file is missing or corrupt: the whole ones have %d bytes, of %d", ErrCorrupt, have, want)
 }
 
 // blobSize returns the size of a blob file that ends as it should.

@@ -5,14 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// formatVersion is the layout of keys and values that this package reads and writes.
-const formatVersion = "1"
+// formatVersion is the layout of keys and values that this package writes. It reads every earlier one as it is.
+const formatVersion = 2
+
+// ErrCorrupt marks files that are damaged or lost, as opposed to a failure of the machine around them.
+var ErrCorrupt = errors.New("storage is damaged")
 
 var errNoRoom = errors.New("the disk is full")
 
@@ -39,9 +46,12 @@ func Open(o Options) (*Engine, error) {
 	e.pebble = o.pebble(e.upkeep)
 	e.pebble.EventListener = e.upkeep.listener()
 	e.pebble.EnsureDefaults()
-	var err error
-	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
+	err := rewriteManifests(o.FS, o.Dir)
+	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, err)
+	}
+	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, markDamage(err))
 	}
 	if err := errors.Join(e.checkFormat(), e.checkBlobs(), o.FS.RemoveAll(e.incomingDir())); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close()))
@@ -50,19 +60,32 @@ func Open(o Options) (*Engine, error) {
 	return e, nil
 }
 
-// checkFormat stamps a new database. The stamp needs no flush: nothing later can survive without it.
-func (e *Engine) checkFormat() error {
-	version, closer, err := e.db.Get(formatKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return e.db.Set(formatKey, []byte(formatVersion), pebble.NoSync)
-	}
-	if err != nil {
+// markDamage judges a failure to open. Pebble marks only some of the damage that it finds, so all
+// counts as damage but what the system has refused for a reason other than a missing file.
+func markDamage(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return err
 	}
-	if string(version) != formatVersion {
-		err = fmt.Errorf("it has disk format %q, and this version of Ebb reads format %s", version, formatVersion)
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// checkFormat stamps a database that is new or of an earlier format. The stamp needs no flush:
+// nothing later can survive without it.
+func (e *Engine) checkFormat() error {
+	stamp, closer, err := e.db.Get(formatKey)
+	if err == nil {
+		defer closer.Close()
+		switch format, err := strconv.Atoi(string(stamp)); {
+		case err != nil || format > formatVersion:
+			return fmt.Errorf("it has disk format %q, and this build reads up to format %d: %w", stamp, formatVersion, pb.ErrUnknown)
+		case format == formatVersion:
+			return nil
+		}
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return err
 	}
-	return errors.Join(err, closer.Close())
+	e.commits.Add(1)
+	return e.db.Set(formatKey, []byte(strconv.Itoa(formatVersion)), pebble.NoSync)
 }
 
 // Flush returns once every batch committed before the call is durable. Concurrent calls share the work.
@@ -152,7 +175,7 @@ func (e *Engine) Records() (map[uint64][]Record, error) {
 	for it.First(); it.Valid(); it.Next() {
 		id, key, ok := splitRecordKey(it.Key())
 		if !ok {
-			return nil, errors.Join(fmt.Errorf("storage holds a malformed record %q", it.Key()), it.Close())
+			return nil, errors.Join(fmt.Errorf("%w: it holds the malformed record %q", ErrCorrupt, it.Key()), it.Close())
 		}
 		records[id] = append(records[id], Record{key, bytes.Clone(it.Value())})
 	}

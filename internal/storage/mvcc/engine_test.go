@@ -88,10 +88,10 @@ func TestOtherDiskFormatIsRefused(t *testing.T) {
 	engine, err := Open(options)
 	f := &fixture{t: t, engine: engine}
 	f.must(err)
-	f.must(engine.db.Set(formatKey, []byte("2"), pebble.NoSync))
+	f.must(engine.db.Set(formatKey, []byte("3"), pebble.NoSync))
 	f.put("k", 1, "v", "")
 	f.must(engine.Close())
-	if _, err := Open(options); err == nil || !strings.Contains(err.Error(), `disk format "2"`) {
+	if _, err := Open(options); !errors.Is(err, pb.ErrUnknown) || !strings.Contains(err.Error(), `disk format "3"`) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,9 +60,11 @@ func (f *fixture) put(key string, at int64, value, tag string) {
 
 // fill writes count keys with the given prefix, each with a value of the given size.
 func (f *fixture) fill(prefix string, count int, at int64, size int) {
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, size)
 	f.commit(func(b *Batch) {
 		for i := range count {
-			b.Write(User, fmt.Appendf(nil, "%s%06d", prefix, i), at, Stored{Exists: true, Value: make([]byte, size)})
+			_, _ = random.Read(value) // so that compression leaves the size as it is
+			b.Write(User, fmt.Appendf(nil, "%s%06d", prefix, i), at, Stored{Exists: true, Value: value})
 		}
 	})
 }

@@ -94,7 +94,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		BlockSize:      16 << 10,
 		IndexBlockSize: 64 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
-		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true }

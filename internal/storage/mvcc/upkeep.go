@@ -71,7 +71,7 @@ func (u *upkeep) listener() *pebble.EventListener {
 		BackgroundError: u.logError,
 		// Carrying on would leave keys unreadable that other replicas hold, and compaction stuck.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			u.options.Fatal(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+			u.options.Fatal(fmt.Errorf("%w: %s is corrupt: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
 }

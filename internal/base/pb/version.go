@@ -1,0 +1,42 @@
+package pb
+
+import "fmt"
+
+// The cluster version says what every node is sure to understand. It only rises, and only once every
+// node runs a build that has the next. So a leader must not log a command, and no node may store a record,
+// that came with a version above the cluster's: see Policy.Require.
+const (
+	// Version1 is that of a cluster that the first release made.
+	Version1 = 1
+	// Version2 brought adds, rewinds that keep transactions whole, and freezes.
+	Version2 = 2
+)
+
+// BuildVersions returns the cluster versions at which this build can run.
+func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version2} }
+
+// Has reports whether a version is in the range.
+func (v *Versions) Has(version uint32) bool {
+	return v.GetOldest() <= version && version <= v.GetNewest()
+}
+
+// Meets reports whether two builds could run in one cluster.
+func (v *Versions) Meets(other *Versions) bool {
+	return v.Has(other.GetOldest()) || other.Has(v.GetOldest())
+}
+
+// Format shows the range in a message.
+func (v *Versions) Format() string { return fmt.Sprintf("%d to %d", v.GetOldest(), v.GetNewest()) }
+
+// ClusterVersion returns the cluster version as of the policy's reading.
+func (p *Policy) ClusterVersion() uint32 { return max(p.GetSettings().GetVersion(), Version1) }
+
+// Require refuses a feature, such as "an add", that came with a version which the cluster has yet to reach.
+// Callers try again, since the version moves within seconds of the last node's upgrade.
+func (p *Policy) Require(version uint32, feature string) error {
+	if p.ClusterVersion() >= version {
+		return nil
+	}
+	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d; `ebb status` says what holds it back",
+		feature, version, p.ClusterVersion())
+}
