@@ -17,9 +17,14 @@ import (
 type Change struct {
 	Key           []byte
 	Before, After Version
-	// Conflict marks a key that a filtered rewind leaves alone, because someone else wrote over the
-	// damage. After is then what the key held before the damage.
-	Conflict bool
+	// Rewound says that the rewind gives the key a version. If it does not, After is Undamaged.
+	Rewound bool
+	// Conflict marks a key with a chosen write that stays, since something builds on its transaction. Others
+	// of its writes may still be taken back. Undamaged is what the key held before the first that stays.
+	Conflict  bool
+	Undamaged Version
+	// Negative and AddsOnly are as in Account.
+	Negative, AddsOnly bool
 	// Discarded holds the versions that a rewind discards, newest first, if they were asked for.
 	// Past 4 MiB of them, the older ones are only counted in Omitted; History has them.
 	Discarded []Version
@@ -47,7 +52,7 @@ func name[T ~int](constant T, names ...string) string {
 	return names[constant]
 }
 
-// Kind classifies the change as a Summary counts it.
+// Kind classifies the change. A Summary counts a conflict that is also Rewound twice: as a conflict, and as a change.
 func (c Change) Kind() ChangeKind {
 	switch {
 	case c.Conflict:
@@ -63,6 +68,7 @@ func (c Change) Kind() ChangeKind {
 func changeOf(c *pb.Change) Change {
 	return Change{
 		Key: c.GetKey(), Before: versionOf(c.GetBefore()), After: versionOf(c.GetAfter()),
+		Rewound: c.GetRewound(), Undamaged: versionOf(c.GetUndamaged()), Negative: c.GetNegative(), AddsOnly: c.GetAddsOnly(),
 		Conflict: c.GetConflict(), Discarded: each(c.GetDiscarded(), versionOf), Omitted: c.GetOmitted(),
 	}
 }
@@ -80,7 +86,7 @@ type Counts struct {
 	FirstWrite, LastWrite Timestamp
 }
 
-// Keys returns the number of keys that change. Conflicts do not.
+// Keys returns the number of keys that change.
 func (c Counts) Keys() uint64 { return c.Changed + c.Created + c.Deleted }
 
 func (c *Counts) add(more Counts) {
@@ -108,6 +114,11 @@ type Summary struct {
 	Tags []TagCounts
 	// Samples holds the first few changes, with long values cut short.
 	Samples []Change
+	// Lowered counts the keys whose number only ever rose and that a filtered rewind lowers, the most first.
+	// If they are counters, they belong in Leave.
+	Lowered []PrefixCount
+	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
+	BroughtBack uint64
 }
 
 // summarize adds up a query's pages. cut reports whether the versions counted are only part of some transaction's.
@@ -121,7 +132,8 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, cut bool, err
 		s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
 		s.Total.add(counts)
 	}
-	s.Samples = each(sum.Samples, changeOf)
+	s.Samples, s.Lowered, s.BroughtBack = each(sum.Samples, changeOf), each(sum.Lowered, prefixCountOf), sum.BroughtBack
+	slices.SortStableFunc(s.Lowered, func(a, b PrefixCount) int { return cmp.Compare(b.Count, a.Count) })
 	return s, sum.Shares != 0, nil
 }
 
@@ -195,6 +207,28 @@ type TagActivity struct {
 	Writes                []uint64
 	Total                 uint64
 	FirstWrite, LastWrite Timestamp
+	// Users divides Total among those who were logged in, the busiest first. Without logins it has one, with no name.
+	Users []UserActivity
+}
+
+// UserActivity is one user's part of a tag's writes.
+type UserActivity struct {
+	User                  string
+	Total                 uint64
+	FirstWrite, LastWrite Timestamp
+}
+
+func (t *TagActivity) add(b *pb.Bucket) {
+	t.Writes[b.Index] += b.Writes
+	t.Total += b.Writes
+	t.FirstWrite, t.LastWrite = min(t.FirstWrite, Timestamp(b.FirstWrite)), max(t.LastWrite, Timestamp(b.LastWrite))
+	i := slices.IndexFunc(t.Users, func(u UserActivity) bool { return u.User == b.User })
+	if i < 0 {
+		// Buckets come in order of time, so a user's first has its first write.
+		i, t.Users = len(t.Users), append(t.Users, UserActivity{User: b.User, FirstWrite: Timestamp(b.FirstWrite)})
+	}
+	t.Users[i].Total += b.Writes
+	t.Users[i].LastWrite = Timestamp(b.LastWrite)
 }
 
 // Activity counts the writes to spans over time, on the nodes. A bad deploy's FirstWrite is where
@@ -242,13 +276,12 @@ func (a *Activity) fill(buckets []*pb.Bucket) error {
 		if !seen {
 			i = len(a.Tags)
 			lines[b.Tag] = i
-			// Buckets come in order of time, so a tag's first has its first write.
 			a.Tags = append(a.Tags, TagActivity{Tag: b.Tag, Writes: make([]uint64, a.Buckets), FirstWrite: Timestamp(b.FirstWrite)})
 		}
-		line := &a.Tags[i]
-		line.Writes[b.Index] = b.Writes
-		line.Total += b.Writes
-		line.LastWrite = Timestamp(b.LastWrite)
+		a.Tags[i].add(b)
+	}
+	for _, t := range a.Tags {
+		slices.SortFunc(t.Users, func(x, y UserActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.User, y.User)) })
 	}
 	slices.SortFunc(a.Tags, func(x, y TagActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.Tag, y.Tag)) })
 	return nil

@@ -14,7 +14,7 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrLimit is a request past one of the limits. It is also ErrInvalid.
 	ErrLimit = fmt.Errorf("%w: past a limit", ErrInvalid)
-	// ErrNotFound is a key, rewind, pin, node or user that does not exist.
+	// ErrNotFound is a key, rewind, pin, node or user that does not exist, or a rewind whose spans or filter match nothing.
 	ErrNotFound = errors.New("not found")
 	// ErrTooOld is a time before the retention window that no pin holds. Error.Earliest is set.
 	ErrTooOld = errors.New("older than the retention window")
@@ -42,6 +42,8 @@ var (
 	ErrRewindCancelled = errors.New("rewind cancelled")
 	// ErrRewindFailed is a rewind that gave up. It changed nothing.
 	ErrRewindFailed = errors.New("rewind failed")
+	// ErrRefused is a rewind that would cut transactions unasked, or discard too many. It is also ErrRewindFailed.
+	ErrRefused = fmt.Errorf("%w: refused", ErrRewindFailed)
 )
 
 var kinds = map[pb.Code]error{
@@ -53,6 +55,7 @@ var kinds = map[pb.Code]error{
 	pb.Code_UNKNOWN_OUTCOME: ErrUnknownOutcome,
 	pb.Code_OVERLOADED:      ErrOverloaded,
 	pb.Code_DISK_FULL:       ErrDiskFull,
+	pb.Code_REFUSED:         ErrRefused,
 	pb.Code_FROZEN:          ErrFrozen,
 	pb.Code_UNAUTHENTICATED: ErrUnauthenticated,
 	pb.Code_DENIED:          ErrDenied,

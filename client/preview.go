@@ -23,14 +23,25 @@ const (
 // Preview is what a rewind would do if it committed at Summary.At. It pins the history that the
 // rewind needs until it is closed, so a person can take their time.
 type Preview struct {
-	// Plan is the plan as it was given, ready for Client.Rewind.
+	// Plan is the plan that was given, ready for Client.Rewind. It has its To, and with UndoDependents a
+	// MaxDiscards: if none was given, twice what the preview discards and 100 more.
 	Plan RewindPlan
-	// Spans, To and OnlyTag are the plan's, or for an undo those that it stands for.
+	// Spans, To, Filter and OnlyTag are as the rewind's record would have them.
 	Spans   []Span
 	To      Timestamp
+	Filter  Filter
 	OnlyTag string
 	Summary
-	Warnings []Warning
+	Account Account
+	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
+	Refusal error
+	// Earlier counts the writes in the retention window that the filter chooses, but that lie at or before
+	// To and so would stay. FirstEarlier is the time of the first.
+	Earlier      uint64
+	FirstEarlier Timestamp
+	// Unmatched are those of the plan's spans that had no key at To, and no write since.
+	Unmatched []Span
+	Warnings  []Warning
 
 	client *Client
 	pin    *route.Pin
@@ -53,15 +64,28 @@ const (
 	StillWriting
 	// CutsTransactions is a rewind that would undo only part of some transaction.
 	CutsTransactions
+	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier.
+	EarlierWrites
+	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched.
+	UnmatchedSpans
+	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
+	BringsBack
+	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
+	LowersCounters
+	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
+	DoubtfulKeys
 )
 
 func (k WarningKind) String() string {
-	return name(k, "discards_other_tags", "still_writing", "cuts_transactions")
+	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys")
 }
 
 // ChangeOptions selects among a rewind's changes.
 type ChangeOptions struct {
 	ConflictsOnly bool
+	// DoubtfulOnly selects the keys that are Negative or AddsOnly.
+	DoubtfulOnly bool
 	// Discarded fills in Change.Discarded.
 	Discarded bool
 	// Limit, Start and Unordered are as in ScanOptions.
@@ -105,6 +129,7 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 // meaning returns a plan, or for an undo the spans, time and tag that it stands for.
 func (c *Client) meaning(ctx context.Context, plan RewindPlan) (RewindPlan, error) {
 	if plan.Undo == 0 {
+		plan.OnlyTag = plan.filter().onlyTag()
 		return plan, nil
 	}
 	r, err := c.committedRewind(ctx, plan.Undo)

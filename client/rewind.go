@@ -20,31 +20,6 @@ const (
 	rewindsPage = 100
 )
 
-// RewindPlan says what to rewind.
-//
-// A rewind gives each key in Spans that was written after To a new version, holding what it held at
-// To. All become visible together, at one new timestamp, and history below that does not change.
-type RewindPlan struct {
-	Spans []Span
-	To    Timestamp
-	// OnlyTag, if set, undoes only that tag's writes. A key that someone else has written since is
-	// left alone, and listed as a conflict.
-	OnlyTag string
-	// Undo, given instead of the three fields above, is the id of a rewind whose changes to put back.
-	Undo uint64
-	// Reason is kept in the rewind's record.
-	Reason string
-	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the
-	// rewind that it started, or ErrConflict if the plans differ in more than Reason. It may have up to 64 bytes.
-	Token string
-}
-
-func (p RewindPlan) wire() (*pb.Request, error) {
-	set, err := wireSpans(p.Spans)
-	start := &pb.StartRewind{Spans: set, To: int64(p.To), OnlyTag: p.OnlyTag, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token)}
-	return &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}, err
-}
-
 // Phase is how far a rewind has got.
 type Phase int
 
@@ -70,7 +45,16 @@ type Rewind struct {
 	Spans     []Span
 	SpanCount int
 	To        Timestamp
-	OnlyTag   string
+	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Account leave them out.
+	Partial bool
+	// Filter is empty for an undo. OnlyTag is its tag if it tests nothing else, and for an undo the undone rewind's Tag.
+	Filter      Filter
+	OnlyTag     string
+	Leave       []Span
+	Dependents  Dependents
+	MaxDiscards *uint64
+	// Account is set once the rewind has committed or been refused.
+	Account Account
 	// Undoes is the rewind that this one undoes, or 0.
 	Undoes       uint64
 	User, Reason string
@@ -87,6 +71,8 @@ type Rewind struct {
 	Attempt     uint64
 	// Setbacks are what ended its earlier attempts or held it up, oldest first. Of many, the first and the latest are kept.
 	Setbacks []Setback
+
+	failure pb.Code
 }
 
 // Setback is something that ended an attempt at a rewind, or held it up.
@@ -114,12 +100,21 @@ func rewindOf(j *pb.Job) Rewind {
 	if j == nil {
 		return Rewind{}
 	}
-	return Rewind{
-		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), To: Timestamp(j.To), OnlyTag: j.OnlyTag,
+	r := Rewind{
+		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), To: Timestamp(j.To), Partial: j.Partial,
+		Filter: filterOf(j.Rule.GetFilter()), Leave: each(j.Leave, spanOf), Dependents: Dependents(j.Rule.GetDependents()),
+		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
+	if j.Rule == nil && j.OnlyTag != "" {
+		r.Filter, r.Dependents = Filter{Tags: []string{j.OnlyTag}}, CutTransactions
+	}
+	if r.OnlyTag = r.Filter.onlyTag(); j.Undoes != 0 {
+		r.Filter, r.OnlyTag = Filter{}, pb.RewindTag(j.Undoes)
+	}
+	return r
 }
 
 func (c *Client) askRewind(ctx context.Context, req *pb.Request) (Rewind, error) {
@@ -171,7 +166,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 // WaitRewind waits until a rewind has committed, and always returns the last state that it saw.
 // progress, if not nil, is given each state, about once a second.
 //
-// The error is ErrRewindCancelled or ErrRewindFailed if the rewind ended without changing anything,
+// The error is ErrRewindCancelled, ErrRefused or ErrRewindFailed if the rewind ended without changing anything,
 // and ErrUnknownOutcome if the wait ended first. The rewind then carries on unless it is cancelled.
 func (c *Client) WaitRewind(ctx context.Context, id uint64, progress func(Rewind)) (Rewind, error) {
 	return c.await(ctx, Rewind{ID: id}, progress)
@@ -207,6 +202,10 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 		return last, nil
 	case last.Phase == Cancelled:
 		return last, errorf(ErrRewindCancelled, "rewind %d was cancelled, and changed nothing", last.ID)
+	case last.failure == pb.Code_REFUSED:
+		return last, errorf(ErrRefused, "rewind %d was refused, and changed nothing: %s", last.ID, last.Detail)
+	case last.failure == pb.Code_NOT_FOUND:
+		return last, errorf(ErrNotFound, "rewind %d changed nothing: %s", last.ID, last.Detail)
 	}
 	return last, errorf(ErrRewindFailed, "rewind %d failed, and changed nothing: %s", last.ID, last.Detail)
 }

@@ -27,11 +27,11 @@ func AddSummary(into, from *pb.Summary) {
 	into.Samples = samples[:min(len(samples), MaxSamples)]
 }
 
-// AddBuckets returns the sum of two lists of buckets, each sorted by index and then tag.
+// AddBuckets returns the sum of two lists of buckets, each sorted by index, tag and user.
 func AddBuckets(into, from []*pb.Bucket) []*pb.Bucket {
 	return merge(into, from, CompareBuckets, func(a, b *pb.Bucket) *pb.Bucket {
 		return &pb.Bucket{
-			Index: a.Index, Tag: a.Tag, Writes: a.Writes + b.Writes,
+			Index: a.Index, Tag: a.Tag, User: a.User, Writes: a.Writes + b.Writes,
 			FirstWrite: Earlier(a.FirstWrite, b.FirstWrite), LastWrite: max(a.LastWrite, b.LastWrite),
 		}
 	})
@@ -42,7 +42,7 @@ func CompareTags(a, b *pb.TagSummary) int { return cmp.Compare(a.Tag, b.Tag) }
 
 // CompareBuckets is the order of PageResult.Buckets.
 func CompareBuckets(a, b *pb.Bucket) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Tag, b.Tag))
+	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.User, b.User))
 }
 
 // Earlier returns the lower of two timestamps, where 0 stands for none.

@@ -14,8 +14,8 @@ import (
 const maxBuckets = 200_000
 
 type bucketID struct {
-	index uint32
-	tag   string
+	index     uint32
+	tag, user string
 }
 
 // activity counts versions in Count too. Page.Limit does not apply to it.
@@ -31,12 +31,13 @@ func (p *page) activity(q *pb.ActivityQuery) error {
 			return false
 		}
 		for v := c.Newest(); v.At > from && len(buckets) <= maxBuckets; v = c.Before(v) {
-			id := bucketID{uint32((v.At - from - 1) / width), c.Load(v).Tag}
-			if b == nil || b.Index != id.index || b.Tag != id.tag {
+			by := c.Load(v)
+			id := bucketID{uint32((v.At - from - 1) / width), by.Tag, by.User}
+			if b == nil || b.Index != id.index || b.Tag != id.tag || b.User != id.user {
 				if b = buckets[id]; b == nil {
-					b = &pb.Bucket{Index: id.index, Tag: id.tag, FirstWrite: v.At}
+					b = &pb.Bucket{Index: id.index, Tag: id.tag, User: id.user, FirstWrite: v.At}
 					buckets[id] = b
-					p.size += itemBytes + len(id.tag)
+					p.size += itemBytes + len(id.tag) + len(id.user)
 				}
 			}
 			b.Writes++

@@ -29,11 +29,8 @@ func (p *page) diff(q *pb.DiffQuery) error {
 		}
 		out.count(is.Tag, after.At, was.Exists, is.Exists)
 		if out.wantsChange() {
-			out.add(&pb.Change{
-				Key:    bytes.Clone(c.Key()),
-				Before: c.Copy(before),
-				After:  &pb.Version{At: after.At, Exists: is.Exists, Tag: is.Tag, Value: append([]byte(nil), value...)},
-			})
+			is.Value = append([]byte(nil), value...)
+			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(after.At)})
 		}
 		return true
 	})
