@@ -1582,10 +1582,12 @@ type StoreState struct {
 	Snapshots      uint64     `protobuf:"varint,24,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	CollectedBytes uint64     `protobuf:"varint,25,opt,name=collected_bytes,json=collectedBytes,proto3" json:"collected_bytes,omitempty"`
 	DiskBytes      uint64     `protobuf:"varint,26,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Handovers      uint64     `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
-	Busy           uint64     `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset unless some replica is waiting.
+	Waiting       *Waiting `protobuf:"bytes,27,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Handovers     uint64   `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
+	Busy          uint64   `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreState) Reset() {
@@ -1798,6 +1800,13 @@ func (x *StoreState) GetDiskBytes() uint64 {
 		return x.DiskBytes
 	}
 	return 0
+}
+
+func (x *StoreState) GetWaiting() *Waiting {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
 }
 
 func (x *StoreState) GetHandovers() uint64 {
@@ -2145,7 +2154,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xf5\x01\n" +
+	"data.proto\x1a\rrestart.proto\"\xf5\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2262,7 +2271,7 @@ const file_cluster_proto_rawDesc = "" +
 	"CLOSED_LAG\x10\x05\x12\x10\n" +
 	"\fCLOCK_OFFSET\x10\x06\x12\x13\n" +
 	"\x0fCOLLECTION_HELD\x10\a\x12\x10\n" +
-	"\fVERSION_HELD\x10\b\"\xe3\x06\n" +
+	"\fVERSION_HELD\x10\b\"\x8e\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2297,7 +2306,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tsnapshots\x18\x18 \x01(\x04R\tsnapshots\x12'\n" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\x12\x1c\n" +
+	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\x12)\n" +
+	"\awaiting\x18\x1b \x01(\v2\x0f.ebb.v1.WaitingR\awaiting\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
 	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\xae\x02\n" +
 	"\n" +
@@ -2379,6 +2389,7 @@ var file_cluster_proto_goTypes = []any{
 	(*Order)(nil),         // 29: ebb.v1.Order
 	(*Span)(nil),          // 30: ebb.v1.Span
 	(*Route)(nil),         // 31: ebb.v1.Route
+	(*Waiting)(nil),       // 32: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
@@ -2401,17 +2412,18 @@ var file_cluster_proto_depIdxs = []int32{
 	21, // 17: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
 	2,  // 18: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
 	24, // 19: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	3,  // 20: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	25, // 21: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 22: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	24, // 23: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	26, // 24: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	7,  // 25: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	32, // 20: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 21: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	25, // 22: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 23: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	24, // 24: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	26, // 25: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	7,  // 26: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2420,6 +2432,7 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_restart_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
