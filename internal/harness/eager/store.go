@@ -80,6 +80,16 @@ type Version struct {
 	Amount int64
 }
 
+func (v Version) String() string {
+	text := fmt.Sprintf("%.24q", v.Value)
+	if !v.Exists {
+		text = "absent"
+	} else if v.Added {
+		text += fmt.Sprintf("(%+d)", v.Amount)
+	}
+	return fmt.Sprintf("%s@%d/%s/%s", text, v.At, v.Tag, v.User)
+}
+
 // Store is the model. Commits and rewinds must reach it in timestamp order.
 type Store struct {
 	keys     []string

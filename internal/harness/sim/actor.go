@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
@@ -30,6 +31,7 @@ type actor struct {
 type memory struct {
 	lastMoment time.Duration
 	firstWrite int64
+	keepsBooks bool
 	commits    []int64 // timestamps, as they were learned
 	committed  []*rewind
 	rewinds    []*rewind
@@ -79,6 +81,8 @@ func (a *actor) finish(call *check.Call, err error) {
 		call.Outcome = check.Unknown
 	case errors.Is(err, client.ErrTooOld):
 		call.Outcome = check.TooOld
+	case errors.Is(err, client.ErrFrozen):
+		call.Outcome = check.Frozen
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrDiskFull), errors.Is(err, client.ErrRewindCancelled):
 		call.Outcome = check.Failed
 	default:
@@ -91,6 +95,17 @@ func (a *actor) show(call *check.Call, details any) {
 	if a.opts.Log != nil {
 		a.logf(a.address, "%s %+v", call.Name, details)
 	}
+}
+
+// together has n new clients do something at once, and waits for them.
+func (a *actor) together(n int, do func(*actor)) {
+	running := sched.NewGroup(a.process)
+	for range n {
+		b := a.newActor()
+		b.timeout = a.timeout
+		running.Go(func() { do(b) })
+	}
+	running.Wait()
 }
 
 // ask sends one request to one machine, with no routing and no retry.
@@ -128,7 +143,7 @@ func points(keys ...string) []check.Span {
 }
 
 func versionOf(v client.Version) check.Version {
-	return check.Version{At: int64(v.At), Exists: v.Exists, Value: string(v.Value), Tag: v.Tag}
+	return check.Version{At: int64(v.At), Exists: v.Exists, Value: string(v.Value), Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}
 }
 
 // everything is the span of all keys.

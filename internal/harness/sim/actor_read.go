@@ -132,7 +132,7 @@ func (a *actor) probe(m *machine, key string, at int64) *check.Read {
 	case resp.Error == nil:
 		v := resp.GetGet().Versions[0]
 		r.At = resp.GetGet().At
-		r.Rows = []check.Row{{Key: key, Version: check.Version{At: v.At, Exists: v.Exists, Value: string(v.Value), Tag: v.Tag}}}
+		r.Rows = []check.Row{{Key: key, Version: check.Version{At: v.At, Exists: v.Exists, Value: string(v.Value), Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}}}
 	case resp.Error.Code == pb.Code_TOO_OLD:
 		err = client.ErrTooOld
 	case resp.Error.Code == pb.Code_INTERNAL || resp.Error.Code == pb.Code_INVALID:

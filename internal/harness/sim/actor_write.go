@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -25,7 +25,7 @@ func (a *actor) value() string {
 func (a *actor) put(tag string, keys ...string) *check.Txn {
 	t := &check.Txn{Tag: tag}
 	for _, key := range keys {
-		t.Then.Writes = append(t.Then.Writes, check.Write{Key: key, Value: a.value()})
+		t.Then.Writes = append(t.Then.Writes, check.Write{Key: key, Value: a.valueFor(key)})
 	}
 	return a.txn(t)
 }
@@ -44,7 +44,10 @@ func (a *actor) beginTxn(t *check.Txn) {
 }
 
 func (a *actor) finishTxn(t *check.Txn, err error) {
-	if a.finish(&t.Call, err); err == nil {
+	if errors.Is(err, client.ErrInvalid) { // the checker asks whether it had cause
+		a.finish(&t.Call, client.ErrUnavailable)
+		t.Outcome, t.Err = check.Invalid, err
+	} else if a.finish(&t.Call, err); err == nil {
 		a.commits = append(a.commits, t.At)
 	}
 	a.show(&t.Call, *t)
@@ -59,17 +62,25 @@ func (a *actor) txn(t *check.Txn) *check.Txn {
 		request.If = append(request.If, conditionOf(c))
 	}
 	a.beginTxn(t)
-	result, err := a.client.Txn(ctx, request)
+	result, err := a.send(ctx, t, request)
 	if errors.Is(err, client.ErrConditionFailed) {
 		err = nil
 	}
-	t.Succeeded, t.At, t.ReadAt = result.Succeeded, int64(result.At), int64(result.ReadAt)
+	t.Succeeded, t.At, t.ReadAt, t.Sums = result.Succeeded, int64(result.At), int64(result.ReadAt), result.Sums
 	if a.finishTxn(t, err); err == nil && len(t.Reads) > 0 {
 		r := &check.Read{Query: check.Scan, Spans: t.Reads, AsOf: t.ReadAt}
 		a.beginRead(r)
 		a.finishRead(r, collectRows(r, result.Reads))
 	}
 	return t
+}
+
+func (a *actor) send(ctx context.Context, t *check.Txn, request client.Txn) (client.TxnResult, error) {
+	if !t.Alone {
+		return a.client.Txn(ctx, request)
+	}
+	at, err := a.client.WithTag(t.Tag).Batch(ctx, request.Then)
+	return client.TxnResult{Succeeded: true, At: at, ReadAt: at - 1}, err
 }
 
 // update reads, modifies and writes keys. Each run of its function goes in the record as a
@@ -93,7 +104,7 @@ func (a *actor) update(tag string, keys ...string) {
 				t.Conditions = append(t.Conditions, check.Condition{Test: check.ValueIs, Span: seen.Span, Value: string(v.Value)})
 			}
 			t.Conditions = append(t.Conditions, seen)
-			t.Then.Writes = append(t.Then.Writes, check.Write{Key: keys[i], Value: a.value()})
+			t.Then.Writes = append(t.Then.Writes, check.Write{Key: keys[i], Value: a.valueFor(keys[i])})
 		}
 		a.beginTxn(t)
 		return writesOf(t.Then), nil
@@ -106,15 +117,12 @@ func (a *actor) update(tag string, keys ...string) {
 
 // crowd has several clients update one key at once, each with up to two others.
 func (a *actor) crowd() {
-	hot, running := a.keys(1), sched.NewGroup(a.process)
-	for range 4 {
-		b := a.newActor()
-		b.timeout = a.timeout
+	hot := a.keys(1)
+	a.together(4, func(b *actor) {
 		keys := append(b.keys(a.world.Rand.IntN(3)), hot...)
 		slices.Sort(keys)
-		running.Go(func() { b.update(a.tag(), slices.Compact(keys)...) })
-	}
-	running.Wait()
+		b.update(a.tag(), slices.Compact(keys)...)
+	})
 }
 
 func writesOf(b check.Branch) []client.Write {
@@ -123,9 +131,12 @@ func writesOf(b check.Branch) []client.Write {
 		writes = append(writes, client.DeleteSpan(spanOf(s)))
 	}
 	for _, w := range b.Writes {
-		if w.Delete {
+		switch {
+		case w.Delete:
 			writes = append(writes, client.Delete([]byte(w.Key)))
-		} else {
+		case w.Add:
+			writes = append(writes, client.Add([]byte(w.Key), w.Amount))
+		default:
 			writes = append(writes, client.Put([]byte(w.Key), []byte(w.Value)))
 		}
 	}
@@ -141,6 +152,10 @@ func conditionOf(c check.Condition) client.Condition {
 		return client.CompareWrittenAt([]byte(c.Span.Start), comparison, client.Timestamp(c.At))
 	case check.ValueIs:
 		return client.CompareValue([]byte(c.Span.Start), comparison, []byte(c.Value))
+	case check.AtLeast:
+		return client.AtLeast([]byte(c.Span.Start), c.Number)
+	case check.AtMost:
+		return client.AtMost([]byte(c.Span.Start), c.Number)
 	default:
 		return client.Unchanged(spanOf(c.Span), client.Timestamp(c.At))
 	}

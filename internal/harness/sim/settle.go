@@ -50,7 +50,12 @@ func (c *cluster) settle() {
 	for _, id := range c.lost {
 		c.eventually("a wiped node to be declared lost", func() error { return c.declareLost(id) })
 	}
-	c.eventually("every range to take a write", c.admin.writeEverywhere)
+	c.eventually("every range to take a write", func() error {
+		if len(c.record.Freezes) > 0 {
+			_ = c.admin.thaw() // the write shows whether it worked
+		}
+		return c.admin.writeEverywhere()
+	})
 	c.driver.Sleep(c.network.QuietAt() - c.world.Now())
 	c.eventually("rewinds to end", c.endJobs)
 	c.eventually("nodes to recover", c.recovered)

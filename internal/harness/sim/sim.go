@@ -125,6 +125,10 @@ func (c *cluster) tally() {
 		switch {
 		case t.Outcome == check.OK:
 			c.counts["txn answered"]++
+		case t.Outcome == check.Frozen:
+			c.counts["txn frozen"]++
+		case t.Outcome == check.Invalid:
+			c.counts["txn with no number"]++
 		case t.Outcome != check.Unknown:
 			c.counts["txn failed"]++
 		case len(t.Logged) > 0:

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -30,6 +32,7 @@ type rangeLog struct {
 type sentEntry struct {
 	*pb.LogEntry
 	previous position
+	sent     time.Duration // first
 }
 
 func (c *cluster) watch(from, to string, message any) {
@@ -42,7 +45,7 @@ func (c *cluster) watch(from, to string, message any) {
 		if ch := c.changeIn(from, m, (*change).leavesTooFew); ch != nil && c.nodes >= 3 {
 			c.world.Fail(&check.Violation{Rule: "too few voters", Detail: ch.desc.String()})
 		}
-		c.witness.hear(m)
+		c.witness.hear(m, c.world.Now())
 	case *pb.Response:
 		c.witness.clock = max(c.witness.clock, m.Clock)
 	case *pb.Request:
@@ -58,7 +61,7 @@ func (c *cluster) watch(from, to string, message any) {
 	}
 }
 
-func (w *witness) hear(p *pb.Packet) {
+func (w *witness) hear(p *pb.Packet, now time.Duration) {
 	w.clock = max(w.clock, p.Clock)
 	for _, m := range p.Messages {
 		if len(m.Entries) == 0 || m.Range == pb.MetaRange {
@@ -72,7 +75,7 @@ func (w *witness) hear(p *pb.Packet) {
 		previous := position{m.LogTerm, m.Index}
 		for _, e := range m.Entries {
 			at := position{e.Term, e.Index}
-			log.entries[at], previous = sentEntry{e, previous}, at
+			log.entries[at], previous = sentEntry{e, previous, cmp.Or(log.entries[at].sent, now)}, at
 		}
 		if previous.term > log.last.term || previous.term == log.last.term && previous.index > log.last.index {
 			log.last = previous
@@ -83,14 +86,19 @@ func (w *witness) hear(p *pb.Packet) {
 // testify fills in Txn.Logged. Once the cluster has settled, a range's committed log is the chain
 // that ends in its last leader's last entry.
 func (w *witness) testify(txns map[txnID]*check.Txn) {
+	var sent time.Duration
 	committed := func(id txnID, at int64) {
 		if t := txns[id]; t != nil && !slices.Contains(t.Logged, at) {
 			t.Logged = append(t.Logged, at)
 			slices.Sort(t.Logged)
 		}
+		if t := txns[id]; t != nil {
+			t.Decided = min(cmp.Or(t.Decided, sent), sent)
+		}
 	}
 	for _, log := range w.logs {
 		for e, ok := log.entries[log.last]; ok; e, ok = log.entries[e.previous] {
+			sent = e.sent
 			for _, command := range commandsOf(e.LogEntry) {
 				if len(command.Writes) > 0 {
 					committed(txnID{command.Client, command.Sequence}, command.Stamp)

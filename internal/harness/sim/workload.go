@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
@@ -78,6 +79,13 @@ var repairing = []work{
 			a.unpin(pick(a.world, a.pins...))
 		}
 	}},
+	{2, "freeze", func(a *actor) {
+		f := a.freeze(a.spans(), a.filter(), pick(a.world, 300*time.Millisecond, 2*time.Second, 10*time.Second))
+		if !a.world.OneIn(4) {
+			a.process.Sleep(a.world.Spread(time.Millisecond, time.Second))
+			_ = a.unfreeze(f) // it may fail, like any call
+		}
+	}},
 	{2, "split", func(a *actor) { _ = a.split(a.keys(1)[0]) }}, // it may fail, like any call
 }
 
@@ -104,8 +112,14 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 			}
 		})
 	}
-	for range 3 {
-		start(writing, 60*time.Millisecond)
+	// Without other writers, nearly every transaction is an add, which a repair can take back from under later ones.
+	bookkeepers := 0
+	for i := range 3 {
+		if i < bookkeepers {
+			start(bookkeeping, 60*time.Millisecond)
+		} else {
+			start(writing, 60*time.Millisecond)
+		}
 	}
 	for range 2 {
 		start(reading, 50*time.Millisecond)
@@ -127,7 +141,13 @@ func (a *actor) keys(n int) []string {
 	return some(a.world, hot, n)
 }
 
-func (a *actor) tag() string { return pick(a.world, "", "good", "bad", "bad") }
+func (a *actor) tag() string { return pick(a.world, "", "good", "bad", "bad", "bad/2") }
+
+// filter draws a way to choose transactions by their tags and users.
+func (a *actor) filter() eager.Filter {
+	return pick(a.world, eager.Filter{Tags: []string{"bad"}}, eager.Filter{Tags: []string{"bad"}}, eager.Filter{Tags: []string{"good", "bad/2"}},
+		eager.Filter{TagPrefixes: []string{"ba"}}, eager.Filter{Untagged: true}, eager.Filter{})
+}
 
 func (a *actor) span() check.Span {
 	ends := some(a.world, keySpace, 2)
@@ -170,7 +190,7 @@ func (a *actor) branch() check.Branch {
 	for _, key := range a.keys(1 + a.world.Rand.IntN(3)) {
 		w := check.Write{Key: key, Delete: a.world.OneIn(3)}
 		if !w.Delete && !a.world.OneIn(20) { // an empty value is not a deletion
-			w.Value = a.value()
+			w.Value = a.valueFor(key)
 		}
 		b.Writes = append(b.Writes, w)
 	}

@@ -62,6 +62,9 @@ func (j *judge) holds(c Condition, at int64) bool {
 		return c.Comparison.accepts(cmp.Compare(v.At, c.At))
 	case ValueIs:
 		return v.Exists && c.Comparison.accepts(strings.Compare(v.Value, c.Value))
+	case AtLeast, AtMost:
+		n, ok := v.Number() // without a number it is not false: the transaction is invalid, unless another is
+		return !ok || c.Test == AtLeast && n >= c.Number || c.Test == AtMost && n <= c.Number
 	default:
 		for _, key := range j.keysIn(c.Span) {
 			if j.model.get(key, at).At > c.At {

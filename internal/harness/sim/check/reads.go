@@ -68,6 +68,9 @@ func (j *judge) compareRows(r *Read, keys []string) (read []string, mismatch str
 	var want []Row
 	for i, key := range keys {
 		if v := j.model.get(key, r.At); v.Exists || r.Query == Get {
+			if r.Query != Get { // a scan's rows have no more than this
+				v = Version{At: v.At, Exists: true, Value: v.Value, Tag: v.Tag}
+			}
 			if want = append(want, Row{key, v}); len(want) == r.Limit {
 				keys = keys[:i+1]
 				break

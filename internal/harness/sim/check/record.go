@@ -9,7 +9,10 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
 )
 
 // Record is one run. The cluster starts empty.
@@ -20,32 +23,20 @@ type Record struct {
 	Rewinds  []*Rewind
 	Reads    []*Read
 	Instants []*Instant
+	Freezes  []*Freeze
 
 	// Retention is in microseconds, like timestamps.
 	Retention int64
 }
 
-// Span is the keys from Start up to End. An empty End means "to the last key".
-type Span struct{ Start, End string }
+// The model's terms.
+type (
+	Span    = eager.Span
+	Version = eager.Version
+)
 
 // Point returns the span of one key.
-func Point(key string) Span { return Span{key, key + "\x00"} }
-
-func (s Span) has(key string) bool { return s.Start <= key && (s.End == "" || key < s.End) }
-
-// Version is what a key holds from a timestamp on. The zero Version is "never written".
-type Version struct {
-	At         int64
-	Exists     bool
-	Value, Tag string
-}
-
-func (v Version) String() string {
-	if !v.Exists {
-		return fmt.Sprintf("absent@%d/%s", v.At, v.Tag)
-	}
-	return fmt.Sprintf("%.16q@%d/%s", v.Value, v.At, v.Tag)
-}
+func Point(key string) Span { return eager.Point(key) }
 
 // Outcome is how a call ended.
 type Outcome int
@@ -54,8 +45,10 @@ type Outcome int
 const (
 	Unknown Outcome = iota // it may or may not have had an effect, and may yet
 	OK
-	Failed // it had no effect and never will
-	TooOld // failed, naming the retention window
+	Failed  // it had no effect and never will
+	TooOld  // failed, naming the retention window
+	Frozen  // failed, naming a freeze
+	Invalid // failed, for what it asked of the keys as they were
 )
 
 // Call is what all operations share. Invoked and Returned are true times.
@@ -77,6 +70,8 @@ const (
 	WrittenAt      Test = iota // compares when the key was last written, or 0 if it is absent, with At
 	ValueIs                    // compares the value with Value; false if the key is absent
 	UnchangedSince             // no key in Span has a version after At
+	AtLeast                    // the key's number is Number or more
+	AtMost
 )
 
 // Comparison relates what a key has to what a condition names.
@@ -97,12 +92,16 @@ type Condition struct {
 	Span       Span
 	At         int64
 	Value      string
+	Number     int64
 }
 
-// Write puts or deletes one key.
+func (c Condition) numeric() bool { return c.Test == AtLeast || c.Test == AtMost }
+
+// Write puts, deletes or adds to one key.
 type Write struct {
-	Key, Value string
-	Delete     bool
+	Key, Value  string
+	Delete, Add bool
+	Amount      int64
 }
 
 // Branch is what a transaction does. Clear deletes the live keys that Writes does not name.
@@ -113,21 +112,30 @@ type Branch struct {
 
 func (b Branch) empty() bool { return len(b.Writes)+len(b.Clear) == 0 }
 
+func (b Branch) names(key string) bool {
+	return slices.ContainsFunc(b.Writes, func(w Write) bool { return w.Key == key })
+}
+
 // Txn is a transaction and its result.
 type Txn struct {
 	Call
 	Conditions      []Condition
 	Then, Otherwise Branch
 	Reads           []Span
-	Tag             string
+	Tag, User       string
+	// Alone makes it a batch.
+	Alone bool
 
 	Succeeded  bool
 	At, ReadAt int64
+	Sums       []int64
 
 	// Logged lists the timestamps at which the replicated logs say that it committed. It settles an
 	// Unknown outcome. It need not be trusted: either outcome is allowed, and the one chosen must
 	// then explain every answer in the record.
 	Logged []int64
+	// Decided is the true time at which that entry of a log was first sent.
+	Decided time.Duration
 }
 
 // Rewind is a request for a rewind. Its outcome is OK once a client has been told that it committed.
@@ -231,8 +239,8 @@ func (c *Call) String() string { return fmt.Sprintf("%s [%v, %v]", c.Name, c.Inv
 
 // Check returns the first Violation in the record, or nil.
 func (r *Record) Check() error {
-	j := &judge{Record: r, model: model{}}
-	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs} {
+	j := &judge{Record: r, model: model{}, taken: map[*Txn]Branch{}}
+	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -244,6 +252,8 @@ func (r *Record) Check() error {
 type judge struct {
 	*Record
 	model model
+	// taken holds the branch of each transaction that committed.
+	taken map[*Txn]Branch
 	// serial holds the operations that must be strictly serializable.
 	serial []*operation
 }
@@ -252,18 +262,9 @@ type judge struct {
 func (r *Record) keysIn(spans ...Span) []string {
 	var keys []string
 	for _, key := range r.Keys {
-		if inAny(spans, key) {
+		if eager.Covers(spans, key) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
-}
-
-func inAny(spans []Span, key string) bool {
-	for _, s := range spans {
-		if s.has(key) {
-			return true
-		}
-	}
-	return false
 }

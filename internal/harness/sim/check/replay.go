@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strconv"
 )
 
 // commit is a change of the model at a timestamp.
@@ -15,13 +16,10 @@ type commit struct {
 func (j *judge) replay() error {
 	var commits []commit
 	for _, t := range j.Txns {
-		switch {
-		case t.wrote():
-			commits = append(commits, commit{t.At, func() error { return j.applyTxn(t, t.At) }})
-		case t.Outcome == OK:
+		if at, committed := t.committedAt(); committed {
+			commits = append(commits, commit{at, func() error { return j.applyTxn(t, at) }})
+		} else if t.Outcome == OK {
 			commits = append(commits, commit{t.ReadAt + 1, func() error { return j.applyReadOnly(t) }})
-		case t.Outcome == Unknown && len(t.Logged) > 0:
-			commits = append(commits, commit{t.Logged[0], func() error { return j.applyTxn(t, t.Logged[0]) }})
 		}
 	}
 	for _, r := range j.Rewinds {
@@ -50,6 +48,13 @@ func (t *Txn) branch(succeeded bool) Branch {
 
 func (t *Txn) wrote() bool { return t.Outcome == OK && !t.branch(t.Succeeded).empty() }
 
+func (t *Txn) committedAt() (at int64, committed bool) {
+	if t.Outcome == Unknown && len(t.Logged) > 0 {
+		return t.Logged[0], true
+	}
+	return t.At, t.wrote()
+}
+
 // footprint returns the spans whose state decides a transaction's result.
 func (t *Txn) footprint() []Span {
 	spans := slices.Clone(t.Reads)
@@ -62,6 +67,13 @@ func (t *Txn) footprint() []Span {
 func (j *judge) checkBranch(t *Txn, at int64) error {
 	if failed := j.failing(t, at); t.Succeeded != (len(failed) == 0) {
 		return violation("condition", "%v reports succeeded=%t, but at %d these of %+v fail: %+v", t, t.Succeeded, at, t.Conditions, failed)
+	}
+	for _, c := range t.Conditions {
+		if v := j.model.get(c.Span.Start, at); t.Succeeded && c.numeric() {
+			if _, ok := v.Number(); !ok {
+				return violation("condition", "%v succeeded, but at %d %q holds %v, which is no number", t, at, c.Span.Start, v)
+			}
+		}
 	}
 	return nil
 }
@@ -80,18 +92,28 @@ func (j *judge) applyTxn(t *Txn, at int64) error {
 	}
 	branch := t.branch(len(j.failing(t, at-1)) == 0)
 	op := j.serialize(&t.Call, at-1, j.keysIn(append(read, branch.Clear...)...))
+	j.taken[t] = branch
 	for _, w := range branch.Writes {
-		if err := j.write(op, w.Key, Version{At: at, Exists: !w.Delete, Value: w.Value, Tag: t.Tag}); err != nil {
+		v := Version{At: at, Exists: !w.Delete, Value: w.Value, Tag: t.Tag, User: t.User, Added: w.Add, Amount: w.Amount}
+		if w.Add {
+			n, ok := j.model.get(w.Key, at-1).Number()
+			if v.Value = strconv.FormatInt(n+w.Amount, 10); !ok || n+w.Amount > n != (w.Amount > 0) {
+				return violation("added to no number", "%v added to %q, which held %v", t, w.Key, j.model.get(w.Key, at-1))
+			}
+		}
+		if err := j.write(op, w.Key, v); err != nil {
 			return err
 		}
 	}
 	for _, key := range j.keysIn(branch.Clear...) {
-		named := slices.ContainsFunc(branch.Writes, func(w Write) bool { return w.Key == key })
-		if !named && j.model.get(key, at-1).Exists {
-			if err := j.write(op, key, Version{At: at, Tag: t.Tag}); err != nil {
+		if !branch.names(key) && j.model.get(key, at-1).Exists {
+			if err := j.write(op, key, Version{At: at, Tag: t.Tag, User: t.User}); err != nil {
 				return err
 			}
 		}
+	}
+	if t.Outcome == OK {
+		return j.checkSums(t)
 	}
 	return nil
 }

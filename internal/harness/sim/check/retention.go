@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
+)
 
 // horizon returns the latest timestamp that can have left the window by the time a call returned.
 func (r *Record) horizon(c *Call) int64 { return c.Clock - r.Retention }
@@ -40,5 +44,5 @@ func (j *judge) surelyPinned(r *Read) bool {
 	p := r.Pin
 	return p != nil && p.Outcome == OK && p.Returned < r.Invoked && p.At <= r.oldest() &&
 		(p.Dropped == 0 || p.Dropped > r.Returned) && (p.Expires == 0 || p.Expires > r.Clock) &&
-		!slices.ContainsFunc(j.keysIn(r.Spans...), func(key string) bool { return !inAny(p.Spans, key) })
+		!slices.ContainsFunc(j.keysIn(r.Spans...), func(key string) bool { return !eager.Covers(p.Spans, key) })
 }
