@@ -18,14 +18,16 @@ import (
 // It runs one transaction at a time.
 type actor struct {
 	*cluster
-	address  string
-	process  *world.Process
-	endpoint *simnet.Endpoint
-	client   *client.Client
-	timeout  time.Duration // for each call; with sched.Forever, the client's own applies
-	calls    int
-	sending  *check.Txn
+	address, user string
+	process       *world.Process
+	endpoint      *simnet.Endpoint
+	client        *client.Client
+	timeout       time.Duration // for each call; with sched.Forever, the client's own applies
+	calls         int
+	sending       *check.Txn
 }
+
+var users = []string{"billing", "support"}
 
 // memory is what the actors share. They could have told each other.
 type memory struct {
@@ -41,16 +43,20 @@ type memory struct {
 func (c *cluster) newActor() *actor {
 	clock := c.newClock()
 	a := &actor{cluster: c, address: fmt.Sprintf("c%d", len(c.actors)), process: c.world.NewProcess(&clock), timeout: 3 * time.Second}
+	if n := len(c.actors) % 3; n > 0 {
+		a.user = users[n-1]
+	}
 	a.endpoint = c.network.Attach(a.address, a.process)
 	a.client = client.Over(a.process, a, client.Options{Endpoints: c.others(), Timeout: time.Second})
 	c.actors = append(c.actors, a)
 	return a
 }
 
-// Send implements route.Network. It notes the identity that the client gave to the actor's transaction.
+// Send implements route.Network. It notes the identity that the client gave to the actor's transaction,
+// and names the user, as a node's door does after a login.
 func (a *actor) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	if t := req.GetTxn(); t != nil {
-		a.txns[txnID{t.Client, t.Sequence}] = a.sending
+		a.txns[txnID{t.Client, t.Sequence}], t.User = a.sending, a.user
 	}
 	a.endpoint.Send(address, req, done)
 }

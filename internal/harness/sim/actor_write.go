@@ -40,7 +40,7 @@ func (a *actor) writeEverywhere() error { return a.put("", keySpace...).Err }
 
 func (a *actor) beginTxn(t *check.Txn) {
 	a.begin(&t.Call)
-	a.record.Txns, a.sending = append(a.record.Txns, t), t
+	a.record.Txns, a.sending, t.User = append(a.record.Txns, t), t, a.user
 }
 
 func (a *actor) finishTxn(t *check.Txn, err error) {

@@ -113,7 +113,8 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 		})
 	}
 	// Without other writers, nearly every transaction is an add, which a repair can take back from under later ones.
-	bookkeepers := 0
+	bookkeepers := pick(c.world, 0, 1, 2, 2, 3)
+	c.keepsBooks = bookkeepers > 0
 	for i := range 3 {
 		if i < bookkeepers {
 			start(bookkeeping, 60*time.Millisecond)
@@ -146,7 +147,8 @@ func (a *actor) tag() string { return pick(a.world, "", "good", "bad", "bad", "b
 // filter draws a way to choose transactions by their tags and users.
 func (a *actor) filter() eager.Filter {
 	return pick(a.world, eager.Filter{Tags: []string{"bad"}}, eager.Filter{Tags: []string{"bad"}}, eager.Filter{Tags: []string{"good", "bad/2"}},
-		eager.Filter{TagPrefixes: []string{"ba"}}, eager.Filter{Untagged: true}, eager.Filter{})
+		eager.Filter{TagPrefixes: []string{"ba"}}, eager.Filter{Untagged: true}, eager.Filter{Users: users[:1]},
+		eager.Filter{Tags: []string{"bad"}, Untagged: true, Users: users}, eager.Filter{})
 }
 
 func (a *actor) span() check.Span {

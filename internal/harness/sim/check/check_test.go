@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
 )
 
 // story builds a record in which each call begins after the last one returned.
@@ -26,6 +28,20 @@ func (s *story) put(at int64, tag string, pairs ...string) *Txn {
 	}
 	s.Txns = append(s.Txns, t)
 	return t
+}
+
+// add adds to the key c, and commits unless at is 0.
+func (s *story) add(at, amount, sum int64) *Txn {
+	t := s.put(at, "bad")
+	if t.Then.Writes, t.Sums, t.Decided = []Write{{Key: "c", Add: true, Amount: amount}}, []int64{sum}, t.Returned; at == 0 {
+		t.Logged = nil
+	}
+	return t
+}
+
+func (s *story) freeze() *Freeze {
+	s.Freezes = append(s.Freezes, &Freeze{Call: s.call(), Spans: everything, Filter: eager.Filter{Tags: []string{"bad"}}, At: 65, Expires: 100})
+	return s.Freezes[0]
 }
 
 func (s *story) rewind(at, to int64, onlyTag, tag string) *Rewind {
@@ -129,6 +145,25 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"refused in time", "", func(s *incident) { past(s); s.old.Outcome = TooOld }},
 		{"refused though pinned", "refused under a pin", func(s *incident) { past(s); s.old.Outcome, s.old.Pin = TooOld, s.pin }},
 		{"the pin had expired", "", func(s *incident) { past(s); s.old.Outcome, s.old.Pin, s.pin.Expires = TooOld, s.pin, 4000 }},
+		{"an add is right", "", func(s *incident) { s.add(70, 5, 5); s.add(71, -7, -2) }},
+		{"an add misses the one before", "wrong sum", func(s *incident) { s.add(70, 5, 5); s.add(71, 7, 7) }},
+		{"an add lands on text", "added to no number", func(s *incident) { s.put(69, "", "c", "text"); s.add(70, 5, 5) }},
+		{"text is refused", "", func(s *incident) { s.put(69, "", "c", "text"); s.add(0, 5, 0).Outcome = Invalid }},
+		{"a number is refused", "refused a number", func(s *incident) {
+			s.put(69, "", "c", "text")
+			s.put(70, "", "c", "1")
+			s.add(0, 5, 0).Outcome = Invalid
+		}},
+		{"an account is overdrawn", "condition", func(s *incident) {
+			s.add(70, -5, -5).Conditions = []Condition{{Test: AtLeast, Span: Point("c"), Number: 5}}
+		}},
+		{"a frozen write is refused", "", func(s *incident) { s.freeze(); s.add(0, 1, 0).Outcome = Frozen }},
+		{"a frozen write commits", "frozen write", func(s *incident) { s.freeze(); s.add(70, 1, 1) }},
+		{"it commits late, below the freeze", "frozen write", func(s *incident) { s.freeze(); s.add(61, 1, 1) }},
+		{"the freeze had expired", "", func(s *incident) { s.freeze(); s.add(100, 1, 1) }},
+		{"it was being released", "", func(s *incident) { s.freeze().Releasing = s.call().Invoked; s.add(70, 1, 1) }},
+		{"a released freeze refuses", "refused by no freeze", func(s *incident) { s.freeze().Released = s.call().Returned; s.add(0, 1, 0).Outcome = Frozen }},
+		{"a freeze refuses another tag", "refused by no freeze", func(s *incident) { s.freeze().Filter.Tags[0] = "x"; s.add(0, 1, 0).Outcome = Frozen }},
 		{"answered with no pin left", "answered past the window", func(s *incident) { s.old.Expired = true }},
 	} {
 		s := newIncident()
