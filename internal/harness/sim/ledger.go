@@ -13,23 +13,30 @@ var accounts = []string{"a", "b", "c", "c\x00", "i", "j", "k", "h"}
 
 // bookkeeping is the work of a billing service.
 var bookkeeping = []work{
-	{4, "add", func(a *actor) { a.txn(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: a.adds(1)}}) }},
+	{4, "add", func(a *actor) { a.post(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: a.adds(1)}}) }},
 	{8, "transfer", (*actor).transfer},
 	{6, "invoice", func(a *actor) {
 		t := &check.Txn{Tag: a.tag(), Then: check.Branch{Writes: a.adds(1 + a.world.Rand.IntN(2))}}
 		if key := a.keys(1)[0]; !slices.Contains(accounts, key) {
 			t.Then.Writes = append(t.Then.Writes, check.Write{Key: key, Value: a.value()})
 		}
-		a.txn(t)
+		a.post(t)
 	}},
-	{2, "set a balance", func(a *actor) { a.txn(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: a.balances(1)}}) }},
+	{2, "set a balance", func(a *actor) { a.post(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: a.balances(1)}}) }},
 	{2, "batch", func(a *actor) {
 		writes := pick(a.world, a.balances(3), a.adds(2), a.branch().Writes)
 		if len(writes) > 0 {
-			a.txn(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: writes}, Alone: true})
+			a.post(&check.Txn{Tag: a.tag(), Then: check.Branch{Writes: writes}, Alone: true})
 		}
 	}},
 	{1, "rush", (*actor).rush},
+}
+
+// post runs a transaction. If an account turns out to hold no number, it opens the accounts afresh.
+func (a *actor) post(t *check.Txn) {
+	if a.txn(t).Outcome == check.Invalid {
+		a.put(a.tag(), pick(a.world, accounts, []string{t.Then.Writes[0].Key})...)
+	}
 }
 
 // someAccounts draws n accounts in any order. Half the time the first is the one that everyone uses.
@@ -82,7 +89,7 @@ func (a *actor) transfer() {
 	if w.OneIn(4) {
 		t.Otherwise.Writes = []check.Write{{Key: pick(w, keys...), Add: true, Amount: 100}}
 	}
-	a.txn(t)
+	a.post(t)
 }
 
 // rush has several clients transfer at once, so that their adds are in flight together.

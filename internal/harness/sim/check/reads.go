@@ -111,6 +111,9 @@ func (j *judge) compareChanges(r *Read, keys []string) string {
 		}
 	}
 	return firstDifference(r.Changes, want, func(a, b Change) bool {
+		for _, v := range []*Version{&a.Before, &a.After, &b.Before, &b.After} {
+			v.User, v.Added, v.Amount = "", false, 0
+		}
 		return a.Key == b.Key && a.Conflict == b.Conflict && j.same(r, a.Before, b.Before) && j.same(r, a.After, b.After)
 	})
 }
