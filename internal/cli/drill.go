@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/drill"
@@ -24,10 +26,10 @@ func init() { register(groupStart, drillCommand) }
 // drillFlags holds the flags that are not fields of the configuration as they stand.
 type drillFlags struct {
 	drill.Config
-	worker, plot                    string
-	noIncident, ladder, printSplits bool
-	step, retention                 durationFlag
-	valueSize, memory               sizeFlag
+	worker, plot, dependents, killIn string
+	noIncident, ladder, printSplits  bool
+	step, retention                  durationFlag
+	valueSize, memory                sizeFlag
 }
 
 func drillCommand(a *app) *cobra.Command {
@@ -42,6 +44,7 @@ every answer against its own record, and exits with 1 if any is wrong.
 With --endpoints it uses that cluster instead, and writes only under --prefix. It ignores EBB_ENDPOINTS.`,
 		Example: `  ebb drill
   ebb drill --filtered                     # undo only the bad deploy's writes
+  ebb drill --ledger                       # repair a ledger, and audit its books
   ebb drill --nodes 5 --invoices 6000000 --corrupt 3000000 --kill
   ebb drill --no-incident --mix plain --invoices 1000000 --ranges 30 --ladder
   ebb drill --endpoints db1:7100 --seed 7 --worker 0/30 --rate 1250000`,
@@ -76,6 +79,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "length of the traffic before the calm")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
 	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
+	flags.IntVar(&f.Clients, "clients", f.Clients, "independent clients that send the traffic; with more than one, requests arrive at random")
 	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate within --p99, starting from --rate")
 	flags.DurationVar(&f.LadderLimit, "p99", f.LadderLimit, "the highest p99 at which the ladder counts a rate as served")
 	flags.Var(&f.step, "step", "how long the ladder measures each rate")
@@ -86,9 +90,16 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.Filtered, "filtered", false, "find the bad deploy by its tag, and undo only its writes")
 	flags.BoolVar(&f.RepairOnly, "repair-only", false, "leave out the undo and the second rewind")
 	flags.BoolVar(&f.Kill, "kill", false, "kill a node during the as-of read, and the coordinator during the rewind")
+	flags.StringVar(&f.killIn, "kill-in", "arming", "with --kill, the `phase` in which the coordinator dies: arming, fencing or resolving")
 	flags.BoolVar(&f.Split, "split", false, "split damaged ranges during the rewind")
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
+
+	flags.BoolVar(&f.Ledger, "ledger", false, "run a billing service with JSON invoices and real balances, repair it by tag, and audit its books")
+	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how a ledger's transfers change balances: add or update")
+	flags.StringVar(&f.dependents, "dependents", "keep", "what a ledger's repair does with the transactions that build on bad ones: keep or undo")
+	flags.Float64Var(&f.Paid, "paid", f.Paid, "the share of a ledger's bad invoices that are paid at once")
+	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
 	flags.Var(&f.memory, "node-memory", "the --memory of each node")
@@ -115,7 +126,19 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
 		}
 	}
+	for _, name := range []string{"transfers", "dependents", "paid", "chained"} {
+		if !f.Ledger && flags.Changed(name) {
+			return usagef("--%s needs --ledger", name)
+		}
+	}
+	var knownRule, knownPhase bool
+	f.Dependents, knownRule = constantNamed(f.dependents, client.KeepDependents, client.UndoDependents)
+	f.KillIn, knownPhase = constantNamed(f.killIn, client.Arming, client.Fencing, client.Resolving)
 	switch {
+	case !knownRule:
+		return usagef("--dependents takes keep or undo")
+	case !knownPhase || flags.Changed("kill-in") && !f.Kill:
+		return usagef("--kill-in needs --kill, and takes arming, fencing or resolving")
 	case f.noIncident && f.Corrupt > 0:
 		return usagef("--no-incident damages nothing: leave out it or --corrupt")
 	case !f.ladder && (flags.Changed("step") || flags.Changed("p99") || flags.Changed("of-peak")):
@@ -139,6 +162,13 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 	return nil
 }
 
+func constantNamed[T fmt.Stringer](name string, among ...T) (constant T, found bool) {
+	if i := slices.IndexFunc(among, func(c T) bool { return c.String() == name }); i >= 0 {
+		return among[i], true
+	}
+	return constant, false
+}
+
 func (a *app) printSplits(config drill.Config) error {
 	keys, err := config.SplitKeys()
 	if err != nil {
@@ -156,6 +186,7 @@ func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
 			return err
 		}
 		defer func() { _ = f.Client.Close() }()
+		f.Open = a.connect
 	}
 	f.Timeout = a.timeout
 	if err := f.Check(); err != nil {

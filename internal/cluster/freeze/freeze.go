@@ -64,8 +64,15 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
 		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
 	}
+	records, err := s.Meta.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := records.Policy.Require(pb.Version2, "a freeze"); err != nil {
+		return nil, err
+	}
 	f := new(pb.Freeze)
-	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
+	err = s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
 		live, expired, err := read(tx)
 		if err != nil {
 			return err

@@ -37,7 +37,10 @@ func (d *drill) onOwnCluster(ctx context.Context) (err error) {
 		return err
 	}
 	defer d.cluster.Stop()
-	if d.Client, err = client.Open(client.Options{Endpoints: d.cluster.Endpoints(), Timeout: d.Timeout}); err != nil {
+	d.Open = func() (*client.Client, error) {
+		return client.Open(client.Options{Endpoints: d.cluster.Endpoints(), Timeout: d.Timeout})
+	}
+	if d.Client, err = d.Open(); err != nil {
 		return err
 	}
 	defer func() { _ = d.Client.Close() }()

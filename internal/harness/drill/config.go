@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	maxRanges = 1_000_000
-	maxRate   = 100_000_000
+	maxRanges  = 1_000_000
+	maxRate    = 100_000_000
+	maxClients = 100_000
 )
 
 // Config describes a drill. Rates are for all workers together.
@@ -22,6 +24,9 @@ type Config struct {
 	// Client reaches a running cluster. If it is nil, the drill starts Cluster and stops it afterwards.
 	Client  *client.Client
 	Cluster devcluster.Options
+	// Clients is how many independent clients send the traffic. With Client, Open makes each beyond the first.
+	Clients int
+	Open    func() (*client.Client, error)
 
 	dataset.Shape // with Corrupt 0, there is traffic and no incident
 	Worker        int
@@ -44,11 +49,19 @@ type Config struct {
 	OfPeak      float64
 	LadderLimit time.Duration // on p99
 
-	Filtered   bool // repair only the bad deploy's writes
-	RepairOnly bool // leave out the undo and the second rewind
-	Kill       bool // kill a node during the as-of read, and the coordinator during the rewind
-	Split      bool // split damaged ranges during the rewind
-	Checksum   bool // read the whole dataset as of one time, from each replica, under traffic
+	// Ledger runs a billing service in place of random values, and repairs it by tag. The fields below go with it.
+	Ledger     bool
+	Transfers  string // "add" or "update"
+	Dependents client.Dependents
+	Paid       float64 // the share of bad invoices that are paid at once
+	Chained    bool    // each invoice builds on its tenant's last
+
+	Filtered   bool         // repair only the bad deploy's writes
+	RepairOnly bool         // leave out the undo and the second rewind
+	Kill       bool         // kill a node during the as-of read, and the coordinator during the rewind
+	KillIn     client.Phase // kill the coordinator once the rewind is in this phase
+	Split      bool         // split damaged ranges during the rewind
+	Checksum   bool         // read the whole dataset as of one time, from each replica, under traffic
 	// RewindAt, if set, holds the rewind until then, so that a fault from outside can be timed to meet it.
 	RewindAt time.Time
 
@@ -62,8 +75,8 @@ func Default() Config {
 	return Config{
 		Cluster: devcluster.Options{Nodes: 3},
 		Shape:   dataset.Shape{Prefix: "drill/", Invoices: 200_000, Corrupt: 100_000, Spans: 1, ValueSize: 256, Workers: 1},
-		Ranges:  200,
-		Mix:     "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Warmup: time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
+		Ranges:  200, Clients: 1, Transfers: "add", Paid: 0.01,
+		Mix: "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Warmup: time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
 		LadderLimit: traffic.LatencyLimit,
 		Tell:        func(string) {}, Progress: func(func() string) func() { return func() {} },
 	}
@@ -93,12 +106,31 @@ func (c Config) Check() error {
 		return errors.New("the hot-key cap must be 0 or more, and the deploy's rate 0 or at least 100")
 	case !within(c.OfPeak, 0.01, 2):
 		return errors.New("the share of the peak must be 0.01 to 2")
+	case c.Clients < 1 || c.Clients > maxClients:
+		return fmt.Errorf("there must be 1 to %d clients", maxClients)
 	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
 	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.RepairOnly || c.Split || !c.RewindAt.IsZero()):
 		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")
 	}
-	return c.checkCluster()
+	return cmp.Or(c.checkLedger(), c.checkCluster())
+}
+
+func (c Config) checkLedger() error {
+	switch {
+	case !c.Ledger:
+	case c.Transfers != "add" && c.Transfers != "update":
+		return fmt.Errorf("transfers must be by add or update, not %q", c.Transfers)
+	case c.Dependents == client.CutTransactions:
+		return errors.New("a repair that cuts transactions does not leave the books balanced: choose keep or undo")
+	case !(c.Paid >= 0 && c.Paid <= 1):
+		return errors.New("the share of bad invoices that are paid must be 0 to 1")
+	case c.Workers > 1 || c.RecordFile != "":
+		return errors.New("a ledger's journal is kept in one process, so it takes neither several workers nor a saved record")
+	case c.Filtered || c.Split || c.Checksum || c.Spans > 1 || c.OtherRanges > 0 || !c.RewindAt.IsZero():
+		return errors.New("a ledger takes none of --filtered, --split, --checksum, --spans, --other-ranges and --rewind-at")
+	}
+	return nil
 }
 
 func (c Config) checkCluster() error {
@@ -118,6 +150,9 @@ func (c Config) SplitKeys() ([][]byte, error) {
 	data, err := dataset.New(c.Shape, c.Worker)
 	if err != nil {
 		return nil, err
+	}
+	if c.Ledger {
+		return c.schema().Splits(c.Ranges), nil
 	}
 	var keys [][]byte
 	for _, k := range data.Splits(c.Ranges, c.OtherRanges) {

@@ -4,6 +4,7 @@
 //	dataset   the keys, their owners, their values and the damage
 //	record    what was acknowledged, and the judge of every answer
 //	traffic   the load, the mixes and the rate ladder
+//	ledger    a billing service in place of random values, and the auditor of its books
 //	latency   histograms
 //	team      barriers between load machines
 //	report    the result
@@ -39,12 +40,15 @@ type drill struct {
 	record   *record.Record
 	restored bool // from RecordFile
 	checked  *traffic.Client
+	server   traffic.Server
 	usage    *usage
 	began    time.Time
 
 	traffic *traffic.Run
 	calmCPU float64
 	report  report.Report
+	// afterAudit releases what the final check still needs.
+	afterAudit func()
 }
 
 // Run runs a drill. Wrong answers are in the report; an error means that the drill could not finish.
@@ -53,7 +57,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	d := &drill{Config: config, began: time.Now()}
+	d := &drill{Config: config, began: time.Now(), afterAudit: func() {}}
 	var err error
 	if d.data, err = dataset.New(d.Shape, d.Worker); err != nil {
 		return nil, err
@@ -74,12 +78,20 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 
 // join runs this worker's part, among the others.
 func (d *drill) join(ctx context.Context) (err error) {
-	d.store = Store{d.Client.WithTag("")}
+	d.store = Store{Client: d.Client.WithTag("")}
+	for len(d.store.Callers) < d.Clients && d.Clients > 1 {
+		c, err := d.Open()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = c.Close() }()
+		d.store.Callers = append(d.store.Callers, c.WithTag(""))
+	}
 	d.usage = newUsage(d.Client, d.Worker == 0)
 	if d.Workers > 1 {
 		d.tell("Worker %d of %d is waiting for the others.", d.Worker, d.Workers)
 	}
-	if d.team, err = team.Join(ctx, d.store, d.Prefix+"~", d.Worker, d.Workers); err != nil {
+	if d.team, err = team.Join(ctx, Store{Client: d.store.Client}, d.Prefix+"~", d.Worker, d.Workers); err != nil {
 		return err
 	}
 	if err = d.run(ctx); err != nil {
@@ -90,9 +102,20 @@ func (d *drill) join(ctx context.Context) (err error) {
 
 func (d *drill) run(ctx context.Context) error {
 	d.report = report.Report{Seed: d.Seed, Workers: d.Workers, Mix: d.Mix, Invoices: d.Invoices, Corrupt: d.data.Harmed()}
-	if err := d.prepare(ctx); err != nil {
+	incident, verify := d.incident, d.verifyEverything
+	if d.Ledger {
+		l, err := d.prepareLedger(ctx)
+		if err != nil {
+			return err
+		}
+		incident, verify = l.incident, l.audit
+	} else if err := d.prepare(ctx); err != nil {
 		return err
 	}
+	if err := d.warmCallers(ctx); err != nil {
+		return err
+	}
+	defer func() { d.afterAudit() }()
 	if d.LadderStep > 0 {
 		if err := d.climb(ctx); err != nil {
 			return err
@@ -102,10 +125,10 @@ func (d *drill) run(ctx context.Context) error {
 	if d.Corrupt == 0 {
 		ctx = context.WithoutCancel(ctx)
 	}
-	if err := d.underTraffic(ctx, func() error { return d.story(ctx, interrupt) }); err != nil {
+	if err := d.underTraffic(ctx, func() error { return d.story(ctx, interrupt, incident) }); err != nil {
 		return err
 	}
-	if err := d.verifyEverything(ctx); err != nil {
+	if err := verify(ctx); err != nil {
 		return err
 	}
 	verdicts, err := team.Exchange(ctx, d.team, d.record.Verdict())
@@ -119,7 +142,7 @@ func (d *drill) run(ctx context.Context) error {
 }
 
 // story is everything that happens while traffic runs.
-func (d *drill) story(ctx, interrupt context.Context) error {
+func (d *drill) story(ctx, interrupt context.Context, incident func(context.Context) error) error {
 	d.tell("%s traffic is running at %s operations a second.", map[string]string{"billing": "Billing", "plain": "Plain"}[d.Mix], report.Rate(d.Rate))
 	_ = traffic.Sleep(interrupt, d.Warmup)
 	before, start := d.usage.sample(ctx), time.Now()
@@ -136,7 +159,7 @@ func (d *drill) story(ctx, interrupt context.Context) error {
 		}
 	}
 	if d.Corrupt > 0 {
-		return d.incident(ctx)
+		return incident(ctx)
 	}
 	return nil
 }
@@ -153,10 +176,10 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	if err := d.team.Meet(ctx); err != nil {
 		return measured{}, err
 	}
-	load := traffic.Load{Mix: mixes[d.Mix], Rate: rate / float64(d.Workers), HotKeyCap: d.HotKeyCap, Timeout: d.Timeout}
+	load := traffic.Load{Mix: mixes[d.Mix], Rate: rate / float64(d.Workers), HotKeyCap: d.HotKeyCap, Timeout: d.Timeout, Poisson: d.Clients > 1}
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.traffic = d.checked.Start(running, load, report.Warmup)
+	d.traffic = traffic.Start(running, d.server, d.data, load, report.Warmup)
 	if err := f(); err != nil {
 		cancel()
 		d.traffic.Stop()

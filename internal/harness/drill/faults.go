@@ -75,32 +75,46 @@ func (d *drill) killDuringScan(ctx context.Context, take func(traffic.Row)) (_ f
 		}
 }
 
-// killDuringRewind returns a way to rewind that kills the job's coordinator as soon as it is known.
+// killDuringRewind returns a way to rewind that kills the job's coordinator as soon as the job is seen to have reached KillIn.
 func (d *drill) killDuringRewind(ctx context.Context) (_ func(context.Context, client.RewindPlan) (client.Rewind, error), revive func() error) {
 	victims, err := d.victims(ctx)
 	var v victim
 	var kill report.Kill
+	var id uint64
 	return func(ctx context.Context, plan client.RewindPlan) (client.Rewind, error) {
-		if err != nil {
-			return client.Rewind{}, err
+			if err != nil {
+				return client.Rewind{}, err
+			}
+			job, err := d.Client.StartRewind(ctx, plan)
+			for err == nil && job.Phase < d.KillIn {
+				job, err = d.Client.GetRewind(ctx, job.ID)
+			}
+			if err != nil {
+				return job, err
+			}
+			i := slices.IndexFunc(victims, func(v victim) bool { return v.id == job.Coordinator })
+			if i < 0 {
+				return job, fmt.Errorf("its coordinator, node %d, is not in the cluster", job.Coordinator)
+			}
+			v = victims[i]
+			seen := job.Phase
+			d.cluster.Kill(v.process)
+			kill, id = report.Kill{During: "rewind", Node: v.id, Phase: seen.String(), Detail: "the job had ended"}, job.ID
+			return d.Client.WaitRewind(ctx, job.ID, nil)
+		}, func() error {
+			// A job is visible before it has ended, and only its end shows whether another node had to take it over.
+			job, err := d.Client.GetRewind(ctx, id)
+			for ; err == nil && !job.Ended(); job, err = d.Client.GetRewind(ctx, id) {
+				_ = traffic.Sleep(ctx, 50*time.Millisecond)
+			}
+			if err != nil {
+				return err
+			}
+			if job.Coordinator != v.id {
+				kill.Inside, kill.Detail = true, fmt.Sprintf("it was the coordinator, last seen %s, and node %d finished the job", kill.Phase, job.Coordinator)
+			}
+			return d.revive(ctx, v, kill)
 		}
-		job, err := d.Client.StartRewind(ctx, plan)
-		if err != nil {
-			return job, err
-		}
-		i := slices.IndexFunc(victims, func(v victim) bool { return v.id == job.Coordinator })
-		if i < 0 {
-			return job, fmt.Errorf("its coordinator, node %d, is not in the cluster", job.Coordinator)
-		}
-		v = victims[i]
-		d.cluster.Kill(v.process)
-		job, err = d.Client.WaitRewind(ctx, job.ID, nil)
-		kill = report.Kill{During: "rewind", Node: v.id, Detail: "the job had committed"}
-		if job.Coordinator != v.id {
-			kill.Inside, kill.Detail = true, fmt.Sprintf("it was the coordinator, and node %d finished the job", job.Coordinator)
-		}
-		return job, err
-	}, func() error { return d.revive(ctx, v, kill) }
 }
 
 // revive restarts a killed node, and waits until it has caught up and the cluster has no problem.

@@ -59,20 +59,12 @@ func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64
 
 func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBad int64) (findings, error) {
 	r := &d.report.Repair
-	activity, err := timed(&r.ActivityS, func() (client.Activity, error) {
-		return d.Client.Activity(ctx, plan.Spans, client.ActivityOptions{From: plan.To})
-	})
+	bad, err := d.activityOf(ctx, plan.OnlyTag, plan.Spans, plan.To)
 	if err != nil {
-		return findings{}, fmt.Errorf("activity: %w", err)
+		return findings{}, err
 	}
-	i := slices.IndexFunc(activity.Tags, func(t client.TagActivity) bool { return t.Tag == plan.OnlyTag })
-	if i < 0 {
-		return findings{}, fmt.Errorf("wrong answer: the activity does not show %s", plan.OnlyTag)
-	}
-	bad := activity.Tags[i]
 	d.record.Check(int64(bad.FirstWrite) == firstBad && bad.Total == uint64(d.data.Harmed()),
 		"the activity shows %d bad writes from %d, want %d from %d", bad.Total, bad.FirstWrite, d.data.Harmed(), firstBad)
-	d.tell("Activity shows %s tagged %s from %s on, in %s.", text.Count(bad.Total, "write"), bad.Tag, bad.FirstWrite.Time().Format("15:04:05.000"), report.Duration(r.ActivityS))
 	plan.To = bad.FirstWrite - 1
 
 	diff, err := timed(&r.DiffS, func() (client.Summary, error) { return d.Client.DiffSummary(ctx, plan.Spans, plan.To, 0) })
@@ -89,4 +81,22 @@ func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBa
 	d.tell("The preview of undoing only that tag shows %s and %s, in %s.",
 		text.Count(preview.Total.Keys(), "key"), text.Count(preview.Total.Conflicts, "conflict"), report.Duration(r.PreviewS))
 	return findings{plan.To, totalsOf(preview.Summary), totalsOf(diff)}, nil
+}
+
+// activityOf charts all the writes to some spans, and returns one tag's line.
+func (d *drill) activityOf(ctx context.Context, tag string, spans []client.Span, from client.Timestamp) (client.TagActivity, error) {
+	r := &d.report.Repair
+	activity, err := timed(&r.ActivityS, func() (client.Activity, error) {
+		return d.Client.Activity(ctx, spans, client.ActivityOptions{From: from})
+	})
+	if err != nil {
+		return client.TagActivity{}, fmt.Errorf("activity: %w", err)
+	}
+	i := slices.IndexFunc(activity.Tags, func(t client.TagActivity) bool { return t.Tag == tag })
+	if i < 0 {
+		return client.TagActivity{}, fmt.Errorf("wrong answer: the activity does not show %s", tag)
+	}
+	bad := activity.Tags[i]
+	d.tell("Activity shows %s tagged %s from %s on, in %s.", text.Count(bad.Total, "write"), bad.Tag, bad.FirstWrite.Time().Format("15:04:05.000"), report.Duration(r.ActivityS))
+	return bad, nil
 }

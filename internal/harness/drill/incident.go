@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -154,29 +155,42 @@ func (d *drill) rewind(ctx context.Context, phase string, seconds *float64, verb
 	d.enter(phase)
 	var visible time.Time
 	done, err := team.Lead(ctx, d.team, func() (rewound, error) {
-		ctx, cancel := context.WithTimeout(ctx, rewindTimeout)
-		defer cancel()
-		run, revive := d.Client.Rewind, func() error { return nil }
-		if d.Kill && phase == report.Rewind {
-			run, revive = d.killDuringRewind(ctx)
-		}
 		stopSplitting := func() {}
 		if d.Split && phase == report.Rewind {
-			stopSplitting = d.splitDamage(ctx)
+			stopSplitting = sync.OnceFunc(d.splitDamage(ctx))
+			defer stopSplitting()
 		}
-		job, err := timed(seconds, func() (client.Rewind, error) { return run(ctx, plan) })
-		stopSplitting()
+		job, err := d.timeRewind(ctx, d.Kill && phase == report.Rewind, seconds, plan, func(job client.Rewind) {
+			visible = time.Now()
+			stopSplitting()
+			d.tell("%s in %s: %s changed at one timestamp, as rewind %d.", verb, report.Duration(*seconds), text.Count(job.Ranges, "range"), job.ID)
+		})
 		if err != nil {
 			return rewound{}, fmt.Errorf("%s: %w", phase, err)
 		}
-		visible = time.Now()
-		d.tell("%s in %s: %s changed at one timestamp, as rewind %d.", verb, report.Duration(*seconds), text.Count(job.Ranges, "range"), job.ID)
 		meaning.At, meaning.Tag = int64(job.At), record.RewindTag(job.ID)
-		_ = traffic.Sleep(ctx, rewindTail)
-		return rewound{Rewind: meaning, ID: job.ID, Ranges: job.Ranges}, revive()
+		return rewound{Rewind: meaning, ID: job.ID, Ranges: job.Ranges}, nil
 	})
 	done.visible = visible
 	return done, err
+}
+
+// timeRewind runs a plan, killing its coordinator if asked to. It calls visible as soon as the rewind is,
+// and returns once the fences are gone and a killed node is back.
+func (d *drill) timeRewind(ctx context.Context, kill bool, seconds *float64, plan client.RewindPlan, visible func(client.Rewind)) (client.Rewind, error) {
+	ctx, cancel := context.WithTimeout(ctx, rewindTimeout)
+	defer cancel()
+	run, revive := d.Client.Rewind, func() error { return nil }
+	if kill {
+		run, revive = d.killDuringRewind(ctx)
+	}
+	job, err := timed(seconds, func() (client.Rewind, error) { return run(ctx, plan) })
+	if err != nil {
+		return job, err
+	}
+	visible(job)
+	_ = traffic.Sleep(ctx, rewindTail)
+	return job, revive()
 }
 
 // rewindAndVerify checks a rewind at once, while its markers may not have settled.

@@ -27,6 +27,7 @@ const bulkWidth = 64
 // prepare leaves the cluster with the drill's ranges and data, and the record in step with it.
 func (d *drill) prepare(ctx context.Context) error {
 	d.checked = &traffic.Client{Store: d.store, Data: d.data, Record: d.record}
+	d.server = d.checked
 	all, err := team.Exchange(ctx, d.team, agreement{d.shared(), d.restored})
 	if err != nil {
 		return err
@@ -44,7 +45,7 @@ func (d *drill) prepare(ctx context.Context) error {
 	}
 	if d.restored {
 		d.tell("Carrying on from the record in %s.", d.RecordFile)
-		if err := d.learnRoutes(ctx); err != nil {
+		if err := d.learnRoutes(ctx, d.Client); err != nil {
 			return err
 		}
 		return os.Remove(d.RecordFile) // it is out of date from the first write, until it is saved again
@@ -52,14 +53,24 @@ func (d *drill) prepare(ctx context.Context) error {
 	return d.load(ctx)
 }
 
-// learnRoutes fills the client's directory, as a load would have.
-func (d *drill) learnRoutes(ctx context.Context) error {
-	for _, k := range d.data.Splits(d.Ranges, d.OtherRanges) {
-		if _, err := d.Client.Locate(ctx, d.data.Bytes(k)); err != nil {
+// learnRoutes fills a client's directory, as a long life would have.
+func (d *drill) learnRoutes(ctx context.Context, c *client.Client) error {
+	keys, err := d.SplitKeys()
+	for _, key := range keys {
+		if _, err := c.Locate(ctx, key); err != nil {
 			return err
 		}
 	}
-	return nil
+	return err
+}
+
+func (d *drill) warmCallers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkWidth)
+	for _, c := range d.store.Callers {
+		group.Go(func() error { return d.learnRoutes(ctx, c) })
+	}
+	return group.Wait()
 }
 
 type agreement struct {

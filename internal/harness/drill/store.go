@@ -3,13 +3,25 @@ package drill
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
 // Store runs traffic through Ebb's Go client.
-type Store struct{ Client *client.Client }
+type Store struct {
+	Client *client.Client
+	// Callers, if there are any, take the requests in Client's place, each one at random.
+	Callers []*client.Client
+}
+
+func (s Store) caller() *client.Client {
+	if len(s.Callers) == 0 {
+		return s.Client
+	}
+	return s.Callers[rand.IntN(len(s.Callers))]
+}
 
 func rowOf(key []byte, v client.Version) traffic.Row {
 	return traffic.Row{Key: key, Value: v.Value, Exists: v.Exists, At: int64(v.At), Tag: v.Tag, Pending: v.Pending}
@@ -17,7 +29,7 @@ func rowOf(key []byte, v client.Version) traffic.Row {
 
 // Get implements traffic.Store.
 func (s Store) Get(ctx context.Context, key []byte) (traffic.Row, int64, error) {
-	versions, at, err := s.Client.GetMany(ctx, [][]byte{key}, client.Current)
+	versions, at, err := s.caller().GetMany(ctx, [][]byte{key}, client.Current)
 	if err != nil {
 		return traffic.Row{}, 0, err
 	}
@@ -30,7 +42,7 @@ func (s Store) Scan(ctx context.Context, start, end []byte, at int64, f func(tra
 }
 
 func (s Store) scan(ctx context.Context, spans []client.Span, options client.ScanOptions, f func(traffic.Row)) (int64, error) {
-	rows := s.Client.Scan(ctx, spans, options)
+	rows := s.caller().Scan(ctx, spans, options)
 	for row, err := range rows.Borrow() {
 		if err != nil {
 			return 0, err
@@ -42,14 +54,14 @@ func (s Store) scan(ctx context.Context, spans []client.Span, options client.Sca
 
 // Write implements traffic.Store.
 func (s Store) Write(ctx context.Context, tag string, puts ...traffic.Put) (int64, error) {
-	result, err := s.Client.Txn(ctx, client.Txn{Then: writesOf(puts), Tag: tag})
+	result, err := s.caller().Txn(ctx, client.Txn{Then: writesOf(puts), Tag: tag})
 	return int64(result.At), classify(err)
 }
 
 // Transfer implements traffic.Store.
 func (s Store) Transfer(ctx context.Context, puts [2]traffic.Put, saw func([2]traffic.Row)) (int64, error) {
 	from, to := puts[0].Key, puts[1].Key
-	at, err := s.Client.Update(ctx, [][]byte{from, to}, func(current []client.Version) ([]client.Write, error) {
+	at, err := s.caller().Update(ctx, [][]byte{from, to}, func(current []client.Version) ([]client.Write, error) {
 		saw([2]traffic.Row{rowOf(from, current[0]), rowOf(to, current[1])})
 		return writesOf(puts[:]), nil
 	})

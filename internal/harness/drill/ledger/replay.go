@@ -47,6 +47,7 @@ type replay struct {
 func (s *Service) Replay(rewinds []Rewind, books []*Books) (v Verdict) {
 	slices.SortFunc(s.txns, func(a, b txn) int { return cmp.Compare(a.at, b.at) })
 	slices.SortFunc(s.observations, func(a, b observation) int { return cmp.Compare(a.at, b.at) })
+	slices.SortFunc(books, func(a, b *Books) int { return cmp.Compare(a.At, b.At) })
 	r := &replay{txns: s.txns, off: make([]bool, len(s.txns)), cells: map[uint64]int64{}, derived: map[uint64]int64{}}
 	observations := s.observations
 	judgeUpTo := func(at int64) {

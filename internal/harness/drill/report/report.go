@@ -61,6 +61,7 @@ type Report struct {
 	Usage                 // while traffic ran
 	Nodes         []Node  `json:"nodes"`
 	Repair
+	*Ledger
 	Kills     []Kill         `json:"kills,omitempty"`
 	Checksums []Sum          `json:"checksums,omitempty"`
 	Peak      float64        `json:"peak_ops_per_s,omitempty"`
@@ -107,11 +108,27 @@ type Repair struct {
 	record.Effect
 }
 
+// Ledger describes a drill on a ledger. The counts of transactions are by the service's journal, and Ebb's own have been checked against them.
+type Ledger struct {
+	Dependents string  `json:"dependents"`
+	DeployS    float64 `json:"deploy_s"`
+	FreezeS    float64 `json:"freeze_s"`
+	// Of the first repair.
+	Undone    int `json:"transactions_undone"`
+	Kept      int `json:"transactions_kept"`
+	Discarded int `json:"transactions_discarded"`
+	// Over all the rewinds, and all the readings of the books.
+	Cut        uint64 `json:"transactions_cut"`
+	Unbalanced int    `json:"accounts_unbalanced"`
+	Reissued   int    `json:"numbers_reissued"`
+}
+
 // Kill is a node killed on purpose.
 type Kill struct {
 	During string `json:"during"`
 	Node   uint32 `json:"node"`
-	Inside bool   `json:"landed_inside"` // false if the work was over before the node died
+	Inside bool   `json:"landed_inside"`   // false if the work was over before the node died
+	Phase  string `json:"phase,omitempty"` // of the rewind, when last seen
 	Detail string `json:"detail"`
 }
 

@@ -34,8 +34,19 @@ func (r *Report) String() string {
 	for _, example := range r.Examples {
 		line("", "%s", example)
 	}
-	if r.Corrupt > 0 {
+	switch {
+	case r.Corrupt == 0:
+	case r.Ledger != nil:
+		r.ledgerLines(line)
+	default:
 		r.repairLines(line)
+	}
+	for _, k := range r.Kills {
+		landed := "inside"
+		if !k.Inside {
+			landed = "too late for"
+		}
+		line("Killed", "node %d, %s the %s: %s", k.Node, landed, k.During, k.Detail)
 	}
 	if len(r.Ladder) > 0 {
 		line("Peak", "%s operations a second at p99 <= %s", Rate(r.Peak), Millis(r.PeakLimit))
@@ -44,7 +55,9 @@ func (r *Report) String() string {
 	if r.FirstError != "" {
 		line("", "the first failure: %s", r.FirstError)
 	}
-	if r.Corrupt > 0 {
+	if r.Corrupt > 0 && r.Ledger != nil {
+		line("p99", "%s calm; %s through the incident", Millis(r.CalmP99), Millis(r.IncidentP99))
+	} else if r.Corrupt > 0 {
 		line("p99", "%s calm; %s through the incident, %s outside the spans", Millis(r.CalmP99), Millis(r.IncidentP99), Millis(r.OutsideP99))
 	} else {
 		line("Latency", "p50 %s, p99 %s", Millis(r.CalmP50), Millis(r.CalmP99))
@@ -64,12 +77,7 @@ func (r *Report) String() string {
 func (r *Report) repairLines(line func(label, format string, args ...any)) {
 	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "invoice"), text.Count(r.DamagedRanges, "range"))
 	line("  as-of read", "%s (%s rows a second)", Duration(r.ScanS), Rate(float64(r.ScanRows)/r.ScanS))
-	if r.UndoS > 0 {
-		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
-	} else {
-		line("  rewind", "%s", Duration(r.RewindS))
-	}
-	line("  longest stall", "%s inside the spans", Millis(r.LongestStall))
+	r.rewindLines(line)
 	if r.Filtered {
 		line("Finding it", "activity %s, preview %s, diff summary %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.DiffS))
 		line("Damaged keys", "%s restored, %s listed as conflicts", text.Number(r.Changed), text.Number(r.Conflicts))
@@ -82,11 +90,23 @@ func (r *Report) repairLines(line func(label, format string, args ...any)) {
 	if r.Splits > 0 {
 		line("Split", "%s during the rewind", text.Count(r.Splits, "range"))
 	}
-	for _, k := range r.Kills {
-		landed := "inside"
-		if !k.Inside {
-			landed = "too late for"
-		}
-		line("Killed", "node %d, %s the %s: %s", k.Node, landed, k.During, k.Detail)
+}
+
+func (r *Report) ledgerLines(line func(label, format string, args ...any)) {
+	line("Books", "%s out of balance, %s cut, %s issued twice",
+		text.Count(r.Unbalanced, "account"), text.Count(r.Cut, "transaction"), text.Count(r.Reissued, "invoice number"))
+	line("Finding it", "freeze %s, activity %s", Duration(r.FreezeS), Duration(r.ActivityS))
+	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "bad invoice"), text.Count(r.DamagedRanges, "range"))
+	line("  preview", "%s", Duration(r.PreviewS))
+	r.rewindLines(line)
+	line("Transactions", "%s undone, %s kept, %s discarded (--dependents %s)", text.Number(r.Undone), text.Number(r.Kept), text.Number(r.Discarded), r.Dependents)
+}
+
+func (r *Report) rewindLines(line func(label, format string, args ...any)) {
+	if r.UndoS > 0 {
+		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
+	} else {
+		line("  rewind", "%s", Duration(r.RewindS))
 	}
+	line("  longest stall", "%s inside the spans", Millis(r.LongestStall))
 }

@@ -73,14 +73,21 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 	return first, ctx.Err()
 }
 
-// writeBatch tries again after a refusal, such as when the store is behind with compaction.
-func (c *Client) writeBatch(ctx context.Context, tag record.Tag, batch []record.Change) (int64, error) {
+func (c *Client) writeBatch(ctx context.Context, tag record.Tag, batch []record.Change) (at int64, err error) {
+	err = WhileBusy(ctx, func(ctx context.Context) error {
+		at, err = c.Write(ctx, tag, batch...)
+		return err
+	})
+	return at, err
+}
+
+// WhileBusy calls f again after each ErrBusy, such as when the store is behind with compaction, for up to a minute.
+func WhileBusy(ctx context.Context, f func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	for {
-		at, err := c.Write(ctx, tag, batch...)
-		if !errors.Is(err, ErrBusy) || Sleep(ctx, 200*time.Millisecond) != nil {
-			return at, err
+		if err := f(ctx); !errors.Is(err, ErrBusy) || Sleep(ctx, 200*time.Millisecond) != nil {
+			return err
 		}
 	}
 }
