@@ -38,7 +38,9 @@ type NodeStatus struct {
 	Node
 	Live bool
 	// Stopping is set while it hands its leaderships over to shut down.
-	Stopping   bool
+	Stopping bool
+	// Waiting is nil unless some of its replicas wait to hear from others after a restart.
+	Waiting    *Waiting
 	Version    string
 	CPUSeconds float64
 	PeakMemory uint64
@@ -74,7 +76,7 @@ func problemOf(p *pb.Problem) Problem {
 func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
 	s := cmp.Or(n.GetStore(), &pb.StoreState{})
 	return NodeStatus{
-		Node: nodeOf(n.GetNode()), Live: n.GetLive(), Stopping: n.GetStopping(), Version: n.GetVersion(),
+		Node: nodeOf(n.GetNode()), Live: n.GetLive(), Stopping: n.GetStopping(), Waiting: waitingOf(n), Version: n.GetVersion(),
 		CPUSeconds: n.GetCpuSeconds(), PeakMemory: n.GetPeakMemory(),
 		Replicas: int(s.Replicas), Leaders: int(s.Leaders), Neighbours: int(s.Neighbours), Load: int(s.Load),
 		Leaderless: int(s.Leaderless), CollectionBacklog: int(s.CollectionBacklog),

@@ -8,15 +8,6 @@ var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
 var faults = []fault{
 	// Durability and disks.
 	ackBeforeSync,
-	{name: "voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-		{"replication/consensus/group.go", "recall{done: fresh,", "recall{done: true,"},
-	}},
-	{name: "an old disk asks only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-		{"replication/consensus/recall.go", "func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {", "$0\nif len(g.recall.peers) > 0 { return nil, nil }"},
-	}},
-	{name: "excusing a lost voter without asking around", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: []edit{
-		{"replication/consensus/recall.go", "nodes = append(nodes, g.uncanvassed()...)", ""},
-	}},
 
 	// Changes of members.
 	{name: "leaving the best log with a member that cannot stand", edits: []edit{
@@ -24,12 +15,6 @@ var faults = []fault{
 	}},
 	{name: "taking relayed entries from an older log", scenario: "TestRelayArrivesAfterANewerEntryCommitted", edits: []edit{
 		{"replication/consensus/relay.go", " || m.Term < lastOf(g.log).term", ""},
-	}},
-	{name: "an old disk leaves a learner's log out", edits: []edit{
-		{"replication/consensus/recall.go", "floor.before(w.last) &&", "$0 !w.descriptors[0].Member(w.node).GetLearner() &&"},
-	}},
-	{name: "an old disk asks half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
-		{"replication/consensus/recall.go", "if heard > voters/2 {", "if heard > (voters-1)/2 {"},
 	}},
 	{name: "a leaving member keeps what has left its log", scenario: "TestMemberWithItsOwnRemovalSendsASnapshot", edits: []edit{
 		{"replication/consensus/relay.go", "if g.leaving() {", "if false {"},
@@ -69,9 +54,6 @@ var faults = []fault{
 	}},
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
 		{"replication/lease/lease.go", "t.stalled = now", "t.stalled = 0"},
-	}},
-	{name: "counting a silent follower's acknowledgement for ever", scenario: "TestLeaderWithAnAcknowledgementOutstanding", edits: []edit{
-		{"replication/consensus/receive.go", "if !peer.Recent() && f.match >", "if false && f.match >"},
 	}},
 	{name: "serving after the lease ends", edits: []edit{
 		{"replication/lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},

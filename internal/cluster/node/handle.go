@@ -137,6 +137,8 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 	case *pb.Request_GetNodeStatus:
 		status, err := m.status(ctx)
 		return &pb.Response{Result: &pb.Response_NodeStatus{NodeStatus: status}}, err
+	case *pb.Request_Trust:
+		return &pb.Response{}, m.store.Trust(op.Trust)
 	case *pb.Request_Join:
 		return m.sponsor(ctx, op.Join)
 	case *pb.Request_Control:

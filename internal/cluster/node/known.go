@@ -108,11 +108,11 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 func (m *member) policy() *pb.Policy {
 	k := m.known.Load()
 	p := k.Policy
-	lost := slices.Clone(m.excused)
+	var lost []uint32
 	for _, n := range k.Nodes {
 		if n.Gone() {
 			lost = append(lost, n.Id)
 		}
 	}
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Began: p.Began, Pins: p.Pins, Lost: lost, HighestNode: k.Nodes[len(k.Nodes)-1].Id}
+	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Began: p.Began, Pins: p.Pins, Lost: lost}
 }

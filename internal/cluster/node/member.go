@@ -55,10 +55,8 @@ type member struct {
 	started  time.Duration
 
 	// known is replaced under mu, and never modified.
-	known atomic.Pointer[pb.Known]
-	mu    sync.Mutex
-	// excused holds the neighbours at whose address some other disk answers at present.
-	excused []uint32
+	known   atomic.Pointer[pb.Known]
+	mu      sync.Mutex
 	waiting []*waiter
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
@@ -94,7 +92,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
-		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send,
+		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, LastStop: m.lastStop(),
 		Fatal:      func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
 	})
@@ -115,13 +113,12 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 
 // run lasts as long as the membership is in force.
 func (m *member) run() {
-	watcher := sched.NewGroup(m.rt)
-	watcher.Go(m.watchNeighbours)
 	newReporter(m).run()
-	watcher.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
 	m.jobs.Close()
-	m.closeError = m.store.Close()
+	if m.closeError = m.store.Close(); m.closeError == nil {
+		m.recordStop()
+	}
 }
 
 // retireIfGone stops a node that the cluster has given up, and reports whether it has.

@@ -206,7 +206,10 @@ func TestForgetfulNodeServesNothingStale(t *testing.T) {
 				l.check(pair.Init(ctx, client.InitOptions{}) != nil, "the pair started a new cluster")
 				l.check(l.status(pair).Unavailable == 2, "status does not show the outage")
 
-				l.start(a)
+				if l.start(a); wiped {
+					l.trust(c, 1)
+					l.must(c.SetNodeState(ctx, 2, client.Lost))
+				}
 				l.healthy(c, states...)
 				l.expect(c, "k", "newest")
 			})
@@ -269,6 +272,7 @@ func TestDeclareLostWhileMetaIsDown(t *testing.T) {
 		l.refused(err, client.ErrUnavailable)
 
 		l.must(c.SetNodeState(ctx, 3, client.Lost))
+		l.trust(c, 1, 2)
 		l.expect(c, "k", "k")
 		l.add(1, machines[0].address)
 		l.healthy(c, client.Active, client.Active, client.Lost, client.Active)

@@ -4,17 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-const (
-	// fewPeers is how many addresses of a list a node tries at once, whatever the size of the cluster.
-	fewPeers   = 4
-	watchEvery = time.Second
-)
+// fewPeers is how many addresses of a list a node tries at once, whatever the size of the cluster.
+const fewPeers = 4
 
 // answerPeer serves what other nodes ask of any member.
 func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResult, error) {
@@ -162,40 +158,4 @@ func (m *member) fail(format string, args ...any) {
 	m.refusal.Store(pb.Errorf(pb.Code_WRONG_NODE, "%v", err))
 	m.cancel()
 	m.node.cfg.Fatal(err)
-}
-
-// watchNeighbours excuses each silent neighbour for as long as some other disk answers at its
-// address. A restarted replica would otherwise wait for its word, and if that replica is one that
-// the meta range needs, nothing could ever record the loss.
-func (m *member) watchNeighbours() {
-	for sched.Sleep(m.ctx, m.rt, watchEvery) {
-		var silent []uint32
-		var addresses []string
-		for _, id := range m.store.Silent() {
-			if peer := m.peer(id); peer != nil {
-				silent, addresses = append(silent, id), append(addresses, peer.Address)
-			}
-		}
-		var excused []uint32
-		for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
-			switch {
-			case h == nil || h.Cluster != 0 && h.Cluster != m.cluster:
-			case h.Cluster == 0 || h.Node.GetId() != silent[i]:
-				excused = append(excused, silent[i])
-			case h.Node.Gone(): // it may be the only one that has heard so
-				m.hear(&pb.Control_Meet{Nodes: []*pb.Node{h.Node}})
-			}
-		}
-		m.excuse(excused)
-	}
-}
-
-func (m *member) excuse(ids []uint32) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if slices.Sort(ids); !slices.Equal(ids, m.excused) {
-		m.log.Info("other disks answer at the addresses of these neighbours, so they are not waited for", "neighbours", ids)
-		m.excused = ids
-		m.store.SetPolicy(m.policy())
-	}
 }

@@ -86,6 +86,7 @@ func (c *cluster) found() {
 		c.start(m)
 	}
 	c.admin = c.newActor()
+	c.driver.Go(c.attend)
 	c.driver.Sleep(100 * time.Millisecond)
 	ctx, cancel := c.admin.process.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()

@@ -10,7 +10,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
-	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -85,30 +84,6 @@ func TestStallsThatNeedNoElection(t *testing.T) {
 			})
 		})
 	}
-}
-
-// One follower has acknowledged an entry that is on no other disk, and then falls silent. The leader
-// keeps its term through a lapse, but gives it up before the follower could have recalled without it.
-func TestLeaderWithAnAcknowledgementOutstanding(t *testing.T) {
-	play(t, calm(3), func(c *cluster) {
-		c.write("a")
-		r, stoodDown := c.replicasOf("a"), false
-		c.onRangeMessage(c.routeOf("a").Range.Id, func(m *pb.RangeMessage) bool {
-			stoodDown = stoodDown || consensus.NodeOf(m.From) == r[0].id && raftpb.MessageType(m.Type) == raftpb.MsgPreVote
-			return consensus.NodeOf(m.To) == r[2].id && len(m.Entries) > 0
-		})
-		defer c.stall(r[0])()
-		c.admin.timeout = 50 * time.Millisecond
-		c.require("the write", &c.admin.put("", "a").Call, check.Unknown)
-		defer c.pause(r[1])()
-		if c.driver.Sleep(lease.Longest); stoodDown {
-			c.fail("scenario", "a lapse ended the term")
-		}
-		if c.driver.Sleep(lease.Amnesia*9/10 - lease.Longest); !stoodDown {
-			c.fail("scenario", "the leader still counts the acknowledgement")
-		}
-		c.network.Divert = nil
-	})
 }
 
 // The transferee's first word is slow to come, and the leader that voted for it must not stand meanwhile.

@@ -17,6 +17,8 @@ type trouble struct {
 	// forgot is set once a disk has lost synced data. Nothing can survive that on two replicas
 	// at once, so it does not happen again until the cluster has settled.
 	forgot bool
+	// restored is the machine that last went back to an earlier state.
+	restored *machine
 	// lost lists the nodes whose disks were wiped, and leaving the machines asked to leave.
 	lost    []uint32
 	leaving []*machine
@@ -242,6 +244,11 @@ func (c *cluster) badWeather(*machine) (undo func()) {
 // replaceDisk cuts a machine's power and gives it another disk.
 func (c *cluster) replaceDisk(m *machine, d *disk.Disk) (start func()) {
 	c.crash(m)
+	if m.id != 0 {
+		c.restored = m
+	} else if !c.forgot {
+		c.restored = nil
+	}
 	m.disk, c.forgot = d, true
 	return func() { c.start(m) }
 }

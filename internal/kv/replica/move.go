@@ -110,10 +110,17 @@ func (r *Replica) endMove() {
 func (r *Replica) advanceAdd(m *move) {
 	switch member, leaver := r.desc.Member(m.add), r.desc.Member(m.remove); {
 	case member == nil:
-		r.changeMember(raftpb.ConfChangeAddLearnerNode, &pb.Member{Node: m.add, Since: r.desc.Generation + 1, Learner: true})
+		if r.group.Meet(m.add) {
+			learner := &pb.Member{Node: m.add, Since: r.desc.Generation + 1, Learner: true, Born: r.group.LifeOf(m.add)}
+			r.changeMember(raftpb.ConfChangeAddLearnerNode, learner)
+		}
 	case !member.Learner:
 		m.add = 0
 		r.advanceMove()
+	case member.Born == 0, r.group.Stuck() == m.add:
+		// It starts again as a new member. One that was demoted may hold a token that a later life has gone
+		// around, and one that has crashed beside a dead voter would wait for an operator.
+		r.changeMember(raftpb.ConfChangeRemoveNode, member)
 	case !r.group.Supported(m.add):
 	case m.remove == r.env.Node && r.anyTransferee() == 0:
 	case m.remove == r.env.Node:
@@ -158,6 +165,7 @@ func (r *Replica) advanceRemove(m *move) {
 	}
 }
 
+// asLearner returns a member promoted or demoted. Either way it has no birth any more, so a demoted one stays so.
 func asLearner(m *pb.Member, learner bool) *pb.Member {
 	return &pb.Member{Node: m.Node, Since: m.Since, Learner: learner}
 }

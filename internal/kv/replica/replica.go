@@ -33,6 +33,7 @@ type Env struct {
 	Batch  *mvcc.Batch
 	Cache  *cache.Cache
 	Window Window
+	Tokens Tokens
 	// PageLimits bounds the size and the work of one page.
 	PageLimits query.Limits
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
@@ -142,12 +143,13 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return start(env, s, false)
+	return start(env, s)
 }
 
-func start(env *Env, s state, fresh bool) (*Replica, error) {
+func start(env *Env, s state) (*Replica, error) {
 	r := &Replica{env: env, state: s}
-	r.group = consensus.New(&env.Env, owner{r}, consensus.ID(s.desc.Member(env.Node)), fresh)
+	me := s.desc.Member(env.Node)
+	r.group = consensus.New(&env.Env, owner{r}, me, env.Tokens.of(s.desc, me))
 	return r, r.Resume()
 }
 

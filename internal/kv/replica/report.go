@@ -77,8 +77,8 @@ func (r *Replica) WhyLeaderless() string {
 	if r.stopped {
 		return fmt.Sprintf("%s is being replaced on node %d", name, r.env.Node)
 	}
-	if nodes := r.group.Awaits(); len(nodes) > 0 {
-		return fmt.Sprintf("%s restarted on node %d and needs to hear from nodes %v; if one is gone for good, declare it lost", name, r.env.Node, nodes)
+	if why := r.whyWaiting(); why != "" {
+		return name + " has no leader: " + why
 	}
 	return name + " has no leader: a majority of its replicas must be up and in touch"
 }

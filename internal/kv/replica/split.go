@@ -23,6 +23,7 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 		Range: half(r.desc.Id, &pb.Span{Start: r.desc.Span.GetStart(), End: key}),
 		Right: half(q.RightID, &pb.Span{Start: key, End: r.desc.Span.GetEnd()}),
 	}
+	c.Right.Members = r.bornNow()
 	r.lead.changing, r.lead.splitting = true, c.Right.Span
 	r.log(c, q, &pb.Response{})
 	return true
@@ -47,7 +48,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 	r.changed()
 
 	// If the split is being replayed, the log gives the child its vote and entries back.
-	child, err := start(r.env, right, r.group.BornFresh(whole.Index))
+	child, err := start(r.env, right)
 	if err != nil {
 		r.env.Host.Fatal(err)
 		return

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -32,12 +31,13 @@ func (s *Store) Order(orders []*pb.Order) {
 	})
 }
 
-// Drain hands over every leadership that has a transferee, and makes the node slow to take more.
+// Drain prepares for a clean stop. It hands over every leadership that has a transferee, makes the
+// node slow to take more, and waits for the halves of splits that are on their way.
 func (s *Store) Drain(ctx context.Context) error {
 	for {
 		pending := false
 		err := s.onLoop(func() {
-			s.env.Draining = true
+			s.env.Draining, pending = true, s.awaitsHalves()
 			for r := range s.replicas.all() {
 				pending = r.TransferLeadership() || pending
 			}
@@ -55,18 +55,12 @@ func (s *Store) Drain(ctx context.Context) error {
 type statusSnapshot struct {
 	meta        *pb.Route
 	leadingMeta bool
-	silent      []uint32
 }
 
 func (s *Store) renewStatusSnapshot() {
 	g := &statusSnapshot{}
 	if meta := s.replicas.meta; meta != nil {
 		g.meta, g.leadingMeta = meta.Route(), meta.Leading()
-	}
-	for _, p := range s.env.Leases.Peers() {
-		if p.Silent(s.now()) {
-			g.silent = append(g.silent, p.Node)
-		}
 	}
 	s.statusSnapshot.Store(g)
 }
@@ -76,6 +70,3 @@ func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
 	g := s.statusSnapshot.Load()
 	return g.meta, g.leadingMeta
 }
-
-// Silent returns the neighbours that have not been heard from lately.
-func (s *Store) Silent() []uint32 { return slices.Clone(s.statusSnapshot.Load().silent) }

@@ -131,20 +131,10 @@ func (s *Store) receive(p *pb.Packet) {
 func (s *Store) receiveStrays() {
 	for _, st := range s.neighbours.strays {
 		m := st.message
-		r, tombstone := s.replicas.byID[m.Range], s.replicas.tombstones[m.Range]
-		switch {
-		case r != nil:
+		if r := s.replicas.byID[m.Range]; r != nil {
 			r.Group().Receive(st.from.Peer, m)
-		case s.snapshots.installing(m.Range):
-		case m.Kind == pb.RangeMessage_RECALL:
-			s.send(s.env.Witness(m, s.log.Find(m.Range), tombstone, 0))
-		default:
-			if reply := consensus.Missing(m); reply != nil {
-				if tombstone != nil {
-					reply.Descriptors = []*pb.Range{tombstone} // which may show the sender that it has been removed too
-				}
-				s.send(reply)
-			}
+		} else if !s.snapshots.installing(m.Range) {
+			s.answerStray(st.from, m)
 		}
 	}
 	clear(s.neighbours.strays)

@@ -27,6 +27,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 				})
 			}
 		}
+		state.Waiting = s.waiting()
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}

@@ -52,6 +52,8 @@ type Config struct {
 	// Simulated shrinks every size, so that a small run reaches the paths of a large one.
 	Simulated bool
 	Router    *route.Router
+	// LastStop is what CleanStop last returned for this folder, or nil.
+	LastStop *pb.CleanStop
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
 	// Usage, if set, measures the process.
@@ -95,6 +97,8 @@ type Store struct {
 	traffic               traffic
 	batches               batches
 	neighbours            neighbours
+	strays                strays
+	cleanStop             *pb.CleanStop
 	disk                  disk
 	snapshots             snapshots
 	maintainer            maintainer
@@ -183,8 +187,6 @@ func (s *Store) newEnv() *replica.Env {
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
 		Send: s.send, AfterSync: s.afterSync,
-		Lost:        func(node uint32) bool { return slices.Contains(env.Window.Policy.GetLost(), node) },
-		HighestNode: func() uint32 { return env.Window.Policy.GetHighestNode() },
 	}
 	return env
 }
@@ -210,17 +212,21 @@ func (s *Store) load() error {
 			return fmt.Errorf("loading range %d: %w", id, err)
 		}
 	}
-	return nil
+	return s.takeTokens(s.cfg.LastStop)
 }
 
 // Close stops the store and makes its state durable.
 func (s *Store) Close() error {
+	sound := s.ctx.Err() == nil
 	s.cancel()
 	s.engine.StopWaiting()
 	s.tasks.Wait()
 	s.gets.drain()
 	s.scans.drain()
 	s.abortSnapshots()
+	if sound {
+		s.prepareStop()
+	}
 	return errors.Join(s.log.Close(), s.engine.Close())
 }
 

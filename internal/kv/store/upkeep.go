@@ -41,6 +41,7 @@ type note struct {
 func (s *Store) lookOver() {
 	s.checkLog()
 	s.expireSnapshots()
+	s.forgetStrays()
 	u, now, old := &s.upkeep, s.now(), s.upkeep.notes
 	u.notes = map[*replica.Replica]*note{}
 	for r := range s.replicas.all() {

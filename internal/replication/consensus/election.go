@@ -40,8 +40,6 @@ type election struct {
 	candidacies int
 	// likely is the member last voted for, a hint for clients until it has spoken as leader.
 	likely uint64
-	// voters are the nodes whose votes, for or against, the present candidacy has counted.
-	voters []uint32
 	// invited says that this replica last stood because its leader asked it to.
 	invited bool
 }
@@ -169,7 +167,7 @@ func (g *Group) mayStand() bool {
 
 // mayElect reports whether a restart leaves this replica free to choose a candidate whose log ends at last.
 func (g *Group) mayElect(last position) bool {
-	return g.recall.done && g.env.Leases.Uptime() >= lease.Quiet && !last.before(g.floor())
+	return g.recall.admitted && g.env.Leases.Uptime() >= lease.Quiet && !last.before(g.floor())
 }
 
 // mayVote decides whether Raft is to see a request for a vote or a pre-vote.

@@ -34,10 +34,8 @@ type Env struct {
 	Send func(*pb.RangeMessage)
 	// AfterSync runs f once everything appended to the log so far is durable.
 	AfterSync func(f func())
-	// Lost reports whether a node's disk is gone for good.
-	Lost func(node uint32) bool
-	// HighestNode returns the highest id of a node that this one has heard of. Ids are given out from 1, without gaps.
-	HighestNode func() uint32
+	// Trusted is an operator's word for this life of the node: see recall.go.
+	Trusted bool
 	// Draining makes this node's replicas slow to stand for election.
 	Draining bool
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
@@ -79,7 +77,9 @@ type Group struct {
 	probing bool
 
 	others   []*follower
+	changes  LoggedChanges
 	recall   recall
+	stuck    stuck
 	relay    relay
 	election election
 	tenure   tenure
@@ -92,11 +92,11 @@ func (p position) before(q position) bool {
 	return p.term < q.term || p.term == q.term && p.index < q.index
 }
 
-// New returns a stopped group. fresh says that the range was born in this life of the node,
-// so that the replica can have forgotten nothing.
-func New(env *Env, owner Owner, id uint64, fresh bool) *Group {
-	g := &Group{env: env, owner: owner, id: id}
-	g.recall = recall{done: fresh, nonce: env.Random() &^ lateAsk}
+// New returns a member's group, stopped.
+func New(env *Env, owner Owner, member *pb.Member, token Token) *Group {
+	g := &Group{env: env, owner: owner, id: ID(member)}
+	g.Recall(token)
+	g.recall.admitted = member.Born == env.Leases.Life()
 	return g
 }
 
@@ -163,7 +163,7 @@ func (g *Group) Tick(covered bool) (awake bool) {
 	awake = g.tickRecall()
 	g.tickRelay()
 	switch {
-	case !g.recall.done:
+	case !g.recall.admitted:
 		return true
 	case g.state == raft.StateLeader:
 		return g.tickLeader() || awake
@@ -191,7 +191,6 @@ func (g *Group) observe() {
 			g.scheduleElection(0)
 		}
 	case g.state == raft.StateCandidate && !stood:
-		g.election.voters = nil
 		g.awaitVotes()
 	}
 }

@@ -2,14 +2,12 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
 // A move swaps one voter for another by Raft's joint consensus. Meanwhile a quorum is a majority of the
@@ -141,23 +139,11 @@ func ChangeIn(kind raftpb.EntryType, data []byte) *raftpb.ConfChangeV2 {
 	return change.AsV2()
 }
 
-// unapplied returns the descriptors of the membership changes in a log after applied.
-func unapplied(log *raftlog.Group, applied uint64) (descriptors []*pb.Range) {
-	first, _ := log.FirstIndex()
-	first = max(first, applied+1)
-	last, _ := log.LastIndex()
-	if first > last {
-		return nil
+// descriptorIn returns the descriptor that an entry gives the range by a change of members, or nil.
+func descriptorIn(e *raftpb.Entry) *pb.Range {
+	var commands pb.Commands
+	if change := ChangeIn(e.GetType(), e.Data); change != nil && commands.UnmarshalVT(change.Context) == nil {
+		return commands.Commands[0].Range
 	}
-	entries, err := log.Entries(first, last+1, math.MaxUint64)
-	if err != nil {
-		panic("consensus: reading unapplied entries: " + err.Error())
-	}
-	for _, e := range entries {
-		var commands pb.Commands
-		if change := ChangeIn(e.GetType(), e.Data); change != nil && commands.UnmarshalVT(change.Context) == nil {
-			descriptors = append(descriptors, commands.Commands[0].Range)
-		}
-	}
-	return descriptors
+	return nil
 }

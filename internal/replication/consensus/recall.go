@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,208 +9,295 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
-// A node cannot tell whether its disk is the one it stopped with or an older copy. So a replica
-// that was not born in this life of the node takes no part in Raft until enough voters, its
-// witnesses, have told it their terms and the ends of their logs. Enough is a majority without the
-// replica itself, which has someone from every quorum that it could have been in: whatever it once
-// acknowledged or voted for, a witness knows. From then on it behaves as if its own log were as long
-// as the longest of theirs, and as if it had already voted in their terms.
+// A node cannot tell whether its disk is the one that it stopped with or an older copy. So in each life
+// of the node, a replica votes, stands and acknowledges only once it has been admitted, in one of four ways.
 //
-// This holds as long as no witness has lost data at the same time. A voter that is gone for good is
-// excused, but only from a membership that is still in force: see canvass.go.
+//   - Birth. The split or addition that created it names this life, so no earlier life had it.
+//   - Recall. Every other voter has told this life its term and the end of its log. The best of those ends is
+//     the replica's floor, and until its own log reaches that, it votes only for a log as good.
+//   - Token. The node stopped cleanly and recorded one voter as holder, and the holder has seen no life
+//     between that one and this. Any life that was admitted in between would have had to meet the holder.
+//   - Trust. An operator attests that the disk is the latest, and that the neighbours out of reach have stopped.
+//
+// The voters meant are those of the newest membership that anyone has applied, and of all logged after it.
+// Except after birth, the replica never votes in the term in which it is admitted.
+//
+// This is right as long as a range has at most one old disk, until that one has caught up. Nothing is
+// inferred from silence. Simpler rules give wrong answers: change this one only with test/models/restarts.
 
-// lateAsk is the bit of a nonce that marks a question asked after lease.Amnesia. With more than
-// four voters the leader or candidate that counted on the forgotten word need not be a witness.
-// By then it has stopped counting on it (see PeerChanged), so only late answers are safe.
-const lateAsk = 1
+const (
+	// askEvery is the pace at which a replica repeats its questions.
+	askEvery = 2 * lease.Interval
+	// stuckAfter is how many rounds of questions a replica takes before it calls itself stuck.
+	stuckAfter = 5
+)
 
 type recall struct {
-	done  bool
-	nonce uint64
-	next  time.Duration
-	// witnesses is kept until this replica's own log has caught up with theirs.
-	peers   []peerLogState
-	canvass canvass
-	// The replica may have voted in any term up to term, and held any entry up to index.
-	term, index uint64
+	admitted bool
+	// term is the last in which an earlier life may have voted.
+	term  uint64
+	token Token
+
+	nonce  uint64
+	next   time.Duration
+	rounds int
+	// answers are kept for as long as they hold the replica back.
+	answers []answer
+	// callers have sent Raft's messages since the last round. If the range has moved, they may be all that is left of it.
+	callers []uint32
 }
 
-type peerLogState struct {
+// Token is what a clean stop left for a replica. The zero value is none.
+type Token struct {
+	// Life is the one that stopped, and Holder the Raft id of the member that may vouch for it.
+	Life, Holder uint64
+}
+
+// answer is what another node has said of its replica, if it has one.
+type answer struct {
 	node uint32
-	late bool
 	term uint64
 	last position
-	// descriptors has the witness's applied descriptor, then those still unapplied in its log.
+	// descriptors has the applied descriptor, then those still unapplied in the log.
 	descriptors []*pb.Range
+	// previous is the life of this node that the other knew just before the present one.
+	previous uint64
 }
 
-// Witness answers a RECALL. log is nil if the node has none for the range. desc is nil if it has
-// never applied one; for a removed replica it is the descriptor that removed it.
-func (env *Env) Witness(ask *pb.RangeMessage, log *raftlog.Group, desc *pb.Range, applied uint64) *pb.RangeMessage {
+// AnswerRecall answers a RECALL for a node that has no running replica of the range. log is nil if it has none of
+// that either, and tombstone is the descriptor that removed the replica, if one did.
+func AnswerRecall(asker *lease.Peer, ask *pb.RangeMessage, log *raftlog.Group, changes *LoggedChanges, tombstone *pb.Range) *pb.RangeMessage {
+	if tombstone == nil {
+		tombstone = &pb.Range{}
+	}
+	return answerRecall(asker, ask, log, changes, tombstone, 0)
+}
+
+func answerRecall(asker *lease.Peer, ask *pb.RangeMessage, log *raftlog.Group, changes *LoggedChanges, desc *pb.Range, applied uint64) *pb.RangeMessage {
 	m := &pb.RangeMessage{
-		Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce, HighestNode: env.HighestNode(),
+		Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce,
+		PreviousLife: asker.PreviousLife(), Descriptors: []*pb.Range{desc},
 	}
-	if desc == nil {
-		desc = &pb.Range{}
-	}
-	m.Descriptors = []*pb.Range{desc}
 	if log != nil {
 		last := lastOf(log)
 		m.Term, m.LogTerm, m.Index = log.HardState().GetTerm(), last.term, last.index
-		m.Descriptors = append(m.Descriptors, unapplied(log, applied)...)
+		m.Descriptors = append(m.Descriptors, changes.after(log, applied)...)
 	}
 	return m
 }
 
-// BornFresh reports whether a split at index was first committed in this life of the node.
-func (g *Group) BornFresh(index uint64) bool { return g.recall.done && index > g.recall.index }
+// Recall makes a stopped group start over as after a restart, with a token if it has one.
+func (g *Group) Recall(token Token) {
+	g.recall = recall{nonce: g.env.Random(), token: token}
+	g.relay, g.election = relay{}, election{}
+}
 
-// Awaits returns the nodes whose word a restarted replica still needs, or nil.
-func (g *Group) Awaits() (nodes []uint32) {
-	if g.recall.done {
-		return nil
+// memberships returns the newest descriptor known to be applied anywhere, and any that may follow it.
+func (g *Group) memberships() []*pb.Range {
+	newest, logged := g.desc, slices.Clone(g.unapplied())
+	for _, a := range g.recall.answers {
+		if a.descriptors[0].Generation > newest.Generation {
+			newest = a.descriptors[0]
+		}
+		logged = append(logged, a.descriptors[1:]...)
 	}
-	memberships, excuses := g.memberships(), false
-	for _, desc := range memberships {
-		silent, lost := g.unheard(desc)
-		nodes, excuses = append(nodes, silent...), excuses || len(lost) > 0
+	logged = slices.DeleteFunc(logged, func(d *pb.Range) bool { return d.Generation <= newest.Generation })
+	return append(logged, newest)
+}
+
+func (g *Group) answerFrom(node uint32) *answer {
+	for i := range g.recall.answers {
+		if a := &g.recall.answers[i]; a.node == node {
+			return a
+		}
 	}
-	if excuses {
-		nodes = append(nodes, g.uncanvassed()...)
-		// If the rest make no quorum, the lost may have committed what no witness has.
-		latest := slices.MaxFunc(memberships, func(a, b *pb.Range) int { return cmp.Compare(a.Generation, b.Generation) })
-		if _, lost := g.unheard(latest); !quorum(latest, func(node uint32) bool { return !slices.Contains(lost, node) }) {
-			nodes = append(nodes, lost...)
+	return nil
+}
+
+// accounted reports whether a node is this one, or has answered.
+func (g *Group) accounted(node uint32) bool { return node == g.env.Node || g.answerFrom(node) != nil }
+
+// unheard returns the voters that have not answered, in order.
+func (g *Group) unheard() (nodes []uint32) {
+	for _, desc := range g.memberships() {
+		for _, m := range desc.Members {
+			if votes(desc, m) && !g.accounted(m.Node) {
+				nodes = append(nodes, m.Node)
+			}
 		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }
 
-// memberships returns the newest descriptor known to be applied anywhere, and any that may follow it.
-func (g *Group) memberships() []*pb.Range {
-	newest, pending := g.desc, unapplied(g.log, g.applied)
-	for _, w := range g.recall.peers {
-		if w.descriptors[0].Generation > newest.Generation {
-			newest = w.descriptors[0]
-		}
-		pending = append(pending, w.descriptors[1:]...)
+// vouched reports whether the token's holder has vouched for it, and may.
+func (g *Group) vouched() bool {
+	token := g.recall.token
+	if a := g.answerFrom(NodeOf(token.Holder)); a == nil || a.previous != token.Life {
+		return false
 	}
-	pending = slices.DeleteFunc(pending, func(d *pb.Range) bool { return d.Generation <= newest.Generation })
-	return append(pending, newest)
+	return !slices.ContainsFunc(g.memberships(), func(desc *pb.Range) bool {
+		return !votesAs(desc, token.Holder) || !quorum(desc, g.accounted)
+	})
 }
 
-// unheard returns a descriptor's voters that have not answered, and those that never will. Both are nil if enough have.
-//
-// Half of an even number would meet every quorum of this membership, but not of the one before. That one
-// still decides, even about later entries, for any leader or candidate that has not applied the change.
-func (g *Group) unheard(desc *pb.Range) (silent, lost []uint32) {
-	voters, heard := countVoters(desc), 0
-	everyone := voters <= 4 && votes(desc, desc.Member(g.env.Node))
-	for _, m := range desc.Members {
-		switch w := g.peerLogState(m.Node); {
-		case !votes(desc, m) || m.Node == g.env.Node:
-		case g.env.Lost(m.Node):
-			lost = append(lost, m.Node)
-		case w != nil && (w.late || everyone):
-			heard++
-		default:
-			silent = append(silent, m.Node)
+// decide admits the replica if it may be. One whose disk is known to be the latest needs no floor.
+func (g *Group) decide() {
+	r := &g.recall
+	latest := g.env.Trusted || g.vouched()
+	if !r.admitted && (latest || len(g.unheard()) == 0) {
+		r.admitted, r.term = true, g.term
+		for _, a := range r.answers {
+			r.term = max(r.term, a.term)
 		}
+		g.raiseTerm(r.term)
+		g.scheduleElection(0)
+		g.owner.Wake()
 	}
-	if heard > voters/2 {
-		return nil, nil
+	if latest || g.caughtUp() {
+		r.answers = nil
 	}
-	return silent, lost
-}
-
-func (g *Group) peerLogState(node uint32) *peerLogState {
-	for i := range g.recall.peers {
-		if w := &g.recall.peers[i]; w.node == node {
-			return w
-		}
-	}
-	return nil
 }
 
 // floor returns the position that a candidate's log must have reached. A learner's log counts too,
 // since it may have been promoted. It cannot stand, so the others fetch its entries: see relay.go.
 func (g *Group) floor() (floor position) {
-	for _, w := range g.recall.peers {
-		if floor.before(w.last) && !g.env.Lost(w.node) {
-			floor = w.last
+	for _, a := range g.recall.answers {
+		if floor.before(a.last) {
+			floor = a.last
 		}
 	}
 	return floor
 }
 
+// caughtUp reports whether the replica is admitted, and has all that an earlier life may have had.
+func (g *Group) caughtUp() bool { return g.recall.admitted && !lastOf(g.log).before(g.floor()) }
+
+// recalling reports whether the replica still needs answers.
+func (g *Group) recalling() bool { return !g.recall.admitted || len(g.recall.answers) > 0 }
+
 // leaving reports whether this replica is a voter whose log takes its vote away. It must not stand then: where
-// that has been applied it is nobody's witness, and might count a vote that has since been forgotten.
+// that has been applied nobody asks it after a restart, and it might count a vote that has since been forgotten.
 func (g *Group) leaving() bool {
 	demotes := func(desc *pb.Range) bool { return desc.Member(g.env.Node) == nil || desc.Member(g.env.Node).Learner }
-	return votes(g.desc, g.desc.Member(g.env.Node)) && slices.ContainsFunc(append(unapplied(g.log, g.applied), g.desc), demotes)
+	return votes(g.desc, g.desc.Member(g.env.Node)) && (demotes(g.desc) || slices.ContainsFunc(g.unapplied(), demotes))
 }
 
 func (g *Group) tickRecall() (awake bool) {
 	r := &g.recall
-	if r.done && !lastOf(g.log).before(g.floor()) {
-		r.peers = nil
-		return false
+	if g.recalling() {
+		g.decide()
 	}
-	if g.now() < r.next {
-		return true
+	if !g.recalling() || g.now() < r.next {
+		return g.recalling()
 	}
-	r.next = g.now() + 2*lease.Interval
-	ask := g.Awaits()
-	if len(ask) == 0 {
-		g.finishRecall()
+	r.next, r.rounds = g.now()+askEvery, r.rounds+1
+	var ask []uint32
+	if !r.admitted {
+		ask, r.callers = append(g.unheard(), r.callers...), nil
 	}
-	// Answers are renewed, because the entries or changes that they report may since have been lost
-	// in a crash. Waiting for those would be waiting for ever.
-	for _, w := range r.peers {
-		if !slices.Contains(ask, w.node) {
-			ask = append(ask, w.node)
-		}
+	// Answers are renewed, because the entries or changes that they report may not have been synced, and may
+	// since have been lost in a crash. Waiting for those would be waiting for ever.
+	for _, a := range r.answers {
+		ask = append(ask, a.node)
 	}
-	nonce := r.nonce
-	if g.env.Leases.Uptime() >= lease.Amnesia {
-		nonce |= lateAsk
-	}
-	for _, node := range ask {
+	slices.Sort(ask)
+	for _, node := range slices.Compact(ask) {
 		g.env.Leases.Peer(node).Use(g.now())
-		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_RECALL, To: uint64(node), Nonce: nonce})
+		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_RECALL, To: uint64(node), Nonce: r.nonce, Stuck: !r.admitted && r.rounds > stuckAfter})
 	}
 	return true
 }
 
-func (g *Group) hearLogState(node uint32, m *pb.RangeMessage) {
+func (g *Group) hearAnswer(node uint32, m *pb.RangeMessage) {
 	r := &g.recall
-	if m.Nonce&^lateAsk != r.nonce || len(m.Descriptors) == 0 || !r.done && g.hearStranger(node, m) {
+	if !g.recalling() || m.Nonce != r.nonce || len(m.Descriptors) == 0 {
 		return
 	}
-	heard := peerLogState{node, m.Nonce&lateAsk != 0, m.Term, position{m.LogTerm, m.Index}, m.Descriptors}
-	switch w := g.peerLogState(node); {
-	case w == nil && !r.done:
-		r.peers = append(r.peers, heard)
-	case w != nil && (heard.late || !w.late):
-		*w = heard
+	heard := answer{node, m.Term, position{m.LogTerm, m.Index}, m.Descriptors, m.PreviousLife}
+	if a := g.answerFrom(node); a != nil {
+		*a = heard
+	} else if !r.admitted {
+		r.answers = append(r.answers, heard)
 	}
-	if len(g.Awaits()) == 0 {
-		g.finishRecall()
-	}
+	g.decide()
 }
 
-func (g *Group) finishRecall() {
-	r := &g.recall
-	if r.done {
-		return
+// Holder returns the Raft id of the voter that is to vouch for this replica after a clean stop, or 0 if
+// the replica may not have a token. Only one may hold it, so that every later life has to meet that one.
+func (g *Group) Holder() (id uint64) {
+	if !g.caughtUp() {
+		return 0
 	}
-	r.done, r.canvass = true, canvass{}
-	r.term, r.index = g.term, lastOf(g.log).index
-	for _, w := range r.peers {
-		r.term, r.index = max(r.term, w.term), max(r.index, w.last.index)
+	memberships := g.memberships()
+	for _, m := range g.desc.Members {
+		stays := !slices.ContainsFunc(memberships, func(desc *pb.Range) bool { return !votesAs(desc, ID(m)) })
+		if m.Node == g.env.Node || !stays || !g.env.Leases.Peer(m.Node).InTouch(g.now()) {
+			continue
+		}
+		// A leader is not about to stop too, for a node hands its leaderships over first.
+		if id == 0 || ID(m) == g.election.support.leader {
+			id = ID(m)
+		}
 	}
-	g.raiseTerm(r.term)
-	g.scheduleElection(0)
-	g.owner.Wake()
+	return id
+}
+
+// votesAs reports whether a member votes in a descriptor. A node that has left and returned is another member.
+func votesAs(desc *pb.Range, id uint64) bool {
+	m := desc.Member(NodeOf(id))
+	return votes(desc, m) && ID(m) == id
+}
+
+// LifeOf returns the newest known life of a node, for a leader to name in a birth, or 0.
+func (g *Group) LifeOf(node uint32) uint64 {
+	if node == g.env.Node {
+		return g.env.Leases.Life()
+	}
+	return g.env.Leases.Peer(node).Life()
+}
+
+// Meet starts heartbeats with a node that may share no range, and reports whether the two are in touch yet.
+func (g *Group) Meet(node uint32) bool {
+	peer := g.env.Leases.Peer(node)
+	peer.Use(g.now())
+	return peer.InTouch(g.now())
+}
+
+// Awaits returns the nodes that keep a restarted replica from voting freely: those that have not
+// answered or, once all have, those whose logs it has yet to reach while it has no leader.
+func (g *Group) Awaits() (nodes []uint32) {
+	if !g.recall.admitted {
+		return g.unheard()
+	}
+	for _, a := range g.recall.answers {
+		if !g.Led() && lastOf(g.log).before(a.last) {
+			nodes = append(nodes, a.node)
+		}
+	}
+	return nodes
+}
+
+// Admitted reports whether the replica takes part in Raft.
+func (g *Group) Admitted() bool { return g.recall.admitted }
+
+// stuck is the last node to have said that its replica is stuck in recall, and when it did.
+type stuck struct {
+	node uint32
+	at   time.Duration
+}
+
+func (g *Group) hearRecall(peer *lease.Peer, m *pb.RangeMessage) {
+	if m.Stuck {
+		g.stuck = stuck{peer.Node, g.now()}
+	}
+	g.env.Send(answerRecall(peer, m, g.log, &g.changes, g.desc, g.applied))
+}
+
+// Stuck returns another node whose replica has been waiting to be admitted for a while, or 0.
+func (g *Group) Stuck() uint32 {
+	if g.now()-g.stuck.at > 3*askEvery {
+		return 0
+	}
+	return g.stuck.node
 }

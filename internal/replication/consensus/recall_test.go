@@ -4,79 +4,190 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// restarted returns node 1's replica of a range on nodes 1 to 3, in a cluster of that many nodes, and a way to answer it.
-func restarted(t *testing.T, nodes uint32, lost ...uint32) (g *Group, answer func(from, highest uint32, desc *pb.Range)) {
-	g = leaderless(t, 1, terms{2}, 0, new([]*pb.RangeMessage))
-	g.desc.Generation, g.desc.Members[0].Since = 1, 1 // as a founder has, or an empty descriptor would exclude it
-	g.id, g.recall.done = ID(g.desc.Members[0]), false
-	g.env.Lost = func(node uint32) bool { return slices.Contains(lost, node) }
-	g.env.HighestNode = func() uint32 { return nodes }
-	return g, func(from, highest uint32, desc *pb.Range) {
-		env := Env{HighestNode: func() uint32 { return highest }}
-		g.deliver(env.Witness(&pb.RangeMessage{From: g.id, To: uint64(from), Nonce: g.recall.nonce}, nil, desc, 0))
+const stoppedLife = 77
+
+// restarted is node 1's replica after a start. Its log ends at entry 2 of term 2, and its term is 5.
+type restarted struct {
+	*Group
+	t    *testing.T
+	wire []*pb.RangeMessage
+}
+
+func voters(generation uint64, nodes ...uint32) *pb.Range {
+	desc := &pb.Range{Id: 2, Generation: generation}
+	for _, node := range nodes {
+		desc.Members = append(desc.Members, &pb.Member{Node: node, Since: 1})
+	}
+	return desc
+}
+
+func member(node uint32) uint64 { return ID(&pb.Member{Node: node, Since: 1}) }
+
+// restart gives the replica a token if holder is not 0.
+func restart(t *testing.T, desc *pb.Range, holder uint32) *restarted {
+	r := &restarted{t: t}
+	old := leaderless(t, 1, terms{2}, 0, &r.wire)
+	var token Token
+	if holder != 0 {
+		token = Token{Life: stoppedLife, Holder: member(holder)}
+	}
+	r.Group = New(old.env, idleOwner{}, desc.Members[0], token)
+	if err := r.Start(old.log, desc, 1, 1); err != nil {
+		t.Fatal(err)
+	}
+	r.env.Leases.Advance(r.now() + lease.Quiet)
+	return r
+}
+
+// hear delivers a node's answer. Unless m says otherwise, the node has the same log and members.
+func (r *restarted) hear(node uint32, m *pb.RangeMessage) {
+	m.Kind, m.From, m.To, m.Nonce = pb.RangeMessage_WITNESS, member(node), r.id, r.recall.nonce
+	if m.Descriptors == nil {
+		m.Descriptors = []*pb.Range{r.desc}
+	}
+	if m.Index == 0 {
+		m.LogTerm, m.Index = 2, 2
+	}
+	r.deliver(m)
+}
+
+func (r *restarted) wantAwaits(nodes ...uint32) {
+	r.t.Helper()
+	if got := r.Awaits(); !slices.Equal(got, nodes) {
+		r.t.Fatalf("it waits for %v, want %v", got, nodes)
 	}
 }
 
-func wantAwaits(t *testing.T, g *Group, nodes ...uint32) {
-	t.Helper()
-	if got := g.Awaits(); !slices.Equal(got, nodes) {
-		t.Fatalf("it waits for %v, want %v", got, nodes)
+// wantVote has node 2 stand in a term, with a log that ends at an index of term 2.
+func (r *restarted) wantVote(term, index uint64, want bool) {
+	r.t.Helper()
+	r.wire = nil
+	r.deliver(&pb.RangeMessage{From: member(2), To: r.id, Type: uint32(raftpb.MsgVote), Term: term, LogTerm: 2, Index: index})
+	got := slices.ContainsFunc(r.wire, func(m *pb.RangeMessage) bool { return m.Type == uint32(raftpb.MsgVoteResp) && !m.Reject })
+	if got != want {
+		r.t.Fatalf("asked in term %d by a log of %d entries, it votes: %v", term, index, got)
 	}
 }
 
-func TestNobodyIsCanvassedWithoutALoss(t *testing.T) {
-	g, answer := restarted(t, 9, 7)
-	answer(2, 9, g.desc)
-	wantAwaits(t, g, 3)
-	answer(3, 9, nil)
-	wantAwaits(t, g)
+func TestRecallNeedsEveryOtherVoter(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3, 4, 5), 0)
+	for node := uint32(2); node <= 4; node++ {
+		r.hear(node, &pb.RangeMessage{})
+	}
+	r.wantAwaits(5)
+	r.wantVote(6, 2, false)
+	r.hear(5, &pb.RangeMessage{})
+	r.wantVote(6, 2, true)
 }
 
-func TestLostVoterIsExcusedOnceEveryNodeHasAnswered(t *testing.T) {
-	g, answer := restarted(t, 5, 3, 4)
-	wantAwaits(t, g, 2, 5)
-	answer(2, 3, g.desc)
-	wantAwaits(t, g, 5)
-	answer(5, 7, nil) // it knows of two nodes that joined later
-	wantAwaits(t, g, 6, 7)
-	answer(6, 7, nil)
-	answer(7, 7, nil)
-	wantAwaits(t, g)
+func TestRecalledReplicaVotesAboveItsFloorAndInALaterTerm(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	r.hear(2, &pb.RangeMessage{})
+	r.hear(3, &pb.RangeMessage{Term: 8, LogTerm: 2, Index: 4})
+	r.wantAwaits(3)
+	r.wantVote(8, 4, false)
+	r.wantVote(9, 3, false)
+	r.wantVote(9, 4, true)
 }
 
-func TestCanvassFindsNewerMembers(t *testing.T) {
-	g, answer := restarted(t, 9, 3)
-	answer(2, 9, g.desc)
-	answer(5, 9, nil)
-	newer := &pb.Range{Generation: 8, Members: []*pb.Member{{Node: 1, Since: 1}, {Node: 4, Since: 1}, {Node: 5, Since: 5}}}
-	answer(4, 9, newer)
-	wantAwaits(t, g, 5)
-	answer(5, 9, nil)
-	wantAwaits(t, g)
+func TestFloorFallsWhenAnUnsyncedEntryIsLost(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	r.hear(2, &pb.RangeMessage{})
+	r.hear(3, &pb.RangeMessage{LogTerm: 2, Index: 3})
+	r.hear(3, &pb.RangeMessage{})
+	r.wantVote(6, 2, true)
 }
 
-func TestHalfOfTheVotersAreNeverExcused(t *testing.T) {
-	g, answer := restarted(t, 4, 2, 3)
-	answer(4, 4, nil)
-	wantAwaits(t, g, 2, 3)
+func TestRecallFollowsTheMembers(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	r.hear(2, &pb.RangeMessage{Descriptors: []*pb.Range{voters(4, 1, 2, 4), voters(5, 1, 2, 4, 5)}})
+	r.wantAwaits(4, 5)
 }
 
-func TestLargeClusterIsCanvassedAPartAtATime(t *testing.T) {
-	g, answer := restarted(t, 1000, 3)
-	answer(2, 1000, g.desc)
-	asked := 0
-	for nodes := g.Awaits(); len(nodes) > 0; nodes = g.Awaits() {
-		if asked += len(nodes); len(nodes) > canvassWidth {
-			t.Fatalf("it asks %d nodes at once", len(nodes))
+func TestAnswerToAnEarlierLifeIsIgnored(t *testing.T) {
+	r := restart(t, voters(1, 1, 2), 0)
+	r.deliver(&pb.RangeMessage{Kind: pb.RangeMessage_WITNESS, From: member(2), Nonce: r.recall.nonce + 1, Descriptors: []*pb.Range{r.desc}})
+	r.wantAwaits(2)
+}
+
+func TestWhoeverSpeaksOfTheRangeIsAsked(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	r.deliver(&pb.RangeMessage{From: ID(&pb.Member{Node: 9, Since: 6}), To: r.id, Type: uint32(raftpb.MsgHeartbeat), Term: 7})
+	r.Tick(false)
+	if !slices.ContainsFunc(r.wire, func(m *pb.RangeMessage) bool { return m.Kind == pb.RangeMessage_RECALL && m.To == 9 }) {
+		t.Errorf("it sent only %v", r.wire)
+	}
+}
+
+func TestToken(t *testing.T) {
+	three, returned, demoted := voters(1, 1, 2, 3), voters(6, 1, 2, 3), voters(2, 1, 2, 3)
+	returned.Members[1].Since, demoted.Members[1].Learner = 5, true
+	for name, c := range map[string]struct {
+		from        uint32
+		previous    uint64
+		descriptors []*pb.Range
+		admitted    bool
+	}{
+		"the holder vouches":                {2, stoppedLife, []*pb.Range{three}, true},
+		"the holder has met a later life":   {2, stoppedLife + 1, []*pb.Range{three}, false},
+		"the holder has restarted":          {2, 0, []*pb.Range{three}, false},
+		"another voter vouches":             {3, stoppedLife, []*pb.Range{three}, false},
+		"the holder has left and returned":  {2, stoppedLife, []*pb.Range{returned}, false},
+		"the holder's demotion is logged":   {2, stoppedLife, []*pb.Range{three, demoted}, false},
+		"the two are not a quorum any more": {2, stoppedLife, []*pb.Range{three, voters(2, 1, 2, 3, 4)}, false},
+		"the third voter has been replaced": {2, stoppedLife, []*pb.Range{voters(5, 1, 2, 4)}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := restart(t, three, 2)
+			r.hear(c.from, &pb.RangeMessage{PreviousLife: c.previous, Descriptors: c.descriptors})
+			r.wantVote(5, 2, false)
+			r.wantVote(6, 2, c.admitted)
+		})
+	}
+}
+
+func TestTrustAdmitsAndEndsTheFloor(t *testing.T) {
+	for _, answered := range [][]uint32{nil, {3}, {2, 3}} {
+		r := restart(t, voters(1, 1, 2, 3), 0)
+		for _, node := range answered {
+			r.hear(node, &pb.RangeMessage{LogTerm: 2, Index: 9})
 		}
-		for _, node := range nodes {
-			answer(node, 1000, nil)
+		r.env.Trusted = true
+		r.tickRecall()
+		r.wantAwaits()
+		r.wantVote(5, 2, false)
+		r.wantVote(6, 2, true)
+	}
+}
+
+func TestBirthAdmitsOnlyTheLifeThatItNames(t *testing.T) {
+	for born, admitted := range map[uint64]bool{0: false, 1: true, 3: false} {
+		desc := voters(1, 1, 2, 3)
+		desc.Members[0].Born = born
+		restart(t, desc, 0).wantVote(5, 2, admitted)
+	}
+}
+
+// Node 2 alone is in touch.
+func TestHolderIsNamedOnlyOnceTheFloorIsReached(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	leases := r.env.Leases
+	leases.Receive(leases.Peer(2), 9, &pb.Heartbeat{Sent: 1, EchoBoot: leases.Life(), Echo: int64(r.now()), Epoch: 1, PromisedSent: int64(r.now())})
+	want := func(when string, holder uint64) {
+		if got := r.Holder(); got != holder {
+			t.Errorf("%s the holder is %x, want %x", when, got, holder)
 		}
 	}
-	if asked != 997 {
-		t.Errorf("it asked %d nodes besides the members, want 997", asked)
-	}
+	want("before it is admitted", 0)
+	r.hear(2, &pb.RangeMessage{})
+	r.hear(3, &pb.RangeMessage{LogTerm: 2, Index: 3})
+	want("below its floor", 0)
+	r.log.Append(nil, []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(3))}})
+	want("at its floor", member(2))
 }

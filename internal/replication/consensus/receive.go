@@ -22,9 +22,9 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	g.owner.Wake()
 	switch {
 	case m.Kind == pb.RangeMessage_RECALL:
-		g.env.Send(g.env.Witness(m, g.log, g.desc, g.applied))
+		g.hearRecall(peer, m)
 	case m.Kind == pb.RangeMessage_WITNESS:
-		g.hearLogState(peer.Node, m)
+		g.hearAnswer(peer.Node, m)
 	case m.Kind == pb.RangeMessage_REMOVED:
 	case m.Kind == pb.RangeMessage_RESIGNED: // even from a leader that has since been removed
 		if s := g.election.support; s.leader == m.From && s.term == m.Term {
@@ -47,8 +47,10 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.hearPoke(m)
 	case m.Kind == pb.RangeMessage_RELAY:
 		g.relay.received = m
-	case g.recall.done:
+	case g.recall.admitted:
 		g.receiveRaft(peer, m)
+	case !slices.Contains(g.recall.callers, peer.Node):
+		g.recall.callers = append(g.recall.callers, peer.Node)
 	}
 }
 
@@ -80,12 +82,6 @@ func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
 			return
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if !peer.Holds() {
-			return // see PeerChanged
-		}
-		if kind == raftpb.MsgVoteResp && !slices.Contains(g.election.voters, peer.Node) {
-			g.election.voters = append(g.election.voters, peer.Node)
-		}
 	case raftpb.MsgTimeoutNow:
 		if m.Term != g.term || m.From != g.lead || !g.mayStand() {
 			return
@@ -156,12 +152,10 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 	g.step(toRaft(m))
 }
 
-// PeerChanged must be called when a promise to or from a peer starts or ends, or its Recent changes.
+// PeerChanged must be called when a promise to or from a peer starts or ends.
 //
-// A peer that is not Recent may have restarted from an old disk, and the witnesses that it asks
-// need not include this node. So nothing that it said may count any longer towards a decision
-// still to be made: a candidate gives up its votes, and a leader its uncommitted acks. A promise
-// that has merely lapsed, as in any stall, costs the leader a pause and not its term.
+// What an earlier life of the peer acknowledged or voted for goes on counting. If its disk has gone
+// back, it learns as much from this node before it is admitted again.
 func (g *Group) PeerChanged(peer *lease.Peer) {
 	f := g.otherOn(peer.Node)
 	if g.raw == nil || f == nil && g.election.support.peer != peer {
@@ -174,13 +168,7 @@ func (g *Group) PeerChanged(peer *lease.Peer) {
 		g.owner.Republish()
 		if f != nil && !peer.Holds() {
 			f.epoch = 0
-			if !peer.Recent() && f.match > g.raw.BasicStatus().GetCommit() {
-				g.standDown("a follower fell silent with acknowledgements outstanding")
-			}
 		}
-	case g.state == raft.StateCandidate && !peer.Recent() && slices.Contains(g.election.voters, peer.Node):
-		g.raiseTerm(g.term + 1)
-		g.scheduleElection(0)
 	case g.election.support.peer == peer && !g.supporting():
 		g.withdraw()
 	}

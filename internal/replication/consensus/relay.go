@@ -29,11 +29,11 @@ type relay struct {
 }
 
 // tickRelay asks everyone whose log can stand between this replica and a leader: the members, who
-// vote by their logs, and the witnesses, by whose logs this replica votes.
+// vote by their logs, and those who have answered its recall, by whose logs this replica votes.
 func (g *Group) tickRelay() {
 	r := &g.relay
 	switch {
-	case g.Led() || !g.recall.done:
+	case g.Led() || !g.recall.admitted:
 		r.next = 0
 	case r.next == 0:
 		r.next = g.now() + fetchAfter
@@ -42,9 +42,9 @@ func (g *Group) tickRelay() {
 		for _, f := range g.others {
 			g.fetch(NodeOf(f.id), lastOf(g.log))
 		}
-		for _, w := range g.recall.peers {
-			if g.otherOn(w.node) == nil {
-				g.fetch(w.node, lastOf(g.log))
+		for _, a := range g.recall.answers {
+			if g.otherOn(a.node) == nil {
+				g.fetch(a.node, lastOf(g.log))
 			}
 		}
 	}
@@ -95,7 +95,7 @@ func (g *Group) latestUpTo(p position) (latest position, ok bool) {
 func (g *Group) adopt() bool {
 	m := g.relay.received
 	g.relay.received = nil
-	if len(m.GetEntries()) == 0 || g.Led() || !g.recall.done || m.Term < lastOf(g.log).term {
+	if len(m.GetEntries()) == 0 || g.Led() || !g.recall.admitted || m.Term < lastOf(g.log).term {
 		return false
 	}
 	previous, first, last := position{m.LogTerm, m.Index}, m.Entries[0], m.Entries[len(m.Entries)-1]

@@ -63,9 +63,9 @@ func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.R
 	}
 	g := New(&Env{
 		Node: node, Leases: lease.NewTable(hlc.New(stoppedClock{}), 1, time.Hour, func(*lease.Peer) {}),
-		HighestNode: func() uint32 { return 3 }, Random: func() uint64 { return 0 }, AfterSync: func(f func()) { f() },
+		Random: func() uint64 { return 0 }, AfterSync: func(f func()) { f() },
 		Send: func(m *pb.RangeMessage) { *wire = append(*wire, m) },
-	}, idleOwner{}, uint64(node), true)
+	}, idleOwner{}, &pb.Member{Node: node, Born: 1}, Token{})
 	if err := g.Start(log, desc, 1, 1); err != nil {
 		t.Fatal(err)
 	}

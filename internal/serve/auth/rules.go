@@ -49,6 +49,7 @@ var rules = map[reflect.Type]rule{
 
 	op[pb.Request_Init]():          {check: admin},
 	op[pb.Request_Configure]():     {check: admin},
+	op[pb.Request_Trust]():         {check: admin},
 	op[pb.Request_SetNode]():       {check: admin},
 	op[pb.Request_GetStatus]():     {check: admin},
 	op[pb.Request_GetNodeStatus](): {check: admin},

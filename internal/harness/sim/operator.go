@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The simulated operator gives a node its trust only when what that attests is true. Left to itself it does so
+// only beside nodes that will never return, so every other outage has to end without it.
+
+// attendEvery is how often the operator looks at a cluster that has lost a node.
+const attendEvery = 2 * time.Second
+
+// attend lasts for the whole run.
+func (c *cluster) attend() {
+	for {
+		c.driver.Sleep(attendEvery)
+		for _, m := range c.machines {
+			if len(c.lost)+len(c.leaving) > 0 {
+				c.trust(m, c.goneForGood)
+			}
+		}
+	}
+}
+
+// trust vouches for a machine's node, and reports whether it has. The node must be waiting, its disk must be
+// its latest, and every neighbour that it cannot reach must satisfy stopped.
+func (c *cluster) trust(m *machine, stopped func(node uint32) bool) bool {
+	l := m.life
+	if l == nil || c.hasOldDisk(m) {
+		return false
+	}
+	w := c.waiting(m)
+	if m.life != l || c.hasOldDisk(m) || len(w.GetUnreachable()) == 0 || slices.ContainsFunc(w.Unreachable, func(node uint32) bool { return !stopped(node) }) {
+		return false
+	}
+	resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})
+	c.logf("sim", "the operator trusts %s, beside %v: %v", m.address, w.Unreachable, resp.Error)
+	if resp.Error == nil {
+		c.counts["nodes trusted"]++
+	}
+	return resp.Error == nil
+}
+
+// hasOldDisk reports whether a machine has gone back to an earlier state since the cluster last settled.
+func (c *cluster) hasOldDisk(m *machine) bool { return c.forgot && c.restored == m }
+
+// waiting asks a machine what its replicas wait for. It returns nil if none does, or there is no answer.
+func (c *cluster) waiting(m *machine) *pb.Waiting {
+	resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}})
+	return resp.GetNodeStatus().GetStore().GetWaiting()
+}
+
+// goneForGood reports whether a node's disk has been thrown away, or the node knows that it has been removed.
+func (c *cluster) goneForGood(node uint32) bool {
+	return slices.Contains(c.lost, node) || slices.ContainsFunc(c.leaving, func(m *machine) bool { return m.id == node && m.registered().Gone() })
+}
+
+// stopped reports whether a node is gone or its machine is off.
+func (c *cluster) stopped(node uint32) bool {
+	return c.goneForGood(node) || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.life == nil })
+}
+
+// registered returns what a machine's process says of itself, as its log would show, or nil if it is not running.
+func (m *machine) registered() (self *pb.Node) {
+	if m.life != nil && m.life.node != nil {
+		m.life.node.Handle(&pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, func(r *pb.Response) { self = r.GetHello().GetNode() })
+	}
+	return self
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+)
+
+// Tokens is the record of the node's last clean stop, by range. The zero value has none.
+type Tokens struct {
+	stop *pb.CleanStop
+	byID map[uint64]*pb.StoppedReplica
+}
+
+// NewTokens indexes a record.
+func NewTokens(stop *pb.CleanStop) Tokens {
+	t := Tokens{stop, map[uint64]*pb.StoppedReplica{}}
+	for _, r := range stop.Replicas {
+		t.byID[r.Range] = r
+	}
+	return t
+}
+
+// Holders returns the nodes that might vouch for some replica.
+func (t Tokens) Holders() (nodes []uint32) {
+	for _, r := range t.stop.GetReplicas() {
+		nodes = append(nodes, consensus.NodeOf(r.Holder))
+	}
+	return nodes
+}
+
+// of returns the token of a member. A half that the record does not list has the holder of its keys, but only
+// if its split names the life that stopped. A later life could have had it by birth, and never met the holder.
+func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
+	stopped := t.byID[desc.Id]
+	if stopped == nil && t.stop != nil && me.Born == t.stop.Life && desc.Id != pb.MetaRange {
+		for _, whole := range t.stop.Replicas {
+			if whole.Range != pb.MetaRange && keys.Overlap(whole.Span, desc.Span) {
+				stopped = whole
+			}
+		}
+	}
+	if stopped.GetMember() != consensus.ID(me) {
+		return consensus.Token{}
+	}
+	return consensus.Token{Life: t.stop.Life, Holder: stopped.Holder}
+}
+
+// Recall makes the replica start over as after a restart of the node, with its token if it has one.
+func (r *Replica) Recall() error {
+	running := !r.stopped
+	if running {
+		r.Stop()
+	}
+	r.group.Recall(r.env.Tokens.of(r.desc, r.desc.Member(r.env.Node)))
+	if running {
+		return r.Resume()
+	}
+	return nil
+}
+
+// AtStop returns the replica's entry in the record of a clean stop, or nil if it may have no token.
+func (r *Replica) AtStop() *pb.StoppedReplica {
+	holder := r.group.Holder()
+	if holder == 0 {
+		return nil
+	}
+	log := r.group.Log()
+	index, _ := log.LastIndex()
+	term, _ := log.Term(index)
+	return &pb.StoppedReplica{
+		Range: r.desc.Id, Span: r.desc.Span, Member: r.group.ID(), Holder: holder, Term: log.HardState().GetTerm(), LogTerm: term, LogIndex: index,
+	}
+}
+
+// Has reports whether the replica has all that it had at a clean stop.
+func (r *Replica) Has(then *pb.StoppedReplica) bool {
+	log := r.group.Log()
+	index, _ := log.LastIndex()
+	term, _ := log.Term(index)
+	return r.group.ID() == then.Member && log.HardState().GetTerm() >= then.Term &&
+		(term > then.LogTerm || term == then.LogTerm && index >= then.LogIndex)
+}
+
+// bornNow returns the members of a new half, each with its node's life. A learner that may not be promoted stays so.
+func (r *Replica) bornNow() []*pb.Member {
+	members := slices.Clone(r.desc.Members)
+	for i, m := range members {
+		if !m.Learner || m.Born != 0 {
+			members[i] = &pb.Member{Node: m.Node, Since: m.Since, Learner: m.Learner, Born: r.group.LifeOf(m.Node)}
+		}
+	}
+	return members
+}
+
+// Lost reports whether a node has left the cluster for good.
+func (e *Env) Lost(node uint32) bool { return slices.Contains(e.Window.Policy.GetLost(), node) }
+
+// whyWaiting says how a restart keeps a range from electing a leader, and what an operator can do, or returns "".
+func (r *Replica) whyWaiting() string {
+	if nodes := r.group.Awaits(); len(nodes) > 0 {
+		return fmt.Sprintf("node %d has restarted and needs to hear from %s; %s", r.env.Node, text.Nodes(nodes), text.TrustAdvice(r.env.Node))
+	}
+	if node := r.group.Stuck(); node != 0 {
+		return fmt.Sprintf("node %d has restarted and needs to hear from every other replica; %s", node, text.TrustAdvice(node))
+	}
+	return ""
+}

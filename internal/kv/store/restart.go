@@ -1,0 +1,132 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// This file has the node's part in the restart rule of package consensus: what a clean stop leaves
+// for the next life, an operator's trust, and a new life without a restart.
+
+// newLife makes the node vote as a restarted one does, on evidence that its memory has gone back.
+// It must not be called while the lease table is at work.
+func (s *Store) newLife(why string) {
+	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
+	s.boot = s.rt.Uint64() | 1
+	s.env.Leases.NewLife(s.boot)
+	s.env.Trusted, s.env.Tokens = false, replica.Tokens{}
+	s.fail(s.recallAll())
+}
+
+func (s *Store) recallAll() error {
+	for r := range s.replicas.all() {
+		if err := r.Recall(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
+// was written for: copying a backup over a folder can leave the newer record beside older files.
+func (s *Store) takeTokens(stop *pb.CleanStop) error {
+	behind := func(then *pb.StoppedReplica) bool {
+		r := s.replicas.byID[then.Range]
+		return r == nil || !r.Has(then)
+	}
+	if stop == nil || slices.ContainsFunc(stop.Replicas, behind) {
+		return nil
+	}
+	s.env.Tokens = replica.NewTokens(stop)
+	return s.recallAll()
+}
+
+// prepareStop runs after the loop has ended, and before the log's last sync.
+func (s *Store) prepareStop() {
+	// The next life need not wait for bounds that this one never used.
+	s.log.SetCeiling(min(s.log.Ceiling(), max(s.env.Leases.Promised(), s.cfg.Clock.Now())))
+	stop := &pb.CleanStop{Life: s.boot}
+	for r := range s.replicas.all() {
+		if entry := r.AtStop(); entry != nil {
+			stop.Replicas = append(stop.Replicas, entry)
+		}
+	}
+	if len(stop.Replicas) > 0 {
+		s.cleanStop = stop
+	}
+}
+
+// CleanStop returns the record for the next life, or nil if there is nothing to record.
+// It is true only once Close has succeeded.
+func (s *Store) CleanStop() *pb.CleanStop { return s.cleanStop }
+
+// waiting describes the replicas that a restart still holds back, or returns nil.
+func (s *Store) waiting() *pb.Waiting {
+	w := &pb.Waiting{Life: s.boot}
+	var nodes []uint32
+	for r := range s.replicas.all() {
+		if awaited := r.Group().Awaits(); len(awaited) > 0 {
+			w.Replicas++
+			nodes = append(nodes, awaited...)
+		}
+	}
+	if w.Replicas == 0 {
+		return nil
+	}
+	// Trust also covers the halves that are still to come. A neighbour that never meets this life
+	// could vouch for a copy of the disk from before it.
+	nodes = append(nodes, s.env.Tokens.Holders()...)
+	for _, p := range s.env.Leases.Peers() {
+		if p.Shared > 0 {
+			nodes = append(nodes, p.Node)
+		}
+	}
+	slices.Sort(nodes)
+	w.Unreachable = slices.DeleteFunc(slices.Compact(nodes), func(node uint32) bool { return s.env.Leases.Peer(node).InTouch(s.now()) })
+	return w
+}
+
+// Trust admits the replicas that wait, and those still to come in this life, on an operator's word.
+// If none waits, it does nothing.
+func (s *Store) Trust(word *pb.Trust) (refusal error) {
+	stopped := s.onLoop(func() {
+		w := s.waiting()
+		unnamed := slices.DeleteFunc(w.GetUnreachable(), func(node uint32) bool { return slices.Contains(word.GetStopped(), node) })
+		switch {
+		case w == nil:
+		case word.GetLife() != s.boot:
+			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d has restarted again since you looked at it; look again", s.cfg.Node)
+		case len(unnamed) > 0:
+			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
+		default:
+			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
+			s.env.Trusted = true
+		}
+	})
+	if stopped != nil {
+		return stopped
+	}
+	return refusal
+}
+
+// missingFor is how long after a leader's last message a range counts as missing here.
+const missingFor = 300 * time.Millisecond
+
+// awaitsHalves reports whether some range counts on a replica that has yet to arrive here, as the right half of a
+// missed split does. A stop waits for those, since it can leave tokens only for the keys that the node holds.
+func (s *Store) awaitsHalves() bool {
+	learners := map[uint64]bool{}
+	for _, in := range s.snapshots.incoming {
+		learners[in.offer.Range.Id] = in.offer.Range.Member(s.cfg.Node).GetLearner()
+	}
+	for id, at := range s.strays.missing {
+		if s.now()-at < missingFor && s.replicas.byID[id] == nil && !learners[id] {
+			return true
+		}
+	}
+	return false
+}
