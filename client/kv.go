@@ -86,7 +86,11 @@ func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 	if err := keys.CheckTxn(t); err != nil {
 		return nil, failure(ctx, err)
 	}
+	if len(t.Anchor) == 0 && len(t.Then) > 1 {
+		t.Anchor = c.heat.hottest(t.Then)
+	}
 	result, err := c.router.Txn(ctx, t)
+	c.heat.learn(t.Anchor, result)
 	return result, failure(ctx, err)
 }
 

@@ -1,12 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -161,12 +161,8 @@ func (u *update) txn(writes []Write) (*pb.Txn, error) {
 	}
 	wire, err := t.wire()
 	wire.Claim, wire.Yields = u.claim.GetOwner(), true
-	// The range of the first write commits in one log entry, and every other range takes two.
-	// So the key that others are waiting for goes first.
-	if u.claim != nil {
-		if i := slices.IndexFunc(wire.Then, func(w *pb.Write) bool { return bytes.Equal(w.Key, u.keys[u.busiest]) }); i > 0 {
-			wire.Then[0], wire.Then[i] = wire.Then[i], wire.Then[0]
-		}
+	if u.claim != nil && keys.WritesKey(wire.Then, u.keys[u.busiest]) {
+		wire.Anchor = u.keys[u.busiest]
 	}
 	return wire, err
 }

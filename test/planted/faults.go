@@ -127,16 +127,16 @@ var faults = []fault{
 		{"kv/replica/write.go", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
-		{"kv/replica/write.go", "reads := r.replicating(t) || !isBlind(t) ||", "reads := r.replicating(t) ||"},
+		{"kv/replica/lookup.go", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
-		{"kv/replica/write.go", "reads := r.replicating(t) || ", "reads := "},
+		{"kv/replica/once.go", "if r.replicating(t) {", "if false {"},
 	}},
 	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
-		{"kv/replica/claim.go", "case c.Stamp > bound:", "case c.Stamp > bound && false:"},
+		{"kv/replica/claim.go", "next.Pending && next.At > bound", "$0 && false"},
 	}},
 	{name: "a retry does not look for its first try", edits: []edit{
-		{"kv/replica/write.go", "if t.Attempt > 0 {", "if false {"},
+		{"kv/replica/once.go", "if t.Attempt == 0 ||", "if true ||"},
 	}},
 	{name: "a late first try follows its retry", edits: []edit{
 		{"kv/replica/once.go", " || t.Attempt < r.lead.retries[id].attempt", ""},

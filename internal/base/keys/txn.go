@@ -95,6 +95,9 @@ func OfTxn(t *pb.Txn) []*pb.Span {
 	return Normalize(spans)
 }
 
+// Written returns the set of the keys that a transaction may write.
+func Written(t *pb.Txn) []*pb.Span { return OfTxn(&pb.Txn{Then: t.Then, Otherwise: t.Otherwise}) }
+
 // ClipTxn returns the part of a transaction that is within bounds.
 func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	part := &pb.Txn{

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,7 +12,7 @@ import (
 // A claim is a read that also takes the next turn to update its keys. Turns at a key are in series,
 // so their length bounds its rate. One ends as soon as its write is stamped, and the next claimant
 // is shown that write while it replicates. No answer rests on a claim: the claimant's transaction
-// has conditions, and those are checked against what has been applied.
+// has conditions, and is answered only once the writes that they saw have applied.
 
 const (
 	// claimLife bounds how long a dead claimant can keep writers waiting.
@@ -33,7 +30,7 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 		return r.readCurrent(q, safe)
 	}
 	next := r.foresee(q)
-	if ok, answered := r.admit(q, access{reads: true, claims: true, owner: c.Owner, foreseen: next != nil}); !ok {
+	if ok, answered := r.admit(q, access{applied: next == nil, claims: true, owner: c.Owner}); !ok {
 		return answered
 	}
 	r.addHold(hold{owner: c.Owner, spans: q.keys(), age: c.Age, expires: r.now() + claimLife})
@@ -44,42 +41,21 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 	return q.reply(&pb.Response{Result: &pb.Response_Get{Get: &pb.GetResult{Versions: []*pb.Version{next}, At: safe}}})
 }
 
-// foresee returns what the commands in flight will leave in a Get's one key, unlocked. It returns
-// nil if they do not put it, or if there is any doubt.
-func (r *Replica) foresee(q *Request) (next *pb.Version) {
+// foresee returns what the commands in flight will leave in a Get's one key. It returns nil if they
+// leave no value there, or if there is any doubt.
+func (r *Replica) foresee(q *Request) *pb.Version {
 	ks := q.GetGet().Keys
 	if len(ks) != 1 || r.lead.changing {
 		return nil
 	}
-	put := func(s writeSet, pending bool) *pb.Version {
-		i := slices.IndexFunc(s.writes, func(w *pb.Write) bool { return bytes.Equal(w.Key, ks[0]) })
-		if i < 0 || s.writes[i].Kind != pb.Write_PUT {
-			return nil
-		}
-		stored := s.stored(s.writes[i])
-		v := stored.Version(s.at)
-		v.Pending = pending
-		return v
+	next, by, _ := r.lead.pending(ks[0])
+	if !next.GetExists() {
+		return nil
 	}
-	// Nothing else that touches a key is logged while it is locked.
-	l := r.lockBelow(q, math.MaxInt64)
-	bound, _ := r.group.Lease()
-	for _, p := range r.lead.inflight {
-		switch c := p.command; {
-		case l != nil:
-			if c.Resolve != nil && idOf(c.Resolve.Id) == idOf(l.Id) {
-				if outcome := c.Resolve.Outcome; l.commitsBy(outcome) && l.Fence == nil {
-					return put(l.writeSet(outcome), false)
-				}
-				return nil
-			}
-		case !p.changes(q):
-		case c.Stamp > bound:
-			// If the write were lost, a later leader could give its timestamp to another.
-			return nil
-		default:
-			next = put(writeSetOf(c), true)
-		}
+	next.Pending = by.frees == nil
+	// If the write were lost, a later leader could give its timestamp to another.
+	if bound, _ := r.group.Lease(); next.Pending && next.At > bound {
+		return nil
 	}
 	return next
 }
@@ -119,7 +95,7 @@ func (r *Replica) countClaims(q *Request) {
 
 // hasTurn reports whether a request is part of a transaction that holds a claim.
 func (q *Request) hasTurn() bool {
-	return q.GetTxn().GetClaim()|q.GetCommit().GetTxn().GetClaim()|q.GetPrepare().GetLock().GetTxn().GetClaim() != 0
+	return q.txn().GetClaim() != 0
 }
 
 // rival returns another's claim on a request's keys, or nil.

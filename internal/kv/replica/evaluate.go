@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -12,32 +11,18 @@ import (
 )
 
 const (
-	// maxSpanKeys bounds the keys of one range that a condition or a deletion of a span may visit,
-	// since the node's loop waits for it.
+	// maxSpanKeys bounds the keys of one range that a condition or a deletion of a span may visit.
 	maxSpanKeys = 100_000
-	// maxSteps bounds the work of all of a request's conditions and deletions, to a part of a lease.
+	// maxSteps bounds the work of all of a request's conditions and deletions, since others may be waiting for its keys.
 	maxSteps = 5 * maxSpanKeys
 )
 
-// evaluator reads the newest data for a request that no lock or write in flight stands in the way of.
+// evaluator works out a transaction's part. It touches no replica, so it can run off the loop.
 type evaluator struct {
-	r      *Replica
-	reader *mvcc.Reader // opened when the cache does not do
-}
-
-func (e *evaluator) open() (err error) {
-	if e.reader == nil {
-		if e.reader, err = e.r.Reader(); err == nil {
-			e.reader.Ration(maxSteps)
-		}
-	}
-	return err
-}
-
-func (e *evaluator) close() {
-	if e.reader != nil {
-		e.reader.Close()
-	}
+	// newest returns a key's newest version.
+	newest func(key []byte) (*pb.Version, error)
+	// reader is needed only for spans.
+	reader *mvcc.Reader
 }
 
 // verdict is what a transaction's part comes to, whichever way the other ranges decide.
@@ -112,9 +97,6 @@ func (e *evaluator) evaluate(t *pb.Txn) (v verdict, err error) {
 func (e *evaluator) holds(c *pb.Condition) (bool, error) {
 	switch c.Target {
 	case pb.Condition_UNCHANGED_SINCE:
-		if err := cmp.Or(e.r.checkThreshold(c.At, e.r.applied.Threshold), e.open()); err != nil {
-			return false, err
-		}
 		changed, err := e.reader.ChangedSince(keys.OfCondition(c), c.At, maxSpanKeys)
 		return !changed, err
 	case pb.Condition_NUMBER:
@@ -144,16 +126,6 @@ func (e *evaluator) number(key []byte) (int64, error) {
 		return 0, pb.Errorf(pb.Code_INVALID, "the value of %q is not a signed 64-bit integer in decimal", key)
 	}
 	return n, nil
-}
-
-func (e *evaluator) newest(key []byte) (*pb.Version, error) {
-	if v := e.r.cached(key); v != nil {
-		return v, nil
-	}
-	if err := e.open(); err != nil {
-		return nil, err
-	}
-	return e.reader.Get(key, math.MaxInt64)
 }
 
 func satisfies(order int, c pb.Condition_Comparison) bool {
@@ -208,11 +180,9 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 	return writes, nil
 }
 
-// expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set.
+// expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set
+// without the keys that the branch writes.
 func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
-	if err := e.open(); err != nil {
-		return nil, err
-	}
 	var expanded []*pb.Write
 	var doomed, written []*pb.Span
 	for _, w := range writes {
@@ -222,9 +192,9 @@ func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
 			written, expanded = append(written, keys.OfWrite(w)), append(expanded, w)
 		}
 	}
-	doomed = keys.Normalize(doomed)
+	doomed = keys.Subtract(keys.Normalize(doomed), keys.Normalize(written))
 	size := 0
-	for _, span := range keys.Subtract(doomed, keys.Normalize(written)) {
+	for _, span := range doomed {
 		live, err := e.reader.LiveKeys(span, maxSpanKeys)
 		if err != nil {
 			return nil, err
@@ -241,20 +211,4 @@ func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
 		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})
 	}
 	return expanded, nil
-}
-
-// recall fills in the sums of a transaction's part that an earlier attempt committed.
-func (e *evaluator) recall(t *pb.Txn, result *pb.TxnResult) error {
-	for _, key := range keys.Added(keys.Branch(t, result.Succeeded)) {
-		if err := e.open(); err != nil {
-			return err
-		}
-		v, err := e.reader.Get(key, result.At)
-		if err != nil {
-			return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the result of its add to %q cannot be read: %v", key, err)
-		}
-		sum, _ := keys.Number(v.Exists, v.Value)
-		result.Sums = append(result.Sums, sum)
-	}
-	return nil
 }

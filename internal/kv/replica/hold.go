@@ -22,7 +22,7 @@ type hold struct {
 }
 
 func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
-	if ok, answered := r.admit(q, access{reads: true, holding: true}); !ok {
+	if ok, answered := r.admit(q, access{applied: true, holding: true}); !ok {
 		return answered
 	}
 	now := r.env.Clock.Now()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // A transaction applies once because of two rules at its anchor.
@@ -30,6 +31,14 @@ type requestID struct{ client, sequence uint64 }
 type retry struct {
 	attempt uint32
 	sent    int64
+	// logged counts the retries that this leader has logged.
+	logged int
+}
+
+// search is a lookup of an earlier attempt, and retry.logged when it began.
+type search struct {
+	*lookup
+	logged int
 }
 
 // checkOrder refuses an attempt that a later one may have overtaken.
@@ -42,15 +51,25 @@ func (r *Replica) checkOrder(t *pb.Txn) error {
 		if r.lead.retries == nil {
 			r.lead.retries = map[requestID]retry{}
 		}
-		r.lead.retries[id] = retry{t.Attempt, max(t.Sent, r.lead.retries[id].sent)}
+		r.lead.retries[id] = retry{t.Attempt, max(t.Sent, r.lead.retries[id].sent), r.lead.retries[id].logged}
 	}
 	return nil
+}
+
+// noteLogged outdates the searches of a request's other retries. No first try is logged once they have begun.
+func (r *Replica) noteLogged(t *pb.Txn) {
+	if t.Attempt > 0 {
+		id := requestID{t.Client, t.Sequence}
+		seen := r.lead.retries[id]
+		seen.logged++
+		r.lead.retries[id] = seen
+	}
 }
 
 // replicating reports whether an earlier attempt is in flight, where a retry would not find it.
 // A retry waits for no other write: after a failover there are hundreds for a hot key.
 func (r *Replica) replicating(t *pb.Txn) bool {
-	return t.Attempt > 0 && slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+	return slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 		return p.command.Client == t.Client && p.command.Sequence == t.Sequence
 	})
 }
@@ -60,33 +79,70 @@ func (r *Replica) forgetRetries() {
 	maps.DeleteFunc(r.lead.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
 }
 
-// earlier returns the result of an earlier attempt that wrote, or nil if there was none.
-func (e *evaluator) earlier(c *pb.Commit) (*pb.TxnResult, error) {
-	r, t := e.r, c.Txn
-	if c.Receipt {
-		for _, d := range r.decisions {
-			if d.Client == t.Client && d.Sequence == t.Sequence {
-				return written(d.Outcome.At, d.Outcome.Succeeded), nil
-			}
-		}
-		if r.env.Clock.Now() <= t.Start+receiptLife {
-			return nil, nil
-		}
-	} else if !c.ThenWrites {
-		return nil, nil
-	} else {
-		if err := e.open(); err != nil {
-			return nil, err
-		}
-		at, err := e.reader.FindRequest(c.Anchor, t.Start, t.Client, t.Sequence)
-		if at != 0 || err != nil {
-			return written(at, true), err
-		}
-		if r.applied.Threshold <= t.Start {
-			return nil, nil
+// earlier returns the result of an earlier attempt that wrote, or nil if there was none. If not ok,
+// the request waits or has been answered.
+func (r *Replica) earlier(q *Request, c *pb.Commit) (result *pb.TxnResult, ok, answered bool) {
+	t, s := c.Txn, &q.search
+	if t.Attempt == 0 || !c.ThenWrites && !c.Receipt {
+		return nil, true, false
+	}
+	if r.replicating(t) {
+		return nil, false, q.wait("a write in flight")
+	}
+	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
+		if *s = (search{r.searchEarlier(q, c), logged}); s.lookup == nil {
+			return nil, false, true
 		}
 	}
-	return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(c.Anchor)))
+	switch {
+	case !s.done:
+		return nil, false, q.await(s.lookup)
+	case s.err != nil:
+		return nil, false, q.fail(s.err)
+	}
+	return s.earlier, true, false
+}
+
+func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
+	t := c.Txn
+	var receipt *pb.Outcome
+	// complete says that what an earlier attempt left would still be there.
+	complete := r.applied.Threshold <= t.Start
+	if c.Receipt {
+		complete = r.env.Clock.Now() <= t.Start+receiptLife
+		if i := slices.IndexFunc(r.decisions, func(d *decision) bool { return d.Client == t.Client && d.Sequence == t.Sequence }); i >= 0 {
+			receipt = r.decisions[i].Outcome
+		}
+	}
+	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
+		at, succeeded := receipt.GetAt(), receipt.GetSucceeded()
+		if !c.Receipt {
+			succeeded = true
+			if at, l.err = reader.FindRequest(c.Anchor, t.Start, t.Client, t.Sequence); l.err != nil {
+				return nil
+			}
+		}
+		if at != 0 {
+			l.earlier = written(at, succeeded)
+			l.earlier.Sums, l.err = sumsAt(reader, keys.Branch(t, succeeded), at)
+		} else if !complete {
+			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(c.Anchor)))
+		}
+		return nil
+	})
+}
+
+// sumsAt returns the results of the adds of a branch that committed at a timestamp.
+func sumsAt(reader *mvcc.Reader, branch []*pb.Write, at int64) (sums []int64, err error) {
+	for _, key := range keys.Added(branch) {
+		v, err := reader.Get(key, at)
+		if err != nil {
+			return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the result of its add to %q cannot be read: %v", key, err)
+		}
+		sum, _ := keys.Number(v.Exists, v.Value)
+		sums = append(sums, sum)
+	}
+	return sums, nil
 }
 
 func written(at int64, succeeded bool) *pb.TxnResult {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -15,47 +14,44 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		return q.wait("a write in flight")
 	}
 	if l := r.lock(asked.Id); l != nil {
-		return q.reply(prepareResponse(l.Lock))
+		return q.reply(r.prepared(q, l.Lock))
 	}
-	if ok, answered := r.admit(q, writeAccess(asked.Txn, true, p.Holding)); !ok {
+	if ok, answered := r.admit(q, writeAccess(asked.Txn, p.Holding)); !ok {
 		return answered
 	}
-
-	e := evaluator{r: r}
-	defer e.close()
-	v, err := e.evaluate(asked.Txn)
-	if err != nil {
-		return q.fail(err)
+	v, ok, answered := r.evaluate(q, asked.Txn)
+	if !ok {
+		return answered
 	}
 	succeeded := r.takeTurn(q, asked.Txn) && v.holds
 	if !succeeded && p.FailFast {
-		if at, ok := r.readTime(q, safe); ok {
-			return q.reply(prepareResponse(&pb.Lock{Stamp: at, Failed: true}))
-		}
-		return q.wait("earlier writes to replicate")
+		return r.conclude(q, safe, func(at int64) *pb.Response { return r.prepared(q, &pb.Lock{Stamp: at, Failed: true}) })
 	}
 
+	var err error
 	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
 	if l.Fence != nil {
 		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
 	} else {
 		t := asked.Txn
-		err = cmp.Or(r.checkFrozen(t, keys.Branch(t, succeeded), t.Otherwise), r.checkRoom())
+		err = r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise)
 		l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}
 		l.Txn.Otherwise, l.OtherwiseError = v.otherwise.writes, v.otherwise.err
 		if succeeded {
 			l.Txn.Then, l.ThenError = v.then.writes, v.then.err
 		}
+		l.Shared = keys.Subtract(l.Spans, q.written())
 	}
 	if err != nil {
 		return q.fail(err)
 	}
 	l.Stamp = r.env.Clock.Stamp()
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, prepareResponse(l))
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, r.prepared(q, l))
 	return true
 }
 
-func prepareResponse(l *pb.Lock) *pb.Response {
+// prepared returns the answer to a prepare that has come to a lock.
+func (r *Replica) prepared(q *Request, l *pb.Lock) *pb.Response {
 	report := func(f effect) *pb.Effect {
 		if len(f.writes) == 0 && f.err == nil {
 			return nil
@@ -63,7 +59,7 @@ func prepareResponse(l *pb.Lock) *pb.Response {
 		return &pb.Effect{Count: f.count(), Sums: f.sums(), Error: f.err}
 	}
 	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{
-		Stamp: l.Stamp, Succeeded: !l.Failed,
+		Stamp: l.Stamp, Succeeded: !l.Failed, Heat: r.heatOf(q.txn()),
 		Then: report(effect{l.Txn.GetThen(), l.ThenError}), Otherwise: report(effect{l.Txn.GetOtherwise(), l.OtherwiseError}),
 	}}}
 }

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -37,6 +40,8 @@ type pipeline struct {
 	preparing int
 	// urgent says that others are likely to be queueing behind a gathered command.
 	urgent bool
+	// lookups are the evaluations off the loop that a new command may outdate.
+	lookups []*lookup
 }
 
 type proposal struct {
@@ -44,8 +49,68 @@ type proposal struct {
 	bytes    int
 	request  *Request // nil for the leader's own housekeeping
 	response *pb.Response
-	// changed sketches the request's keys if the command changes any. Every read looks through it.
+	// changed sketches the keys that the command writes or locks, or more. Every read looks through it.
 	changed sketch
+	// takes is the lock that the command takes, and frees the transaction's lock that it resolves.
+	takes, frees *lock
+	// inert says that the command has no effect. It only marks the place of an answer in the log.
+	inert bool
+}
+
+// changes reports whether a command in flight writes any of a request's keys, or locks one in order to.
+func (p *proposal) changes(q *Request) bool {
+	if !p.changed.mayMeet(q.sketched()) {
+		return false
+	}
+	if get, c := q.GetGet(), p.command; len(get.GetKeys()) == 1 && len(c.Writes) == 1 && !keys.DeletesSpan(c.Writes[0]) {
+		return bytes.Equal(get.Keys[0], c.Writes[0].Key)
+	}
+	return keys.Meet(p.written(), q.keys())
+}
+
+func (p *proposal) written() []*pb.Span {
+	if l := cmp.Or(p.takes, p.frees); l != nil {
+		return l.exclusive
+	}
+	return p.request.written()
+}
+
+// changedInFlight reports whether any command in flight changes a request's keys.
+func (r *Replica) changedInFlight(q *Request) bool {
+	for i := range r.lead.inflight {
+		if r.lead.inflight[i].changes(q) {
+			return true
+		}
+	}
+	return false
+}
+
+// pending returns the last version that a command in flight gives a key, and that command, or nil.
+func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
+	sought := sketchOfKey(key)
+	for i := len(p.inflight) - 1; i >= 0; i-- {
+		next := &p.inflight[i]
+		if !next.changed.mayMeet(sought) {
+			continue
+		}
+		s := writeSetOf(next.command)
+		if l := next.frees; l != nil && l.commitsBy(next.command.Resolve.Outcome) {
+			s = l.writeSet(next.command.Resolve.Outcome)
+		}
+		if len(s.writes) > fewWrites {
+			if keys.Has(next.written(), key) {
+				return nil, nil, errNotInMemory
+			}
+			continue
+		}
+		for _, w := range s.writes {
+			if bytes.Equal(w.Key, key) && !keys.DeletesSpan(w) {
+				stored := s.stored(w)
+				return stored.Version(s.at), next, nil
+			}
+		}
+	}
+	return nil, nil, nil
 }
 
 func (p proposal) answer() {
@@ -65,19 +130,39 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)
 	}
-	var changed sketch
-	if len(c.Writes) > 0 || c.Lock != nil || c.Decision.GetClient() != 0 {
-		changed = q.sketched()
+	next := proposal{command: c, bytes: size, request: q, response: response}
+	switch {
+	case len(c.Writes) > 0:
+		next.changed = q.sketched()
+	case c.Lock != nil:
+		next.takes = newLock(c.Lock)
+		next.changed = next.takes.sketch
+		p.preparing++
+	case c.Resolve != nil:
+		if next.frees = r.free(c.Resolve.Id); next.frees != nil {
+			next.changed = next.frees.sketch
+		}
 	}
-	p.inflight = append(p.inflight, proposal{c, size, q, response, changed})
+	p.outdate(&next)
+	p.inflight = append(p.inflight, next)
 	r.env.Stamped += int64(size)
 	p.bytes += size
 	p.gathered += size
-	if c.Lock != nil {
-		p.preparing++
-	}
 	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)
 	r.env.Host.Wake(r)
+}
+
+// conclude answers a request that has been evaluated and has no effect. respond is given the timestamp
+// as of which the answer holds. If the answer may rest on writes in flight, it follows them through the log.
+func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Response) (answered bool) {
+	r.env.Reads++
+	if at, ok := r.readTime(q, safe); ok && !r.changedInFlight(q) {
+		return q.reply(respond(at))
+	}
+	at := r.env.Clock.Stamp()
+	r.log(&pb.Command{Stamp: at}, q, respond(at))
+	r.lead.inflight[len(r.lead.inflight)-1].inert = true
+	return true
 }
 
 // isUrgent reports whether more than its own request is likely to be waiting for a command.
@@ -153,7 +238,7 @@ func (p *pipeline) land() []proposal {
 func (p *pipeline) abandon(notLeader *pb.Error) {
 	for i, next := range p.inflight {
 		err := &pb.Error{Code: notLeader.Code, Message: notLeader.Message, Routes: notLeader.Routes}
-		if i < p.proposed {
+		if i < p.proposed && !next.inert {
 			err.Code, err.Message = pb.Code_INTERRUPTED, "the leader changed while the write was replicating"
 		}
 		next.response = &pb.Response{Error: err}

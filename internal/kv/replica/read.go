@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
@@ -21,8 +22,7 @@ const (
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	if l := r.lockBelow(q, math.MaxInt64); l != nil {
-		q.queued, q.rest.lock = true, l
-		return q.wait(describe(l.Lock))
+		return r.awaitLock(q, l)
 	}
 	at, ok := r.readTime(q, safe)
 	if !ok {
@@ -86,6 +86,12 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 			return q.wait("earlier writes to replicate")
 		}
 		return q.reply(&pb.Response{At: safe})
+	}
+	// The fence would wait for these with other ranges already stopped. Later ones get their chance then.
+	for _, l := range r.locks {
+		if l.Stamp <= q.since && keys.Meet(l.Spans, p.Spans) {
+			return q.wait(describe(l.Lock))
+		}
 	}
 	if err := r.checkThreshold(p.Arm, r.lead.threshold); err != nil {
 		return q.fail(err)
@@ -201,8 +207,12 @@ func (r *Replica) offload(q *Request, bulk bool, read func(*mvcc.Reader) (*pb.Re
 	})
 	if !accepted {
 		reader.Close()
-		r.env.Refused++
-		q.fail(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many reads waiting", r.env.Node))
+		r.refuseRead(q)
 	}
 	return true
+}
+
+func (r *Replica) refuseRead(q *Request) {
+	r.env.Refused++
+	q.fail(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many reads waiting", r.env.Node))
 }

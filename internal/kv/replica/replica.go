@@ -46,11 +46,12 @@ type Env struct {
 	Reads, Writes, Refused, Collected uint64
 
 	epochs uint64
+	heat   heat
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 }
 
-// Host is the store, as its replicas see it. Only Later may be called from outside the loop.
+// Host is the store, as its replicas see it. Only Later and Soon may be called from outside the loop.
 type Host interface {
 	// Wake asks for Advance in this turn, and for Tick until that returns false.
 	Wake(*Replica)
@@ -64,6 +65,8 @@ type Host interface {
 	Offload(bulk bool, read func()) bool
 	// Later runs f on the loop, some time.
 	Later(f func())
+	// Soon is Later, and starts a turn for it.
+	Soon(f func())
 
 	// Born adds the right half of a split.
 	Born(*Replica)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -23,10 +24,13 @@ type Request struct {
 	RightID   uint64
 	LeftShare float32
 
-	spans   []*pb.Span
-	outline sketch
-	age     int64
+	// spans and writeSpans keep the results of keys and written.
+	spans, writeSpans []*pb.Span
+	outline           sketch
+	age               int64
+	// arrived is in monotonic time, and since is the same moment on the clock.
 	arrived time.Duration
+	since   int64
 	// why says what the request is waiting for.
 	why string
 	// queued makes conflicting younger requests wait behind this one.
@@ -36,22 +40,28 @@ type Request struct {
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
 	rest   rest
+	// lookup is the latest evaluation off the loop, and search the latest for an earlier attempt.
+	lookup *lookup
+	search search
 
 	confirmation confirmation
 }
 
-// rest names a lock that must go, or else the stamp of a command that must apply, before a request is
-// worth trying again.
+// rest names a lock that must go, a lookup that must finish, or else the stamp of a command that must
+// apply, before a request is worth trying again. If until is set, it ends then at the latest.
 type rest struct {
-	lock  *lock
-	stamp int64
+	lock   *lock
+	lookup *lookup
+	stamp  int64
+	until  time.Duration
 }
 
 func (r *Replica) resting(on rest) bool {
 	if r.lead == nil {
 		return false
 	}
-	return on.lock != nil && !on.lock.dropped || len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
+	return on.lock != nil && !on.lock.dropped || on.lookup != nil && !on.lookup.done && on.lookup.lead == r.lead ||
+		len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
 }
 
 // waiter is a request in a range's queue. Every write looks through the queue, which at a hot key is
@@ -68,7 +78,7 @@ type waiter struct {
 }
 
 func waiterOf(q *Request) waiter {
-	return waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, q.Deadline, q.rest, q.behind != nil}
+	return waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, min(q.Deadline, cmp.Or(q.rest.until, q.Deadline)), q.rest, q.behind != nil}
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -128,6 +138,24 @@ func (q *Request) keys() []*pb.Span {
 	return q.spans
 }
 
+// txn returns the request's transaction, or its part of one, or nil.
+func (q *Request) txn() *pb.Txn {
+	return cmp.Or(q.GetTxn(), q.GetCommit().GetTxn(), q.GetPrepare().GetLock().GetTxn())
+}
+
+// written returns the set of those of the request's keys that it may write, or claims in order to.
+func (q *Request) written() []*pb.Span {
+	if t := q.txn(); t != nil && len(t.Conditions)+len(t.Reads) > 0 {
+		if q.writeSpans == nil {
+			q.writeSpans = keys.Written(t)
+		}
+		return q.writeSpans
+	} else if t != nil || q.isFence() || q.GetGet().GetClaim() != nil {
+		return q.keys()
+	}
+	return nil
+}
+
 // Within reports whether all of a request's keys are in a span.
 func (q *Request) Within(span *pb.Span) bool {
 	if get := q.GetGet(); get != nil {
@@ -140,7 +168,7 @@ func (q *Request) Within(span *pb.Span) bool {
 }
 
 func (q *Request) isBulk() bool {
-	return q.GetTxn().SizeVT()+q.GetCommit().GetTxn().SizeVT()+q.GetPrepare().GetLock().GetTxn().SizeVT() >= bulkBytes
+	return q.txn().SizeVT() >= bulkBytes
 }
 
 func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(err)) }
@@ -154,9 +182,11 @@ func (q *Request) wait(why string) (answered bool) {
 // Submit serves a request, now or when it can.
 func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
-	q.arrived, q.age = r.now(), ageOf(q.Request, r.env.Clock.Now())
+	q.arrived, q.since = r.now(), r.env.Clock.Now()
+	q.age = ageOf(q.Request, q.since)
 	q.confirmation.turn = r.env.Leases.Turn()
 	r.load.count(q)
+	r.env.heat.count(q.txn(), q.arrived)
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
 		// A turn given to a client that is about to give up is lost, and the oldest go first.
@@ -225,6 +255,9 @@ func (r *Replica) retryWaiters() {
 		}
 	}
 	clear(waiting[len(r.waiters):])
+	if r.lead != nil {
+		r.lead.retireLookups()
+	}
 }
 
 // serve answers a request or logs its effect, or else reports that it must wait.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -37,16 +36,6 @@ type state struct {
 type lockID struct{ high, low uint64 }
 
 func idOf(id *pb.LockID) lockID { return lockID{id.GetHigh(), id.GetLow()} }
-
-type lock struct {
-	*pb.Lock
-	sketch
-	// dropped tells the requests that wait for the lock that it has gone.
-	dropped bool
-	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
-	pushed  time.Duration
-	pushing bool
-}
 
 type decision struct {
 	*pb.Decision
@@ -122,7 +111,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 		case lockKey:
 			l := &pb.Lock{}
 			err = pb.DecodeStored(l, rec.Value)
-			s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
+			s.locks = append(s.locks, newLock(l))
 		case decisionKey:
 			d := &pb.Decision{}
 			err = pb.DecodeStored(d, rec.Value)
@@ -165,7 +154,7 @@ func (s *state) lock(id *pb.LockID) *lock {
 }
 
 func (s *state) addLock(b *mvcc.Batch, l *pb.Lock) {
-	s.locks = append(s.locks, &lock{Lock: l, sketch: sketchOf(l.Spans)})
+	s.locks = append(s.locks, newLock(l))
 	b.SetRecord(s.desc.Id, keyOfLock(l), encode(l))
 }
 

@@ -27,29 +27,20 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	if err := r.checkOrder(t); err != nil {
 		return q.fail(err)
 	}
-	// A commit without writes in this range is reported as a read, so it must not overtake any.
-	reads := r.replicating(t) || !isBlind(t) || !c.PreparedSucceeded
-	if ok, answered := r.admit(q, writeAccess(t, reads, c.Id != nil)); !ok {
+	if result, ok, answered := r.earlier(q, c); !ok {
+		return answered
+	} else if result != nil {
+		r.unclaim(t.Claim)
+		return q.reply(commitResponse(c, result, &pb.Outcome{}))
+	}
+	if ok, answered := r.admit(q, writeAccess(t, c.Id != nil)); !ok {
+		return answered
+	}
+	v, ok, answered := r.evaluate(q, t)
+	if !ok {
 		return answered
 	}
 	turn := r.takeTurn(q, t)
-
-	e := evaluator{r: r}
-	defer e.close()
-	if t.Attempt > 0 {
-		if result, err := e.earlier(c); err != nil {
-			return q.fail(err)
-		} else if result != nil {
-			if err := e.recall(t, result); err != nil {
-				return q.fail(err)
-			}
-			return q.reply(commitResponse(c, result, &pb.Outcome{}))
-		}
-	}
-	v, err := e.evaluate(t)
-	if err != nil {
-		return q.fail(err)
-	}
 	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites
 	here, elsewhere := v.taken(succeeded), c.PreparedOtherwise
@@ -58,15 +49,13 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	}
 	if err := cmp.Or(here.err, elsewhere.GetError()); err != nil {
 		// The other ranges may have changed since they were read, unless their locks still stand.
-		return q.fail(cmp.Or[error](r.checkUndecided(c, r.env.Clock.Now()), err))
+		failure := pb.Failure(cmp.Or[error](r.checkUndecided(c, r.env.Clock.Now()), err))
+		return r.conclude(q, safe, func(int64) *pb.Response { return failure })
 	}
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
-		at, ok := r.readTime(q, safe)
-		if !ok {
-			return q.wait("earlier writes to replicate")
-		}
-		r.env.Reads++
-		return q.reply(commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{}))
+		return r.conclude(q, safe, func(at int64) *pb.Response {
+			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at, Heat: r.heatOf(t)}, &pb.Outcome{})
+		})
 	}
 	return r.logCommit(q, c, here, here.count()+elsewhere.GetCount(), succeeded, wrote)
 }
@@ -80,7 +69,7 @@ func (r *Replica) checkUndecided(c *pb.Commit, at int64) error {
 }
 
 func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64, succeeded, wrote bool) (answered bool) {
-	if err := cmp.Or(r.checkFrozen(c.Txn, keys.Branch(c.Txn, succeeded)), r.checkRoom()); err != nil {
+	if err := r.checkWrite(c.Txn, keys.Branch(c.Txn, succeeded)); err != nil {
 		return q.fail(err)
 	}
 	t, at := c.Txn, r.env.Clock.Stamp()
@@ -91,7 +80,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 		Stamp: at, Writes: here.writes, Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: count, Alone: t.Alone,
 	}
 	result := written(at, succeeded)
-	result.Sums = here.sums()
+	result.Sums, result.Heat = here.sums(), r.heatOf(t)
 	if !wrote {
 		result.At = result.ReadAt
 	}
@@ -108,6 +97,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 		command.Decision = d
 	}
 	r.env.Writes++
+	r.noteLogged(t)
 	r.log(command, q, commitResponse(c, result, outcome))
 	return true
 }
@@ -117,6 +107,16 @@ func commitResponse(c *pb.Commit, result *pb.TxnResult, outcome *pb.Outcome) *pb
 		return &pb.Response{Result: &pb.Response_Txn{Txn: result}}
 	}
 	return &pb.Response{Result: &pb.Response_Commit{Commit: &pb.CommitResult{Result: result, Outcome: outcome}}}
+}
+
+// checkWrite refuses a transaction that may not be logged now, given the branches that it may take.
+func (r *Replica) checkWrite(t *pb.Txn, branches ...[]*pb.Write) error {
+	if countAdds(t) > 0 {
+		if err := r.env.Window.Policy.Require(pb.Version2, "an add"); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(r.checkFrozen(t, branches...), r.checkRoom())
 }
 
 // checkRoom refuses a user's write that this node or another member could not keep up with.

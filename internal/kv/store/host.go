@@ -23,6 +23,7 @@ func (h host) Wake(r *replica.Replica) {
 func (h host) Republish(r *replica.Replica) { h.changed.add(r) }
 func (h host) Gathering(r *replica.Replica) { h.batching.gathering.add(r) }
 func (h host) Later(f func())               { h.later(f) }
+func (h host) Soon(f func())                { h.soon(f) }
 func (h host) Fatal(err error)              { h.fail(err) }
 
 func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {

@@ -33,6 +33,14 @@ func (a *attempt) total(succeeded bool) *pb.Effect {
 	return total
 }
 
+// heat adds what the prepared ranges said of their keys to what the anchor said.
+func (a *attempt) heat(hot []*pb.Heat) []*pb.Heat {
+	for _, p := range a.prepared {
+		hot = append(hot, p.Heat...)
+	}
+	return hot
+}
+
 // sums returns the results of all the adds that committed, given the anchor's answer with those in home.
 func (a *attempt) sums(ctx context.Context, home *pb.Span, result *pb.TxnResult) ([]int64, error) {
 	added := keys.Added(keys.Branch(a.txn, result.Succeeded))

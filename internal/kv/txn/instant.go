@@ -21,7 +21,8 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 		}, nil)
 	}
 	age := c.clock.Now()
-	for {
+	// Each try holds writers off the ranges that answer, so one that keeps failing must not keep coming.
+	for pause := 2 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		n, err := c.router.Count(ctx, in.Spans)
 		if err != nil {
 			return 0, err
@@ -34,7 +35,7 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 		if !overtaken {
 			return at, err
 		}
-		if !sched.Sleep(ctx, c.rt, sched.Jitter(c.rt, 2*time.Millisecond)) {
+		if !sched.Sleep(ctx, c.rt, sched.Jitter(c.rt, pause)) {
 			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "choosing a time to read at: %v", err)
 		}
 	}

@@ -31,6 +31,8 @@ const (
 	longestLifetime = 16 * time.Second
 	// cleanupLimit bounds resolving an attempt's locks. What is left, the ranges chase themselves.
 	cleanupLimit = 2 * time.Second
+	// longestPause bounds the wait between attempts.
+	longestPause = 50 * time.Millisecond
 	// width bounds the ranges that one coordinator talks to at once.
 	width = 256
 )
@@ -63,7 +65,7 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 	others := keys.Subtract(keys.OfTxn(t), []*pb.Span{home})
 	allowed := lifetime + perMiB*time.Duration(t.SizeVT())/(1<<20)
 
-	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
+	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
 		a := &attempt{
 			Coordinator: c, txn: t,
 			decision: &pb.Decision{
@@ -127,7 +129,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 		return nil, err
 	}
 	if failed != nil && early {
-		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp}, nil
+		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp, Heat: a.heat(nil)}, nil
 	}
 
 	response, err := a.local(ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{
@@ -144,6 +146,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	}
 	d.Outcome = response.GetCommit().Outcome
 	result := response.GetCommit().Result
+	result.Heat = a.heat(result.Heat)
 	result.Sums, err = a.sums(ctx, home, result)
 	return result, err
 }

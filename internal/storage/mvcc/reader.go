@@ -82,8 +82,8 @@ func (r *Reader) Close() error {
 }
 
 // Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
-// this many steps. It is for a caller that others are waiting for, so the reader never yields.
-func (r *Reader) Ration(steps int) { r.ration, r.yield = steps, func() {} }
+// this many steps.
+func (r *Reader) Ration(steps int) { r.ration = steps }
 
 func (r *Reader) checkRation() error {
 	if r.ration > 0 {

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// stuckAfter is how long a lock may stand before those who find it stop keeping others waiting behind them.
+const stuckAfter = 100 * time.Millisecond
+
+// lock is a prepared transaction or rewind. It keeps everyone off the keys that it may write, and
+// only writers off those that it shares.
+type lock struct {
+	*pb.Lock
+	sketch
+	exclusive []*pb.Span
+	// freedBy is the leadership that has logged its resolve, if any.
+	freedBy *leadership
+	// dropped tells the requests that wait for the lock that it has gone.
+	dropped bool
+	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
+	pushed  time.Duration
+	pushing bool
+}
+
+func newLock(l *pb.Lock) *lock {
+	exclusive := l.Spans
+	if len(l.Shared) > 0 {
+		exclusive = keys.Subtract(l.Spans, l.Shared)
+	}
+	return &lock{Lock: l, sketch: sketchOf(l.Spans), exclusive: exclusive}
+}
+
+// mayWrite reports whether a lock's owner may write any of a request's keys.
+func (l *lock) mayWrite(q *Request) bool {
+	return l.mayMeet(q.sketched()) && keys.Meet(l.exclusive, q.keys())
+}
+
+// blocks reports whether one of a lock and a request may write a key of the other.
+func (l *lock) blocks(q *Request) bool {
+	return l.mayWrite(q) || len(l.Shared) > 0 && l.mayMeet(q.sketched()) && keys.Meet(l.Shared, q.written())
+}
+
+// lockBelow returns a lock that may write a request's keys at or below at.
+func (r *Replica) lockBelow(q *Request, at int64) *lock {
+	for _, l := range r.locks {
+		if l.mayWrite(q) && l.Stamp < at {
+			return l
+		}
+	}
+	return nil
+}
+
+// free lets writers past a transaction's lock as its first resolve is logged, since they apply after
+// that. It returns the lock, or nil if they must wait for it to go.
+func (r *Replica) free(id *pb.LockID) *lock {
+	l := r.lock(id)
+	if l == nil || l.Fence != nil || slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
+		return p.command.Resolve != nil && idOf(p.command.Resolve.Id) == idOf(id)
+	}) {
+		return nil
+	}
+	l.freedBy, r.stirred = r.lead, true
+	return l
+}
+
+// patienceWith returns for how much longer a request that waits for a lock keeps its place in the queue.
+// Those behind it may want none of the lock's keys, so it gives up its place to a lock that is stuck.
+// It never does to one that was taken after it arrived, or slow locks could pass it for ever.
+func (r *Replica) patienceWith(l *lock, q *Request) time.Duration {
+	if l.Stamp > q.since {
+		return q.Deadline - r.now() + time.Nanosecond
+	}
+	return stuckAfter - time.Duration(r.env.Clock.Now()-l.Stamp)*time.Microsecond
+}
+
+// awaitLock makes a read wait for a lock, and keeps new locks off its keys meanwhile.
+func (r *Replica) awaitLock(q *Request, l *lock) (answered bool) {
+	q.rest.lock = l
+	if patience := r.patienceWith(l, q); patience > 0 {
+		q.queued, q.rest.until = true, r.now()+patience
+	}
+	return q.wait(describe(l.Lock))
+}
+
+func describe(l *pb.Lock) string {
+	if l.Fence != nil {
+		return "the outcome of " + pb.RewindTag(l.Fence.Job)
+	}
+	return "the outcome of a transaction"
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// The loop never reads storage for a transaction. One that reads a few keys is evaluated from the
+// writes in flight and the cache, so writes to a hot key follow each other into the log without waiting.
+//
+// Any other is evaluated off the loop, against what has been applied, and that verdict stands if none
+// of its keys has changed meanwhile. For a few keys the first such lookup holds nobody up: it fills
+// the cache, and that is usually enough. Otherwise the request keeps its place in the queue, lets the
+// writes in flight apply, and looks up with younger writers waiting behind it.
+
+const (
+	// fewKeys is the most that a transaction's part may read on the loop.
+	fewKeys = 64
+	// fewWrites is the most that a command in flight may have, and still be searched for a key.
+	fewWrites = 256
+)
+
+var errNotInMemory = errors.New("the key's newest version is not in memory")
+
+// lookup is one read of storage for a waiting request.
+type lookup struct {
+	request *Request
+	lead    *leadership
+	done    bool
+	// stale says that the request's keys may no longer hold what was read.
+	stale bool
+	// exclusive says that the request keeps its place in the queue meanwhile.
+	exclusive bool
+
+	// These are set off the loop.
+	verdict verdict
+	earlier *pb.TxnResult
+	err     error
+}
+
+// lookUp runs read off the loop, and has the request tried again afterwards. What read returns, if
+// anything, runs on the loop first. The result is nil if the request has been refused instead.
+func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
+	reader, err := r.Reader()
+	if err != nil {
+		q.fail(err)
+		return nil
+	}
+	l, host := &lookup{request: q, lead: r.lead}, r.env.Host
+	accepted := host.Offload(bulk, func() {
+		then := read(reader, l)
+		reader.Close()
+		host.Soon(func() {
+			if l.done = true; l.err != nil && pb.AsError(l.err).Code == pb.Code_INTERNAL {
+				host.Fatal(l.err)
+			} else if then != nil {
+				then()
+			}
+			if r.lead == l.lead {
+				r.stirred = true
+				host.Wake(r)
+			}
+		})
+	})
+	if !accepted {
+		reader.Close()
+		r.refuseRead(q)
+		return nil
+	}
+	return l
+}
+
+func (q *Request) await(l *lookup) (answered bool) {
+	q.queued, q.rest.lookup = l.exclusive, l
+	return q.wait("a read from its disk")
+}
+
+// evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
+// the end of the log, writes in flight included. If not ok, the request waits or has been answered.
+func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool) {
+	if q.lookup != nil && q.lookup.lead != r.lead {
+		q.lookup = nil
+	}
+	l, few := q.lookup, readsFewKeys(t)
+	if l != nil && !l.done {
+		return v, false, q.await(l)
+	}
+	if few {
+		e := evaluator{newest: r.newest}
+		if v, err := e.evaluate(t); err == nil {
+			return v, true, false
+		}
+	}
+	switch exclusive := l != nil || !few; {
+	case l != nil && !l.stale && l.err != nil:
+		return v, false, q.fail(r.explain(t, l.err))
+	case l != nil && !l.stale:
+		return l.verdict, true, false
+	case exclusive && r.changedInFlight(q):
+		q.queued = true
+		return v, false, q.wait("a write in flight")
+	default:
+		if q.lookup = r.evaluateStored(q, t, few); q.lookup == nil {
+			return v, false, true
+		}
+		q.lookup.exclusive, q.lookup.stale = exclusive, r.changedInFlight(q)
+		r.lead.lookups = append(r.lead.lookups, q.lookup)
+		return v, false, q.await(q.lookup)
+	}
+}
+
+func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
+	cache, epoch, ticket := r.env.Cache, r.lead.cacheEpoch, r.env.Cache.Ticket()
+	return r.lookUp(q, !few && hasSpans(t), func(reader *mvcc.Reader, l *lookup) func() {
+		type found struct {
+			key     []byte
+			version *pb.Version
+		}
+		var fills []found
+		reader.Ration(maxSteps)
+		e := evaluator{reader: reader, newest: func(key []byte) (*pb.Version, error) {
+			v, err := reader.Get(key, math.MaxInt64)
+			if few && err == nil {
+				fills = append(fills, found{key, v})
+			}
+			return v, err
+		}}
+		l.verdict, l.err = e.evaluate(t)
+		return func() {
+			for _, f := range fills {
+				cache.Fill(ticket, epoch, f.key, f.version)
+			}
+		}
+	})
+}
+
+// explain words a condition's TOO_OLD as a read's is worded.
+func (r *Replica) explain(t *pb.Txn, err error) error {
+	for _, c := range t.GetConditions() {
+		if pb.Is(err, pb.Code_TOO_OLD) && c.Target == pb.Condition_UNCHANGED_SINCE && c.At < r.applied.Threshold {
+			return r.checkThreshold(c.At, r.applied.Threshold)
+		}
+	}
+	return err
+}
+
+// outdate tells the lookups of a command that is being logged.
+func (p *pipeline) outdate(next *proposal) {
+	for _, l := range p.lookups {
+		l.stale = l.stale || next.changes(l.request)
+	}
+}
+
+// retireLookups stops watching those that have finished. Their requests have had their chance to use them.
+func (p *pipeline) retireLookups() {
+	p.lookups = slices.DeleteFunc(p.lookups, func(l *lookup) bool {
+		if l.done {
+			l.stale, l.verdict = true, verdict{}
+		}
+		return l.done
+	})
+}
+
+func hasSpans(t *pb.Txn) bool {
+	return slices.ContainsFunc(t.GetThen(), keys.DeletesSpan) || slices.ContainsFunc(t.GetOtherwise(), keys.DeletesSpan) ||
+		slices.ContainsFunc(t.GetConditions(), func(c *pb.Condition) bool { return c.Target == pb.Condition_UNCHANGED_SINCE })
+}
+
+func readsFewKeys(t *pb.Txn) bool {
+	return len(t.GetConditions())+countAdds(t) <= fewKeys && !hasSpans(t)
+}
+
+func countAdds(t *pb.Txn) (n int) {
+	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
+		for _, w := range branch {
+			if adds(w) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// newest returns what the log leaves in a key, from memory.
+func (r *Replica) newest(key []byte) (*pb.Version, error) {
+	v, _, err := r.lead.pending(key)
+	if v == nil && err == nil {
+		if v = r.cached(key); v == nil {
+			err = errNotInMemory
+		}
+	}
+	return v, err
+}
