@@ -85,7 +85,7 @@ const (
 	// Decommissioning is having its replicas moved away, and then becomes Removed.
 	Decommissioning = NodeState(pb.Node_DECOMMISSIONING)
 	Removed         = NodeState(pb.Node_REMOVED)
-	// Lost has a disk that is gone for good, so no replica waits for its word.
+	// Lost has a disk that is gone for good. Its replicas are rebuilt, and it may never return.
 	Lost = NodeState(pb.Node_LOST)
 )
 

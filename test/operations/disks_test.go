@@ -39,6 +39,8 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 	if alone {
 		s.Pause(a)
 	}
+	replaced, err := s.client.Hello(s.ctx, s.Endpoints()[b])
+	s.must(err)
 	s.Kill(b)
 	s.must(os.RemoveAll(s.DataDir(b)))
 	if age > 0 {
@@ -54,12 +56,10 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 		s.Resume(a)
 	}
 
-	took := s.await(time.Minute, func(status client.Status) error {
-		if age == 0 && status.Nodes[b].State != client.Lost {
-			return fmt.Errorf("the node whose disk is gone is %v", status.Nodes[b].State)
-		}
-		return healthy(3)(status)
-	})
+	if age == 0 {
+		s.must(s.client.SetNodeState(s.ctx, replaced.Node.ID, client.Lost))
+	}
+	took := s.await(time.Minute, healthy(3))
 	t.Logf("healed in %v", took)
 	// Only a real replica on b lets the other two carry on without a.
 	s.Kill(a)
@@ -69,8 +69,8 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 	traffic.finish()
 }
 
-// A range has lost a voter, and another restarts. Any node could know that the range has moved on, so it waits for all of them.
-func TestRestartBesideALostVoterWaitsForEveryNode(t *testing.T) {
+// A range has lost a voter, and another restarts. Its disk may be an old one, so it waits for the operator's word.
+func TestCrashBesideALostVoterWaitsForTrust(t *testing.T) {
 	s, key := newSite(t, devcluster.Options{Nodes: 4}), []byte("witness")
 	_, err := s.client.Put(s.ctx, key, []byte("newest"))
 	s.must(err)
@@ -82,16 +82,16 @@ func TestRestartBesideALostVoterWaitsForEveryNode(t *testing.T) {
 	nodes, err := s.client.Nodes(s.ctx)
 	s.must(err)
 	process := func(id uint32) int { return slices.Index(s.Endpoints(), nodes[id-1].Address) }
-	restarts, lost, bystander := voters[1], voters[2], 1+2+3+4-voters[0]-voters[1]-voters[2]
+	restarts, lost := voters[1], voters[2]
 
-	for _, id := range []uint32{bystander, lost, restarts} {
+	for _, id := range []uint32{lost, restarts} {
 		s.Kill(process(id))
 	}
 	s.must(s.Restart(process(restarts)))
 	s.must(s.client.SetNodeState(s.ctx, lost, client.Lost))
 	s.await(time.Minute, func(status client.Status) error {
 		names := func(p client.Problem) bool {
-			return strings.Contains(p.Message, fmt.Sprintf("from nodes [%d];", bystander))
+			return strings.Contains(p.Message, fmt.Sprintf("`ebb nodes trust %d`", restarts))
 		}
 		if !slices.ContainsFunc(status.Problems, names) {
 			return fmt.Errorf("problems %v", status.Problems)
@@ -99,10 +99,12 @@ func TestRestartBesideALostVoterWaitsForEveryNode(t *testing.T) {
 		return nil
 	})
 	if v, err := s.connect(2*time.Second, s.Endpoints()...).Get(s.ctx, key); !errors.Is(err, client.ErrUnavailable) {
-		t.Fatalf("with a node unheard, the range answers %q, %v", v.Value, err)
+		t.Fatalf("without trust, the range answers %q, %v", v.Value, err)
 	}
 
-	s.must(s.Restart(process(bystander)))
+	waits, err := s.client.NodeStatus(s.ctx, restarts)
+	s.must(err)
+	s.must(s.client.Trust(s.ctx, *waits.Waiting))
 	s.await(time.Minute, healthy(3))
 	if v, err := s.client.Get(s.ctx, key); err != nil || string(v.Value) != "newest" {
 		t.Fatalf("after healing: %q, %v", v.Value, err)

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,7 +91,7 @@ func TestJoinCannotTakeARunningNodesAddress(t *testing.T) {
 	if err := r.join("b", 4); err != nil {
 		t.Fatal(err)
 	}
-	if lost := r.report(report(1, true)).Update.Rules.Lost; !slices.Equal(lost, []uint32{2}) {
+	if lost := r.report(report(1, true)).Update.Rules.Lost; len(lost) > 0 {
 		t.Fatalf("lost nodes are %v after a new disk came up at node 2's address", lost)
 	}
 }

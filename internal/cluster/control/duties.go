@@ -153,6 +153,7 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		}
 		return true
 	})
+	heedAddresses(nodes, ranges)
 	return nodes, ranges, complete
 }
 

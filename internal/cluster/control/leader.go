@@ -164,7 +164,7 @@ func (l *leader) recordNews(ctx context.Context, r *pb.Report) (*meta.Snapshot, 
 }
 
 func (l *leader) join(ctx context.Context, joiner *pb.Node) (*pb.JoinResult, error) {
-	// Registering an address declares its last holder lost, so the claim to it is checked first.
+	// Registering an address has the replicas of its last holder rebuilt, so the claim to it is checked first.
 	hello, err := l.Greet(ctx, joiner.GetAddress())
 	if err != nil {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster cannot reach the advertised address %q: %v", joiner.GetAddress(), err)

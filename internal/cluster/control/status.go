@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -47,13 +48,16 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 	if up, down := d.voters(f.Meta.GetRange()); len(down) > 0 && up <= len(down) {
 		f.metaDown = true
 	}
+	d.successors = successors(f.Nodes, func(n *pb.Node) bool { return d.live[n.Id] })
 	for _, n := range f.Nodes {
 		h := p.heardFrom(now, n.Id)
 		d.node(n, h.status, now-h.at, f)
 	}
 	d.metaRange(f)
+	d.superseded(f.Meta.GetRange())
 	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
 		d.userRange(state.Route, settled)
+		d.superseded(state.Route.Range)
 		return true
 	})
 	d.stores()
@@ -67,11 +71,12 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 
 // diagnosis builds one status.
 type diagnosis struct {
-	status *pb.Status
-	live   map[uint32]bool
-	wanted int // live voters that a range should have
-	counts map[pb.Problem_Kind]int
-	told   map[subject]bool
+	status     *pb.Status
+	live       map[uint32]bool
+	successors map[uint32]uint32
+	wanted     int // live voters that a range should have
+	counts     map[pb.Problem_Kind]int
+	told       map[subject]bool
 	// reasons holds what replicas say of why their ranges have no leader.
 	reasons map[uint64]string
 }
@@ -130,7 +135,10 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	case s.Live && last.Stopping:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is stopping", n.Id, n.Address)
 	case s.Live:
-		if last.Starting {
+		if w := s.Store.GetWaiting(); len(w.GetUnreachable()) > 0 {
+			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has restarted and cannot reach %s, which keeps %s from voting; %s",
+				n.Id, n.Address, text.Nodes(w.Unreachable), text.Count(int(w.Replicas), "replica"), text.TrustAdvice(n.Id))
+		} else if last.Starting {
 			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has started, but %d of its replicas have not yet heard from a leader; stop no other node",
 				n.Id, n.Address, s.Store.GetLeaderless())
 		}
@@ -140,6 +148,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 				d.reasons[p.Range] = p.Message
 			}
 		}
+	case d.successors[n.Id] != 0: // see superseded
 	case f.metaDown:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) does not answer", n.Id, n.Address)
 	case silent < grace:

@@ -92,6 +92,10 @@ func TestRegistry(t *testing.T) {
 			t.Fatal(id, err)
 		}
 	}
+	if lost := snapshot(t, db).Policy.Lost; len(lost) > 0 {
+		t.Fatalf("a new disk at node 2's address made nodes %v lost", lost)
+	}
+	must(t, db.SetNodeState(ctx, 2, pb.Node_LOST))
 	wantCode(t, db.SetNodeState(ctx, 2, pb.Node_ACTIVE), pb.Code_CONFLICT)
 	wantCode(t, db.SetNodeState(ctx, 1, pb.Node_REMOVED), pb.Code_CONFLICT)
 	wantCode(t, db.SetNodeState(ctx, 7, pb.Node_LOST), pb.Code_NOT_FOUND)
@@ -99,7 +103,7 @@ func TestRegistry(t *testing.T) {
 	after := snapshot(t, db)
 	u := after.Since(before.Edition)
 	if len(u.Nodes) != 2 || !slices.Equal(u.Rules.GetLost(), []uint32{2}) || u.Users != nil {
-		t.Fatalf("a new disk at node 2's address gave %v", u)
+		t.Fatalf("replacing node 2 gave %v", u)
 	}
 	must(t, db.Advance(ctx, time.Second))
 	if u := snapshot(t, db).Since(after.Edition); u.Rules != nil || u.Nodes != nil || u.Users != nil {

@@ -27,8 +27,8 @@ func FindNode(nodes []*pb.Node, id uint32) *pb.Node {
 	return nodes[i]
 }
 
-// Register gives an empty node an id: the same one every time for one token. The caller has
-// checked that the node answers at its address, so any other node registered there has lost its disk.
+// Register gives an empty node an id: the same one every time for one token. Any other node
+// that is registered at its address stays as it is, for its disk may yet return.
 func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err error) {
 	err = db.Update(ctx, func(tx *Tx) error {
 		nodes, err := tx.nodes()
@@ -38,12 +38,6 @@ func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err err
 		if i := slices.IndexFunc(nodes, func(n *pb.Node) bool { return n.Token == joiner.Token }); i >= 0 {
 			id = nodes[i].Id
 			return nil
-		}
-		for _, n := range nodes {
-			if n.Address == joiner.Address && !n.Gone() {
-				n.State = pb.Node_LOST
-				tx.putMessage(nodeKey(n.Id), n)
-			}
 		}
 		id = nodes[len(nodes)-1].Id + 1
 		tx.putMessage(nodeKey(id), &pb.Node{Id: id, Address: joiner.Address, Zone: joiner.Zone, Token: joiner.Token})

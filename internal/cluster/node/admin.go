@@ -136,7 +136,7 @@ func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state
 	return pb.Errorf(pb.Code_INVALID, "a node can be made active, draining, decommissioning or lost")
 }
 
-// declareLost works without the meta range, which may itself be waiting for the lost node's word.
+// declareLost works without the meta range, which may itself be waiting for the lost node.
 // The nodes are then told directly, and pass it on when they can next report.
 func (m *member) declareLost(ctx context.Context, id uint32) error {
 	if meta.FindNode(m.known.Load().Nodes, id) == nil {

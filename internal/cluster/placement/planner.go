@@ -29,6 +29,8 @@ type Node struct {
 	Live bool
 	Dead bool // silent past the grace period
 	Full bool
+	// Withheld keeps new replicas off the node.
+	Withheld bool
 }
 
 // node is a Node, and what it will hold once the moves in flight have finished.

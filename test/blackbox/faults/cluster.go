@@ -10,6 +10,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ type Cluster struct {
 	Admin   *client.Client
 	network *network
 	volumes Volumes
+	// discarded is the node whose disk has been thrown away since the cluster was last healed, or 0.
+	discarded atomic.Uint32
 }
 
 // OnTwoCores is a devcluster.Options.Wrap that keeps the nodes from crowding one machine with threads.
@@ -109,7 +112,9 @@ func Await(ctx context.Context, lacks func(context.Context) error) error {
 }
 
 // Healed returns nil if every process is a live node, and every range has its replicas and a leader.
+// It first does what falls to an operator.
 func (c *Cluster) Healed(ctx context.Context) error {
+	c.attend(ctx)
 	status, err := c.Admin.Status(ctx)
 	if err != nil {
 		return err
@@ -128,6 +133,7 @@ func (c *Cluster) Healed(ctx context.Context) error {
 			return errors.Join(fmt.Errorf("process %d is not a live, active node", i), err)
 		}
 	}
+	c.discarded.Store(0)
 	return nil
 }
 

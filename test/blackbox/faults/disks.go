@@ -9,10 +9,10 @@ import (
 // diskFaults come in turn, one in a round: Ebb assumes that one has healed before the next.
 var diskFaults = []fault{
 	{"old disk, with the only other witness cut off", 3, (*lane).rollBackAlone},
-	{"empty disk", 1, (*lane).wipe},
+	{"empty disk", 1, discarding((*lane).wipe)},
 	{"old disk", 1, (*lane).rollBack},
 	{"old disk, with the only other witness cut off", 3, (*lane).rollBackAlone},
-	{"empty disk, with the only other witness cut off", 3, func(l *lane, nodes []int) error { return l.alone(nodes, (*lane).wipe) }},
+	{"empty disk, with the only other witness cut off", 3, discarding(func(l *lane, nodes []int) error { return l.alone(nodes, (*lane).wipe) })},
 }
 
 func (l *lane) copyOf(node int) string { return l.cluster.DataDir(node) + ".old" }

@@ -113,6 +113,9 @@ func (l *lane) run(ctx context.Context) error {
 			l.deck = slices.Clone(l.kinds)
 			l.rand.Shuffle(len(l.deck), func(i, j int) { l.deck[i], l.deck[j] = l.deck[j], l.deck[i] })
 		}
+		if l == l.lanes[0] {
+			l.cluster.attend(ctx)
+		}
 		f := l.deck[0]
 		l.deck = l.deck[1:]
 		made := record.Fault{Kind: f.kind, Nodes: l.rand.Perm(len(l.cluster.Endpoints()))[:f.nodes]}

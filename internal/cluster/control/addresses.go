@@ -1,0 +1,69 @@
+package control
+
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/placement"
+)
+
+// When a node is down and another runs at its address, its disk may have been replaced, or may only have failed to
+// mount. So its replicas are rebuilt at once, which can do no harm, but it stays a member until an operator says otherwise.
+
+// successors maps each node that is down to the running node that has its address, if one has.
+func successors(nodes []*pb.Node, live func(*pb.Node) bool) map[uint32]uint32 {
+	running, found := map[string]uint32{}, map[uint32]uint32{}
+	for _, n := range nodes {
+		if live(n) {
+			running[n.Address] = n.Id
+		}
+	}
+	for _, n := range nodes {
+		if next := running[n.Address]; next != 0 && !live(n) && !n.Gone() {
+			found[n.Id] = next
+		}
+	}
+	return found
+}
+
+// heedAddresses marks for the planner the nodes whose addresses have passed to others, and those others.
+//
+// A successor is a stand-in for as long as ranges still count on the node before it. It vanishes when that node's
+// volume is mounted again, and so may every other stand-in. Only those of one zone take replicas, or without zones
+// only one, so that no range comes to depend on two.
+func heedAddresses(nodes []placement.Node, ranges []*pb.RangeState) {
+	registered, live := make([]*pb.Node, len(nodes)), map[uint32]bool{}
+	for i, n := range nodes {
+		registered[i], live[n.Id] = n.Node, n.Live
+	}
+	successor := successors(registered, func(n *pb.Node) bool { return live[n.Id] })
+	if len(successor) == 0 {
+		return
+	}
+	standIn := map[uint32]bool{}
+	for _, state := range ranges {
+		for _, m := range state.Route.Range.Members {
+			if next := successor[m.Node]; next > m.Node {
+				standIn[next] = true
+			}
+		}
+	}
+	var first *pb.Node
+	for i := range nodes {
+		n := &nodes[i]
+		n.Dead = n.Dead || successor[n.Id] != 0
+		if standIn[n.Id] && first == nil {
+			first = n.Node
+		} else if standIn[n.Id] {
+			n.Withheld = n.Zone == "" || n.Zone != first.Zone
+		}
+	}
+}
+
+// superseded names the members of a range whose addresses have passed to others. Once such a node is in no range, it is no problem.
+func (d *diagnosis) superseded(rg *pb.Range) {
+	for _, m := range rg.GetMembers() {
+		if next := d.successors[m.Node]; next != 0 {
+			d.addf(pb.Problem_NODE_DOWN, 0, m.Node, "node %d is down, and node %d has its address; its replicas are rebuilt wherever a majority is left. "+
+				"Start it with its own folder or, if that is gone for good, run `ebb nodes lost %d`", m.Node, next, m.Node)
+		}
+	}
+}
