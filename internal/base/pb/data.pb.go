@@ -2196,12 +2196,14 @@ type ChainsQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    int64                  `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
 	Rule  *Rule                  `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
-	// The planner has read everything up to this timestamp. It is at least to.
+	// The planner has read everything up to this timestamp; 0 if nothing.
 	Since int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
 	// The keys, sorted, of which it wants only the writes after that.
 	Known [][]byte `protobuf:"bytes,4,rep,name=known,proto3" json:"known,omitempty"`
 	// The rewind switches nothing in the spans, and wants only to know which transactions wrote there.
-	Tally         bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
+	Tally bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
+	// It has so many writes of the first key already. A page that ends within a key gives the number in its count.
+	Skip          uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2271,13 @@ func (x *ChainsQuery) GetTally() bool {
 		return x.Tally
 	}
 	return false
+}
+
+func (x *ChainsQuery) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
 }
 
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag.
@@ -3186,13 +3195,14 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\x81\x01\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\x95\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05known\x18\x04 \x03(\fR\x05known\x12\x14\n" +
-	"\x05tally\x18\x05 \x01(\bR\x05tally\"9\n" +
+	"\x05tally\x18\x05 \x01(\bR\x05tally\x12\x12\n" +
+	"\x04skip\x18\x06 \x01(\x04R\x04skip\"9\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\"\xa0\x03\n" +

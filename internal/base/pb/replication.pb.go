@@ -887,13 +887,11 @@ type Command struct {
 	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
 	LeftShare float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
 	// With writes: Txn.user, Txn.alone and Outcome.count.
-	User   string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
-	Alone  bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
-	Count  uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
-	Freeze *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Stage  *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
-	// Drops the staged pieces that have expired by the stamp, and have no fence or marker.
-	ExpireStaged  bool `protobuf:"varint,31,opt,name=expire_staged,json=expireStaged,proto3" json:"expire_staged,omitempty"`
+	User          string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
+	Alone         bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	Count         uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
+	Freeze        *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Stage         *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,13 +1052,6 @@ func (x *Command) GetStage() *Stage {
 	return nil
 }
 
-func (x *Command) GetExpireStaged() bool {
-	if x != nil {
-		return x.ExpireStaged
-	}
-	return false
-}
-
 // Applied is the record that a replica rewrites with every batch.
 type Applied struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1069,10 +1060,12 @@ type Applied struct {
 	Stamp     int64                  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Threshold int64                  `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// Estimates, local to the replica, that pace splits and collection.
-	Bytes         uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	LastWrite     int64  `protobuf:"varint,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
-	Collected     int64  `protobuf:"varint,7,opt,name=collected,proto3" json:"collected,omitempty"`                     // the threshold of the last finished collection
-	FirstWrite    int64  `protobuf:"varint,8,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"` // at or below every write above the threshold; 0 if there is none
+	Bytes      uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	LastWrite  int64  `protobuf:"varint,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	Collected  int64  `protobuf:"varint,7,opt,name=collected,proto3" json:"collected,omitempty"`                     // the threshold of the last finished collection
+	FirstWrite int64  `protobuf:"varint,8,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"` // at or below every write above the threshold; 0 if there is none
+	// The latest rewind that has a rule. Until the threshold passes it, collection looks for history that such rewinds hold.
+	Rewound       int64 `protobuf:"varint,30,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1152,13 @@ func (x *Applied) GetCollected() int64 {
 func (x *Applied) GetFirstWrite() int64 {
 	if x != nil {
 		return x.FirstWrite
+	}
+	return 0
+}
+
+func (x *Applied) GetRewound() int64 {
+	if x != nil {
+		return x.Rewound
 	}
 	return 0
 }
@@ -1348,7 +1348,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xe8\x04\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xc3\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1369,8 +1369,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
-	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12#\n" +
-	"\rexpire_staged\x18\x1f \x01(\bR\fexpireStaged\"\xdb\x01\n" +
+	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"\xf5\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1381,7 +1380,8 @@ const file_replication_proto_rawDesc = "" +
 	"last_write\x18\x06 \x01(\x03R\tlastWrite\x12\x1c\n" +
 	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1f\n" +
 	"\vfirst_write\x18\b \x01(\x03R\n" +
-	"firstWrite\"\xbc\x01\n" +
+	"firstWrite\x12\x18\n" +
+	"\arewound\x18\x1e \x01(\x03R\arewound\"\xbc\x01\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +

@@ -255,7 +255,6 @@ func (m *Command) CloneVT() *Command {
 	r.Count = m.Count
 	r.Freeze = m.Freeze.CloneVT()
 	r.Stage = m.Stage.CloneVT()
-	r.ExpireStaged = m.ExpireStaged
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -294,6 +293,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.LastWrite = m.LastWrite
 	r.Collected = m.Collected
 	r.FirstWrite = m.FirstWrite
+	r.Rewound = m.Rewound
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1016,18 +1016,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExpireStaged {
-		i--
-		if m.ExpireStaged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.Stage != nil {
 		size, err := m.Stage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1216,6 +1204,13 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rewound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rewound))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.FirstWrite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstWrite))
@@ -1696,9 +1691,6 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Stage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ExpireStaged {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1732,6 +1724,9 @@ func (m *Applied) SizeVT() (n int) {
 	}
 	if m.FirstWrite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstWrite))
+	}
+	if m.Rewound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rewound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3930,26 +3925,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpireStaged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpireStaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4149,6 +4124,25 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstWrite |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewound", wireType)
+			}
+			m.Rewound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rewound |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6546,26 +6540,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpireStaged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpireStaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6765,6 +6739,25 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstWrite |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewound", wireType)
+			}
+			m.Rewound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rewound |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
