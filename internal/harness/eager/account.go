@@ -1,6 +1,7 @@
 package eager
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -21,8 +22,14 @@ type Account struct {
 	Conflicts []string
 	// Outside has the keys, beyond the spans and the left prefixes, that the switched transactions wrote.
 	Outside []string
-	// Negative has the changed keys that are left below zero, and OnlyAdds those that would be absent but for adds after To.
+	// Negative has the changed keys that are left below zero, and OnlyAdds those that would be absent but for
+	// adds after To. A plain rewind has neither.
 	Negative, OnlyAdds []string
+
+	// firstStaying holds the timestamp of each conflict's first such write.
+	firstStaying map[string]int64
+	// held has what the changed keys and the conflicts hold until the rewind.
+	held map[string]Version
 }
 
 // Change is one key that a rewind writes. After has only Exists and Value.
@@ -36,6 +43,10 @@ type Entry struct {
 	*Txn
 	// Keys has those of its writes that the rewind looked at. It is empty for a span delete that found no key there.
 	Keys []string
+	// InForce has those of Keys whose write is on afterwards.
+	InForce []string
+	// Outside says that it is switched, and also wrote beyond the spans and the left prefixes.
+	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
 }
@@ -43,24 +54,31 @@ type Entry struct {
 // accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
 func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 	switched := func(w *write) bool { return j.off[w] || j.on[w] }
-	conflicts, outside := map[string]bool{}, map[string]bool{}
+	outside := map[string]bool{}
+	if j.firstStaying == nil {
+		j.firstStaying = map[string]int64{}
+	}
 	for _, writes := range s.groups(0, false, concerned) {
 		e, moved, stayed := Entry{Txn: writes[0].unit.Txn}, false, false
 		for _, w := range writes {
 			if w.Op == pass {
 				continue
 			}
+			if j.leavesOn(w) {
+				e.InForce = append(e.InForce, w.Key)
+			}
 			if e.Keys = append(e.Keys, w.Key); switched(w) {
 				moved = true
 			} else {
-				stayed, conflicts[w.Key], e.HeldBy = true, true, append(e.HeldBy, s.holders(j, w, m)...)
+				stayed, e.HeldBy = true, append(e.HeldBy, s.holders(j, w, m)...)
+				j.firstStaying[w.Key] = min(cmp.Or(j.firstStaying[w.Key], w.at()), w.at())
 			}
 		}
 		slices.Sort(e.Keys)
 		moved = moved || len(e.Keys) == 0 && slices.ContainsFunc(writes, switched)
 		for _, w := range writes[0].unit.writes {
 			if moved && j.Undoes == nil && w.Op != pass && j.outside(w.Key) {
-				stayed, outside[w.Key] = true, true
+				stayed, e.Outside, outside[w.Key] = true, true, true
 			}
 		}
 		switch {
@@ -74,7 +92,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 			j.Undone = append(j.Undone, e)
 		}
 	}
-	j.Conflicts, j.Outside = slices.Sorted(maps.Keys(conflicts)), slices.Sorted(maps.Keys(outside))
+	j.Conflicts, j.Outside = slices.Sorted(maps.Keys(j.firstStaying)), slices.Sorted(maps.Keys(outside))
 }
 
 func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
@@ -88,20 +106,24 @@ func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
 
 func (s *Store) listChanges(j *Job) {
 	keys, to := j.switchedKeys(), j.To
-	if j.Undoes == nil && !j.Given() {
+	if j.plain() {
 		keys = slices.DeleteFunc(s.keysIn(j.Spans), func(key string) bool { return j.leaves(key) || last(s.versions[key]).At <= j.To })
 	}
-	for victim := j.Undoes; victim != nil; victim = victim.Undoes {
-		to = victim.To
+	if j.Undoes != nil {
+		to = j.Undoes.At - 1
+	}
+	j.held = map[string]Version{}
+	for _, key := range slices.Concat(keys, j.Conflicts) {
+		j.held[key] = last(s.versions[key])
 	}
 	for _, key := range keys {
 		after, _ := s.replay(key, j.leavesOn)
 		j.Changes = append(j.Changes, Change{key, last(s.versions[key]), after})
-		if n, ok := after.Number(); ok && n < 0 {
+		if n, ok := after.Number(); ok && n < 0 && !j.plain() {
 			j.Negative = append(j.Negative, key)
 		}
 		base, _ := s.replay(key, func(w *write) bool { return j.leavesOn(w) && (w.Op != Add || w.at() <= to) })
-		if after.Exists && !base.Exists {
+		if after.Exists && !base.Exists && !j.plain() {
 			j.OnlyAdds = append(j.OnlyAdds, key)
 		}
 	}

@@ -59,6 +59,8 @@ type Plan struct {
 	Undoes *Job
 }
 
+func (p Plan) plain() bool { return p.Undoes == nil && !p.Given() }
+
 func (p Plan) leaves(key string) bool {
 	return slices.ContainsFunc(p.Leave, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
@@ -66,10 +68,23 @@ func (p Plan) leaves(key string) bool {
 func (p Plan) reaches(key string) bool { return Covers(p.Spans, key) && !p.leaves(key) }
 func (p Plan) outside(key string) bool { return !Covers(p.Spans, key) && !p.leaves(key) }
 
+// Reach returns the keys on which a rewind's outcome depends.
+func (s *Store) Reach(p Plan) []string {
+	for p.Undoes != nil {
+		p = p.Undoes.Plan
+	}
+	return slices.DeleteFunc(s.keysIn(p.Spans), p.leaves)
+}
+
 // Job is what a rewind does, or would do.
 type Job struct {
 	Plan
 	Account
+	// At is its commit timestamp, once it has been applied.
+	At int64
+	// Refusal is the error that Preview returned.
+	Refusal error
+	store   *Store
 	// off and on are the writes that it switches.
 	off, on set
 }
@@ -77,7 +92,7 @@ type Job struct {
 // Preview works out a rewind that would commit next, and changes nothing. Beside a refusal it
 // returns the job that was refused.
 func (s *Store) Preview(p Plan) (*Job, error) {
-	j, found := &Job{Plan: p}, true
+	j, found := &Job{Plan: p, store: s}, true
 	switch {
 	case p.Undoes != nil:
 		s.planUndo(j)
@@ -89,17 +104,18 @@ func (s *Store) Preview(p Plan) (*Job, error) {
 	s.listChanges(j)
 	switch {
 	case !found:
-		return j, ErrNothing
+		j.Refusal = ErrNothing
 	case p.Given() && p.Dependents != Cut && len(j.Outside) > 0:
-		return j, ErrOutside
+		j.Refusal = ErrOutside
 	case p.MaxDiscards != nil && len(j.Discarded) > *p.MaxDiscards:
-		return j, ErrDiscards
+		j.Refusal = ErrDiscards
 	}
-	return j, nil
+	return j, j.Refusal
 }
 
 // Apply commits a job that has just been previewed. Its versions get a tag and a user of their own.
 func (s *Store) Apply(j *Job, at int64, tag, user string) {
+	j.At = at
 	for _, writes := range []set{j.off, j.on} {
 		for w := range writes {
 			w.flips = append(w.flips, at)

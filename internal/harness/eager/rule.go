@@ -17,9 +17,11 @@ func (j *Job) leavesOn(w *write) bool { return j.on[w] || w.on() && !j.off[w] }
 func (s *Store) groups(after int64, each bool, wanted func(*write) bool) (groups [][]*write) {
 	for _, u := range s.units[sort.Search(len(s.units), func(i int) bool { return s.units[i].At > after }):] {
 		writes := slices.DeleteFunc(slices.Clone(u.writes), func(w *write) bool { return !wanted(w) })
-		if each {
-			groups = slices.AppendSeq(groups, slices.Chunk(writes, 1))
-		} else if len(writes) > 0 {
+		if each { // what a span delete passes over is still one write
+			groups = slices.AppendSeq(groups, slices.Chunk(slices.DeleteFunc(slices.Clone(writes), (*write).passes), 1))
+			writes = slices.DeleteFunc(writes, func(w *write) bool { return !w.passes() })
+		}
+		if len(writes) > 0 {
 			groups = append(groups, writes)
 		}
 	}
@@ -136,7 +138,7 @@ func (s *Store) planUndo(j *Job) {
 	// The other writes of a transaction that was brought back in part stay, whatever becomes of that part.
 	groups := append(s.groups(0, each, brought), s.groups(0, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) })...)
 	slices.SortStableFunc(groups, func(a, b []*write) int { return cmp.Compare(a[0].at(), b[0].at()) })
-	s.untilReplayed(j, func(m marks) { j.off = keep(groups, brought, m) })
+	held := s.untilReplayed(j, func(m marks) { j.off = keep(groups, brought, m) })
 
 	groups = s.groups(0, each, taken)
 	m := s.untilReplayed(j, func(m marks) {
@@ -149,16 +151,17 @@ func (s *Store) planUndo(j *Job) {
 			}
 		}
 	})
-	s.accountFor(j, func(w *write) bool { return brought(w) || taken(w) }, m)
+	s.accountFor(j, brought, held)
+	s.accountFor(j, taken, m)
 }
 
 // barred reports whether a write cannot return: a later one that is on builds on its key, or it would
-// itself build on other writes than those that it committed on.
+// itself build on other writes than it did when it was switched off.
 func (s *Store) barred(j *Job, w *write, m marks) bool {
 	return slices.ContainsFunc(s.chains[w.Key], func(x *write) bool {
 		if x.at() > w.at() {
 			return w.Op != pass && j.leavesOn(x) && m.builds(x)
 		}
-		return x != w && x.Op != pass && m.builds(w) && j.leavesOn(x) != x.onAt(w.at())
+		return x != w && x.Op != pass && m.builds(w) && j.leavesOn(x) != x.onAt(j.Undoes.At-1)
 	})
 }

@@ -114,6 +114,8 @@ type write struct {
 func (w *write) at() int64 { return w.unit.At }
 func (w *write) on() bool  { return len(w.flips)%2 == 1 }
 
+func (w *write) passes() bool { return w.Op == pass }
+
 func (w *write) onAt(at int64) bool {
 	return sort.Search(len(w.flips), func(i int) bool { return w.flips[i] > at })%2 == 1
 }
