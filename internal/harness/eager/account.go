@@ -107,7 +107,7 @@ func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
 func (s *Store) listChanges(j *Job) {
 	keys, to := j.switchedKeys(), j.To
 	if j.plain() {
-		keys = slices.DeleteFunc(s.keysIn(j.Spans), func(key string) bool { return j.leaves(key) || last(s.versions[key]).At <= j.To })
+		keys = slices.DeleteFunc(s.keysIn(j.Spans), func(key string) bool { return j.Leaves(key) || last(s.versions[key]).At <= j.To })
 	}
 	if j.Undoes != nil {
 		to = j.Undoes.At - 1

@@ -61,19 +61,20 @@ type Plan struct {
 
 func (p Plan) plain() bool { return p.Undoes == nil && !p.Given() }
 
-func (p Plan) leaves(key string) bool {
+// Leaves reports whether a key is under a left prefix.
+func (p Plan) Leaves(key string) bool {
 	return slices.ContainsFunc(p.Leave, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (p Plan) reaches(key string) bool { return Covers(p.Spans, key) && !p.leaves(key) }
-func (p Plan) outside(key string) bool { return !Covers(p.Spans, key) && !p.leaves(key) }
+func (p Plan) reaches(key string) bool { return Covers(p.Spans, key) && !p.Leaves(key) }
+func (p Plan) outside(key string) bool { return !Covers(p.Spans, key) && !p.Leaves(key) }
 
 // Reach returns the keys on which a rewind's outcome depends.
 func (s *Store) Reach(p Plan) []string {
 	for p.Undoes != nil {
 		p = p.Undoes.Plan
 	}
-	return slices.DeleteFunc(s.keysIn(p.Spans), p.leaves)
+	return slices.DeleteFunc(s.keysIn(p.Spans), p.Leaves)
 }
 
 // Job is what a rewind does, or would do.

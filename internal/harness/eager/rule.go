@@ -113,7 +113,7 @@ func (s *Store) planPlain(j *Job) (found bool) {
 		found = found || s.Get(key, j.To).Exists || last(s.versions[key]).At > j.To
 		for _, w := range s.chains[key] {
 			switch {
-			case j.leaves(key) || w.on() == w.onAt(j.To):
+			case j.Leaves(key) || w.on() == w.onAt(j.To):
 			case w.on():
 				j.off[w] = true
 			default:
