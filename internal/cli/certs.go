@@ -65,6 +65,7 @@ func (a *app) issueCerts(dir string, hosts []string) error {
 	} else if err != nil {
 		return err
 	}
+	a.done()
 	node, ca, token := filepath.Join(dir, auth.NodeDir), filepath.Join(dir, auth.CAFile), filepath.Join(dir, auth.TokenFile)
 	if a.json {
 		return a.printJSON(map[string]string{"node": node, "ca": ca, "token_file": token})
@@ -92,6 +93,7 @@ func (a *app) replaceCerts(dir string, hosts []string, renew, newToken bool) (er
 	if err != nil {
 		return err
 	}
+	a.done()
 	if a.json {
 		return a.printJSON(map[string]string{"node": node})
 	}

@@ -76,3 +76,11 @@ func (a *app) command(args ...string) string {
 	}
 	return text.Command(words...)
 }
+
+// commandOn is command with a last argument that a user has named, and that may look like a flag.
+func (a *app) commandOn(name string, args ...string) string {
+	if strings.HasPrefix(name, "-") {
+		return a.command(args...) + " -- " + text.Command(name)
+	}
+	return a.command(append(args, name)...)
+}

@@ -47,12 +47,13 @@ func (a *app) interval(ctx context.Context, fromFlag, toFlag timeFlag) (from, to
 	if from, err = a.fixedInstant(ctx, fromFlag); err != nil {
 		return 0, 0, err
 	}
-	if to, err = a.instant(ctx, toFlag); err != nil {
+	if to, err = a.asOf(ctx, toFlag); err != nil {
 		return 0, 0, err
 	}
 	if to = max(to, 0); to > 0 && to < from {
 		return 0, 0, usagef("--from is %s, which is after --to, %s", a.describe(from), a.describe(to))
 	}
+	a.noteSince(ctx, from)
 	return from, to, nil
 }
 

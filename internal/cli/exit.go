@@ -22,6 +22,8 @@ const (
 	exitUnavailable = 5
 	exitCondition   = 6
 	exitUnknown     = 7
+	// exitBrokenPipe is what a shell reports for a program that SIGPIPE has ended.
+	exitBrokenPipe = 128 + int(syscall.SIGPIPE)
 )
 
 // exitError is an error with an exit code of its own.
@@ -51,6 +53,7 @@ var exitCodes = []struct {
 	{exitTooOld, client.ErrTooOld, []pb.Code{pb.Code_TOO_OLD}},
 	{exitCondition, client.ErrConditionFailed, nil},
 	{exitFailure, context.Canceled, nil},
+	{exitBrokenPipe, syscall.EPIPE, nil},
 	{exitUnavailable, client.ErrUnavailable, []pb.Code{pb.Code_UNAVAILABLE}},
 	{exitUnavailable, context.DeadlineExceeded, nil},
 }
@@ -70,12 +73,28 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
+// done says that the command has made its change. Every command that changes anything calls it as soon
+// as it has, because the exit code describes the change: a later failure, such as a full disk under
+// standard output, is then reported with exit code 0, lest a script make the change again.
+func (a *app) done() { a.changed = true }
+
+// unfinished is a failure after all or part of a change, for which 0 would be wrong too: the rest
+// was not done, or a result that the caller acts on is missing.
+func unfinished(format string, args ...any) error { return exitf(exitUnknown, format, args...) }
+
 // report prints the error that ended a command, and returns the exit code.
 func (a *app) report(err error) int {
 	if err == nil {
 		return 0
 	}
 	code, message := exitCode(err), err.Error()
+	switch {
+	case a.changed && code != exitUnknown:
+		a.notef("ebb: the change was made, but then: %s", message)
+		return 0
+	case code == exitBrokenPipe: // the reader has seen enough
+		return code
+	}
 	cause, fromCluster := errors.AsType[*client.Error](err)
 	if fromCluster && code == exitFailure && errors.Is(err, context.Canceled) {
 		// The client names what it was waiting for, which reads like a fault.

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -83,16 +82,19 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 		return bulk.Export(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), rows, &count)
 	}
 	start := time.Now()
-	if f.output == "-" {
+	target := followLinks(f.output)
+	fd, _ := ownDescriptor(target)
+	toStdout := f.output == "-" || fd == syscall.Stdout
+	if toStdout {
 		err = write(a.rawStdout)
-	} else {
-		err = writeWhole(f.output, write)
+	} else if err = writeFile(target, write); err == nil {
+		a.done()
 	}
 	if err != nil {
 		return fmt.Errorf("the export failed after %s: %w", text.Count(count.Load(), "row"), err)
 	}
 	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), s.why)
-	if a.json && f.output != "-" {
+	if a.json && !toStdout {
 		return a.printJSON(object{"count": count.Load(), "at": rows.At()})
 	}
 	return nil
@@ -100,32 +102,4 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 
 func showRate(rows int64, elapsed time.Duration) string {
 	return fmt.Sprintf("%s, %s a second", text.Count(rows, "row"), text.Number(int64(float64(rows)/elapsed.Seconds())))
-}
-
-// writeWhole replaces a file only once write has succeeded and its bytes are on disk.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // a pipe or device must not be renamed over
-		f, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return usagef("%w", err)
-		}
-		return errors.Join(write(f), f.Close())
-	}
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.partial")
-	if err != nil {
-		return usagef("%w", err)
-	}
-	if err = write(f); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = os.Rename(f.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(f.Name())
-	}
-	return err
 }

@@ -2,26 +2,11 @@ package cli
 
 import (
 	"context"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
 )
-
-// namesFlag is a nameFlag that can be repeated.
-type namesFlag []string
-
-func (n *namesFlag) Type() string   { return "stringArray" }
-func (n *namesFlag) String() string { return strings.Join(*n, ",") }
-
-func (n *namesFlag) Set(arg string) error {
-	if err := new(nameFlag).Set(arg); err != nil {
-		return err
-	}
-	*n = append(*n, arg)
-	return nil
-}
 
 // filterFlags are the flags that choose writes: FILTER in the help.
 type filterFlags struct {

@@ -83,6 +83,24 @@ func (n *nameFlag) Set(arg string) error {
 	return nil
 }
 
+// namesFlag is a nameFlag that may be repeated.
+type namesFlag []string
+
+func (n *namesFlag) Type() string         { return "stringArray" }
+func (n *namesFlag) String() string       { return strings.Join(*n, ",") }
+func (n *namesFlag) GetSlice() []string   { return *n }
+func (n *namesFlag) Set(arg string) error { return n.Append(arg) }
+
+func (n *namesFlag) Append(arg string) error {
+	*n = append(*n, "")
+	return (*nameFlag)(&(*n)[len(*n)-1]).Set(arg)
+}
+
+func (n *namesFlag) Replace(args []string) error {
+	*n = args
+	return nil
+}
+
 func (a *app) addTagFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&a.tag, "tag", "", "label the writes, for example with the deploy that makes them (default $EBB_TAG)")
 }
@@ -90,6 +108,12 @@ func (a *app) addTagFlag(cmd *cobra.Command) {
 // fileFlag adds a flag whose value the shell completes as a file name.
 func fileFlag(cmd *cobra.Command, path *string, name, usage string) {
 	cmd.Flags().Var((*nameFlag)(path), name, usage)
+	_ = cmd.MarkFlagFilename(name)
+}
+
+// filesFlag is a fileFlag that may be repeated.
+func filesFlag(cmd *cobra.Command, paths *[]string, name, usage string) {
+	cmd.Flags().Var((*namesFlag)(paths), name, usage)
 	_ = cmd.MarkFlagFilename(name)
 }
 
@@ -114,6 +138,26 @@ func arguments(least, most int) cobra.PositionalArgs {
 			return fmt.Errorf("unexpected argument %q; type %s, with quotes around anything that has spaces", args[most], usage)
 		}
 	}
+}
+
+// refuseRepeats refuses a flag that holds one value and is given two, of which pflag would keep the last.
+func refuseRepeats(cmd *cobra.Command, args []string) error {
+	if cmd.DisableFlagParsing {
+		return nil
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.AddFlagSet(cmd.Flags())
+	given := map[string]string{}
+	return flags.ParseAll(args, func(f *pflag.Flag, value string) error {
+		if _, many := f.Value.(pflag.SliceValue); many {
+			return nil
+		}
+		if first, seen := given[f.Name]; seen && first != value {
+			return fmt.Errorf("--%s takes one value, and is given both %q and %q", f.Name, first, value)
+		}
+		given[f.Name] = value
+		return nil
+	})
 }
 
 func explainFlagError(_ *cobra.Command, err error) error {

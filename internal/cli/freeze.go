@@ -33,6 +33,7 @@ func freezeCommand(a *app) *cobra.Command {
 			if err := a.client.Unfreeze(ctx, args[0]); err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(object{"released": args[0]})
 			}
@@ -72,11 +73,12 @@ Running the same command again can make the freeze last longer.
 			if err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(freezeJSON(f))
 			}
 			a.printf("Froze %s\n  against %s\n  from    %s\n  until   %s", view.Spans(spans, len(spans)), frozenWrites(f), a.describe(f.At), a.describe(f.Expires))
-			a.printf("To release it: %s", a.command("freeze", "release", f.Name))
+			a.printf("To release it: %s", a.commandOn(f.Name, "freeze", "release"))
 			return nil
 		}),
 	}

@@ -34,7 +34,7 @@ If any is absent, the exit code is 3.
 			if err != nil {
 				return err
 			}
-			at, err := a.instant(ctx, asOf)
+			at, err := a.asOf(ctx, asOf)
 			if err != nil {
 				return err
 			}

@@ -33,7 +33,7 @@ earliest readable time. Deletions and rewinds are versions too.
 			if err != nil {
 				return err
 			}
-			at, err := a.instant(ctx, asOf)
+			at, err := a.asOf(ctx, asOf)
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,8 @@ func importCommand(a *app) *cobra.Command {
 Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row wins.
 
 A file is checked before anything is written; a pipe is written as it comes. An import is not atomic,
-but its writes share a tag, and it prints the rewind that takes them back.`,
+but its writes share a tag, and it prints the rewind that takes them back. If it stops partway, the exit
+code is 7. Importing the same rows again is safe, and the first try's rewind takes back both.`,
 		Example: `  ebb import invoices.jsonl
   ebb import customers.csv --key-column id --value-column email
   gunzip < all.jsonl.gz | ebb import --tag restore-1`,
@@ -57,7 +59,7 @@ but its writes share a tag, and it prints the rewind that takes them back.`,
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import:TIMESTAMP)")
+	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import: and a checksum of the first rows)")
 	(*formatFlag)(&f.read.Format).add(cmd, "the format (default jsonl if the file starts with a brace, otherwise csv)")
 	flags.StringVar(&f.read.KeyColumn, "key-column", "key", "the `name` of the column or member that holds the key")
 	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the one that holds the value")
@@ -82,31 +84,31 @@ func (f *importFlags) parseDelimiter() error {
 func (a *app) importFile(ctx context.Context, path string, f importFlags) error {
 	in := a.stdin
 	if path != "-" {
-		file, err := a.open(path)
+		opened, err := a.open(path)
 		if err != nil {
 			return err
 		}
-		defer func() { _ = file.Close() }()
-		in = file
+		defer func() { _ = opened.Close() }()
+		in = opened
 	}
 	rewindFile := rereader(in)
 	if !f.dryRun && rewindFile == nil {
-		return a.load(ctx, path, in, f.read, 0)
+		return a.load(ctx, path, in, f.read, contents{})
 	}
-	total, err := a.checkFile(ctx, in, f.read)
+	file, err := a.checkFile(ctx, in, f.read)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w\nNothing was written", fileName(path), err)
 	case f.dryRun && a.json:
-		return a.printJSON(object{"count": total, "dry_run": true})
+		return a.printJSON(object{"count": file.rows, "dry_run": true})
 	case f.dryRun:
-		a.printf("%s can be imported. Nothing was written.", text.Count(total, "row"))
+		a.printf("%s can be imported. Nothing was written.", text.Count(file.rows, "row"))
 		return nil
 	}
 	if err := rewindFile(); err != nil {
 		return err
 	}
-	return a.load(ctx, path, in, f.read, total)
+	return a.load(ctx, path, in, f.read, file)
 }
 
 // rereader returns a function that puts a regular file back where it is now, or nil for a pipe.
@@ -126,53 +128,71 @@ func rereader(r io.Reader) func() error {
 	}
 }
 
-func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions) (int64, error) {
+// contents is what checking a file has shown. It is zero for a pipe.
+type contents struct {
+	rows int64
+	keys bulk.Extent
+}
+
+func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions) (file contents, _ error) {
 	var rows atomic.Int64
 	progress := a.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
 	defer progress.stop()
 	opts.Note = progress.note
-	for _, err := range bulk.Read(in, opts) {
+	for row, err := range bulk.Read(in, opts) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return 0, err
+			return file, err
 		}
-		rows.Add(1)
+		file.rows = rows.Add(1)
+		file.keys.Add(row.Key)
 	}
-	return rows.Load(), nil
+	return file, nil
 }
 
-// load writes the rows of in, of which there are total if it has been checked.
-func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, total int64) error {
+// load writes the rows of in.
+func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, file contents) error {
 	before, err := a.syncClock(ctx) // a client's writes are stamped above every time it has seen
 	if err != nil {
 		return err
 	}
-	tag := cmp.Or(a.tag, os.Getenv("EBB_TAG"), "import:"+before.String())
-	loader := bulk.NewLoader(a.client.WithTag(tag))
+	loader := bulk.NewLoader(a.client)
+	loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG"))
+	rewind := func(keys bulk.Extent) string {
+		return a.command(slices.Concat([]string{"rewind"}, spanArgs([]client.Span{keys.Span()}), []string{"--only-tag", loader.Tag, "--to", before.String()})...)
+	}
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		done := loader.Rows.Load()
-		if total == 0 {
+		if file.rows == 0 {
 			return "Imported " + showRate(done, elapsed)
 		}
-		return fmt.Sprintf("Imported %d%%: %s", 100*done/total, showRate(done, elapsed))
+		return fmt.Sprintf("Imported %d%%: %s", 100*done/file.rows, showRate(done, elapsed))
 	})
-	if total == 0 {
+	// A process that is killed has no last word.
+	loader.Starting = func() { progress.note("Importing. If it is cut short, take it back with: " + rewind(file.keys)) }
+	if file.rows == 0 {
 		opts.Note = progress.note
 	}
 	start := time.Now()
 	err = loader.Load(ctx, bulk.Read(in, opts))
 	progress.stop()
-	rewind := a.command(append(append([]string{"rewind"}, spanArgs([]client.Span{enclosing(loader.First, loader.Last)})...),
-		"--only-tag", tag, "--to", before.String())...)
+	if err != nil {
+		keys := loader.Keys
+		if file.rows > 0 { // the rewind is for a second try too, which gets further
+			keys = file.keys
+		}
+		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewind(keys))
+	}
+	a.done()
 	switch rows := loader.Rows.Load(); {
-	case err != nil:
-		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewind)
-	case a.json:
-		return a.printJSON(object{"count": rows, "tag": tag, "before": before, "at": cmp.Or(loader.At, before), "rewind": rewind})
+	case rows == 0 && a.json:
+		return a.printJSON(object{"count": 0, "tag": loader.Tag, "before": before, "at": before, "rewind": ""})
 	case rows == 0:
 		a.printf("The export has no rows. Nothing was written.")
+	case a.json:
+		return a.printJSON(object{"count": rows, "tag": loader.Tag, "before": before, "at": loader.At, "rewind": rewind(loader.Keys)})
 	default:
-		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), view.Tag(tag))
-		a.printf("To take them back: %s", rewind)
+		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), view.Tag(loader.Tag))
+		a.printf("To take them back: %s", rewind(loader.Keys))
 	}
 	return nil
 }
@@ -191,21 +211,9 @@ func importFailure(err error, l *bulk.Loader, rewind string) error {
 	default:
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
 	}
-	err = fmt.Errorf("%w\n%s Importing again is safe. To take them back instead:\n  %s", err, written, rewind)
-	if errors.Is(err, client.ErrUnavailable) { // its exit code would say that nothing was written
-		return exitError{err, exitUnknown}
+	err = fmt.Errorf("%w\n%s Importing again is safe. To take them back, now or after that:\n  %s", err, written, rewind)
+	if _, badRow := errors.AsType[*bulk.InputError](err); badRow {
+		return err
 	}
-	return err
-}
-
-// enclosing returns a span that is easy to read and holds first through last.
-func enclosing(first, last []byte) client.Span {
-	n := 0
-	for n < min(len(first), len(last)) && first[n] == last[n] {
-		n++
-	}
-	if n == 0 {
-		return client.All()
-	}
-	return client.Prefix(first[:n])
+	return unfinished("%w", err)
 }

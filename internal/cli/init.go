@@ -14,8 +14,7 @@ func init() { register(groupCluster, initCommand) }
 
 func initCommand(a *app) *cobra.Command {
 	var f settingsFlags
-	var splitKeys []string
-	var splitsFrom string
+	var splitKeys, splitsFrom []string
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -30,7 +29,7 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 			}
 		},
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			keys, err := a.keysAndFile(splitKeys, splitsFrom)
+			keys, err := a.keysAndFiles(splitKeys, splitsFrom)
 			if err != nil {
 				return err
 			}
@@ -40,6 +39,7 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 			if err != nil {
 				return err
 			}
+			a.done()
 			nodes, err := a.client.Nodes(ctx)
 			if err != nil {
 				return err
@@ -53,6 +53,6 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 	}
 	f.add(cmd)
 	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
-	fileFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
+	filesFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
 	return cmd
 }

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 const timeHelp = `A time T is ` + when.Forms + `.
@@ -30,11 +33,13 @@ func (z *zoneFlag) Set(name string) (err error) {
 	return err
 }
 
+var localZone = sync.OnceValues(when.Local)
+
+// location is the zone that times are shown in. If TZ cannot be read it is UTC, as every time shown says,
+// and instant refuses a time without a zone.
 func (a *app) location() *time.Location {
-	if a.zone.loc == nil {
-		return time.Local
-	}
-	return a.zone.loc
+	local, _ := localZone()
+	return cmp.Or(a.zone.loc, local, time.UTC)
 }
 
 // timeFlag is a time as typed. Only the cluster's clock can give it a meaning.
@@ -58,6 +63,9 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	case when.IsNow(string(t.typed)):
 		return client.AsOfNow, nil
 	}
+	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(string(t.typed)) {
+		return 0, usagef("%s: %s has no zone, and %w; correct it, or add --tz", t.name, t.typed, err)
+	}
 	parse := func() (client.Timestamp, error) {
 		at, err := when.Parse(string(t.typed), a.clock())
 		if err != nil {
@@ -72,6 +80,26 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 		return 0, err
 	}
 	return parse()
+}
+
+// asOf is instant for a time whose keys are asked for. "None" is true of the time before the cluster,
+// but whoever asks that has the wrong time or the wrong cluster.
+func (a *app) asOf(ctx context.Context, t timeFlag) (client.Timestamp, error) {
+	at, err := a.instant(ctx, t)
+	if err != nil {
+		return 0, err
+	}
+	if began := view.BeganAfter(ctx, a.client, at); began != 0 {
+		return 0, exitf(exitTooOld, "%s is before this cluster existed: the earliest readable time is %s", a.describe(at), a.describe(began))
+	}
+	return at, nil
+}
+
+// noteSince says so if the changes since a time are all that the cluster has had.
+func (a *app) noteSince(ctx context.Context, from client.Timestamp) {
+	if began := view.BeganAfter(ctx, a.client, from); began != 0 {
+		a.notef("This cluster did not exist at that time. It began, with no keys, at %s.", a.describe(began))
+	}
 }
 
 // fixedInstant is instant, with "now" turned into a timestamp too.

@@ -80,6 +80,7 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(object{"id": node.ID, "address": node.Address, "state": node.State.String()})
 			}
@@ -132,7 +133,7 @@ func (a *app) awaitNode(ctx context.Context, node client.Node, finished func(cli
 	for {
 		status, err := a.client.Status(ctx)
 		if err != nil {
-			return node, fmt.Errorf("node %d is still %s, but waiting for it failed: %w", node.ID, node.State, err)
+			return node, unfinished("node %d is still %s, but waiting for it failed: %w", node.ID, node.State, err)
 		}
 		i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ID == node.ID })
 		if i < 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"text/tabwriter"
 
@@ -19,6 +20,20 @@ func (a *app) printf(format string, args ...any) {
 func (a *app) notef(format string, args ...any) {
 	_ = a.stdout.Flush()
 	_, _ = fmt.Fprintln(a.stderr, text.Message(fmt.Sprintf(format, args...)))
+}
+
+// deliver returns an error unless the result so far has reached standard output, and the disk if that
+// is a file. A command delivers a secret that cannot be shown again before it puts it in force.
+func (a *app) deliver() error {
+	if err := a.stdout.Flush(); err != nil {
+		return err
+	}
+	if f, ok := a.rawStdout.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+			return f.Sync()
+		}
+	}
+	return nil
 }
 
 // printJSON prints v on one line.

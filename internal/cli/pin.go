@@ -33,6 +33,7 @@ func pinCommand(a *app) *cobra.Command {
 			if err := a.client.Unpin(ctx, args[0]); err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(object{"released": args[0]})
 			}
@@ -70,11 +71,12 @@ or is released. Adding the same name again replaces the pin. Pinned history take
 			if err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(pinJSON(pin))
 			}
 			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(spans, len(spans)), a.describe(pin.At), a.describe(pin.Expires))
-			a.printf("To release it: %s", a.command("pin", "release", pin.Name))
+			a.printf("To release it: %s", a.commandOn(pin.Name, "pin", "release"))
 			return nil
 		}),
 	}

@@ -62,6 +62,7 @@ func (a *app) reportCommit(at client.Timestamp, err error) error {
 	if err != nil {
 		return err
 	}
+	a.done()
 	if a.json {
 		return a.printJSON(object{"at": at})
 	}

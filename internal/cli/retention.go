@@ -74,7 +74,9 @@ func (a *app) configure(ctx context.Context, changes client.Settings, showAll bo
 		err = a.confirm(ctx, fmt.Sprintf("Retention is %s. Discard history older than %s for good?", when.Duration(policy.Retention), when.Duration(changes.Retention)))
 	}
 	if err == nil && changes != (client.Settings{}) {
-		policy, err = a.client.Configure(ctx, changes)
+		if policy, err = a.client.Configure(ctx, changes); err == nil {
+			a.done()
+		}
 	}
 	if err != nil {
 		return err

@@ -55,6 +55,7 @@ them is left alone, and listed as a conflict.
 			if err != nil {
 				return err
 			}
+			a.noteSince(ctx, at)
 			return a.rewind(ctx, client.RewindPlan{Spans: spans, To: at, OnlyTag: string(onlyTag)}, f)
 		}),
 	}
@@ -132,6 +133,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	if job, err = a.follow(ctx, job); err != nil {
 		return err
 	}
+	a.done()
 	return a.reportRewind(ctx, job, result, !f.noPreview)
 }
 
@@ -156,7 +158,6 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 }
 
 // reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
-// Whatever fails here, the rewind stands, and the exit code must say so.
 func (a *app) reportRewind(ctx context.Context, job client.Rewind, result object, count bool) error {
 	id := strconv.FormatUint(job.ID, 10)
 	undo := a.command("undo", id)

@@ -68,6 +68,7 @@ func cancelCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(addRewind(object{}, job))
 			}
@@ -121,7 +122,7 @@ func (a *app) listRewinds(ctx context.Context, limit int) error {
 			if n == 0 {
 				t.row("ID", "REQUESTED", "BY", "STATE", "WHAT", "REASON")
 			}
-			t.row(r.ID, a.showSecond(r.Requested), cmp.Or(r.User, "-"), view.Phase(client.Rewind{Phase: r.Phase, WaitingForRange: r.WaitingForRange}), a.showPlan(r), r.Reason)
+			t.row(r.ID, a.showTime(r.Requested), cmp.Or(r.User, "-"), view.Phase(client.Rewind{Phase: r.Phase, WaitingForRange: r.WaitingForRange}), a.showPlan(r), r.Reason)
 		}
 		if n++; err != nil || n == limit {
 			return err
@@ -137,7 +138,7 @@ func (a *app) showPlan(r client.Rewind) string {
 	if r.Undoes != 0 {
 		return fmt.Sprintf("undo of %d", r.Undoes)
 	}
-	s := view.Spans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showSecond(r.To)
+	s := view.Spans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showTime(r.To)
 	if r.OnlyTag != "" {
 		s += ", only " + view.Tag(r.OnlyTag)
 	}

@@ -48,6 +48,9 @@ type app struct {
 
 	client *client.Client // set by connected
 	skew   time.Duration  // the cluster's clock minus this machine's, once syncClock has asked
+
+	changed   bool // see done
+	usedStdin bool
 }
 
 type registration struct {
@@ -69,13 +72,22 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
+	// A closed pipe must be a write's error. As a signal it would end the process halfway through a change.
+	broken := make(chan os.Signal, 1)
+	signal.Notify(broken, syscall.SIGPIPE)
+	defer signal.Stop(broken)
+
 	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr}
 	root := a.root()
 	root.SetArgs(args)
 	started := false
-	watchStart(root, &started)
+	beforeEach(root, func(cmd *cobra.Command) error {
+		err := refuseRepeats(cmd, args)
+		started = err == nil
+		return err
+	})
 	cmd, err := root.ExecuteContextC(ctx)
-	if err != nil && !started {
+	if err != nil && !started { // the command's own code has not run
 		err = usagef("%w\nRun '%s --help' for examples.", err, cmd.CommandPath())
 	}
 	if flushErr := a.stdout.Flush(); flushErr != nil && !errors.Is(err, flushErr) {
@@ -84,16 +96,18 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	return a.report(err)
 }
 
-// watchStart notes when a command's own code starts. Any error before then is one of usage.
-func watchStart(cmd *cobra.Command, started *bool) {
+// beforeEach has every command call check just before its own code.
+func beforeEach(cmd *cobra.Command, check func(*cobra.Command) error) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			*started = true
+			if err := check(cmd); err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 	}
 	for _, sub := range cmd.Commands() {
-		watchStart(sub, started)
+		beforeEach(sub, check)
 	}
 }
 

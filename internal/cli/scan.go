@@ -59,7 +59,7 @@ func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, wid
 		s.at, s.why = client.AsOfNow, " (--as-of now: it includes every acknowledged write)"
 		return s, nil
 	}
-	s.at, err = a.instant(ctx, asOf)
+	s.at, err = a.asOf(ctx, asOf)
 	return s, err
 }
 

@@ -20,8 +20,8 @@ const spansHelp = `SPANS is any number of --prefix, --range, --key, --keys-from 
 // spanFlags is SPANS.
 type spanFlags struct {
 	prefixes, ranges, keys []string
-	keysFrom, spansFrom    string
-	all                    bool
+	keysFrom, spansFrom    []string
+	all, noVerify          bool
 }
 
 func (s *spanFlags) add(cmd *cobra.Command) {
@@ -29,13 +29,14 @@ func (s *spanFlags) add(cmd *cobra.Command) {
 	flags.StringArrayVar(&s.prefixes, "prefix", nil, "the keys that start with `P`")
 	flags.StringArrayVar(&s.ranges, "range", nil, "the keys in `START..END`, without END; START.. goes to the last key")
 	flags.StringArrayVar(&s.keys, "key", nil, "the one key `K`")
-	fileFlag(cmd, &s.keysFrom, "keys-from", "a `file` of keys, one a line, or any listing that Ebb printed; - is standard input")
-	fileFlag(cmd, &s.spansFrom, "spans-from", "a `file` with a line for each span: prefix P, range START..END or key K")
+	filesFlag(cmd, &s.keysFrom, "keys-from", "a `file` of keys, one a line, or any listing or export that Ebb printed; - is standard input")
+	filesFlag(cmd, &s.spansFrom, "spans-from", "a `file` with a line for each span: prefix P, range START..END or key K")
+	flags.BoolVar(&s.noVerify, "no-verify", false, "with --keys-from: accept an export that was edited or cut off")
 	flags.BoolVar(&s.all, "all", false, "every key")
 }
 
 func (s *spanFlags) some() bool {
-	return len(s.prefixes)+len(s.ranges)+len(s.keys) > 0 || s.keysFrom != "" || s.spansFrom != ""
+	return len(s.prefixes)+len(s.ranges)+len(s.keys)+len(s.keysFrom)+len(s.spansFrom) > 0
 }
 
 // spansOrAll is spans for the commands that look at every key unless told otherwise.
@@ -64,22 +65,26 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 			spans = append(spans, span)
 		}
 	}
-	keys, err := a.readKeys(s.keysFrom)
+	keys, err := a.readKeys(s.keysFrom, s.noVerify)
 	if err != nil {
 		return nil, err
 	}
 	for _, key := range keys {
 		spans = append(spans, client.Key(key))
 	}
-	err = a.readLines(s.spansFrom, func(line string) error {
-		span, err := parseSpanLine(line)
-		spans = append(spans, span)
-		return err
-	})
-	if err == nil && len(spans) == 0 {
-		err = usagef("the file names no keys")
+	for _, path := range s.spansFrom {
+		if err := a.readLines(path, func(line string) error {
+			span, err := parseSpanLine(line)
+			spans = append(spans, span)
+			return err
+		}); err != nil {
+			return nil, err
+		}
 	}
-	return spans, err
+	if len(spans) == 0 {
+		return nil, usagef("the file names no keys")
+	}
+	return spans, nil
 }
 
 var spanKinds = []string{"prefix", "range", "key"}

@@ -12,7 +12,7 @@ import (
 func init() { register(groupCluster, splitCommand) }
 
 func splitCommand(a *app) *cobra.Command {
-	var from string
+	var from []string
 	cmd := &cobra.Command{
 		Use:   "split KEY...",
 		Short: "Start a new range at a key",
@@ -20,18 +20,21 @@ func splitCommand(a *app) *cobra.Command {
 		Example: `  ebb split invoice/
   ebb split --keys-from tenants.txt`,
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			keys, err := a.keysAndFile(args, from)
+			keys, err := a.keysAndFiles(args, from)
 			if err != nil {
 				return err
 			}
 			if len(keys) == 0 {
 				return usagef("say where to split, as in ebb split invoice/")
 			}
-			for _, key := range keys {
-				if err := a.client.Split(ctx, key); err != nil {
+			for i, key := range keys {
+				if err := a.client.Split(ctx, key); err != nil && i > 0 {
+					return unfinished("splitting at %s, after %s: %w", text.Short(key, 100), text.Count(i, "key"), err)
+				} else if err != nil {
 					return fmt.Errorf("splitting at %s: %w", text.Short(key, 100), err)
 				}
 			}
+			a.done()
 			if a.json {
 				return a.printJSON(object{"count": len(keys)})
 			}
@@ -39,6 +42,6 @@ func splitCommand(a *app) *cobra.Command {
 			return nil
 		}),
 	}
-	fileFlag(cmd, &from, "keys-from", "a `file` of keys, one a line")
+	filesFlag(cmd, &from, "keys-from", "a `file` of keys, one a line")
 	return cmd
 }

@@ -196,12 +196,16 @@ func (a *app) runTxn(ctx context.Context, txn client.Txn) error {
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		return err
 	}
+	if err == nil && (len(txn.Then) > 0 && result.Succeeded || len(txn.Else) > 0 && !result.Succeeded) {
+		a.done()
+	}
 	reads := []json.RawMessage{}
 	if result.Reads != nil {
 		rows, readErr := result.Reads.Collect()
 		if readErr != nil && err == nil {
-			// Exit code 5 would say that nothing was written.
-			err = exitf(exitFailure, "the transaction finished, but its reads failed: %w", readErr)
+			if err = readErr; a.changed {
+				err = unfinished("the transaction committed, but its reads failed: %w", readErr)
+			}
 		}
 		for _, row := range rows {
 			reads = append(reads, a.appendRow(nil, row))

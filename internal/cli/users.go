@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -74,7 +76,7 @@ func (a *app) findUser(ctx context.Context, name string) (client.User, error) {
 
 func (a *app) addUser(ctx context.Context, args []string) error {
 	if _, err := a.findUser(ctx, args[0]); err == nil {
-		return usagef("the user %q exists; for a new token, type %s", args[0], a.command("users", "token", args[0]))
+		return usagef("the user %q exists; for a new token, type %s", args[0], a.commandOn(args[0], "users", "token"))
 	} else if exitCode(err) != exitNotFound {
 		return err
 	}
@@ -89,16 +91,26 @@ func (a *app) replaceToken(ctx context.Context, args []string) error {
 	return a.issueToken(ctx, user)
 }
 
+// issueToken prints a token before it puts it in force, so that a token in force is never lost.
 func (a *app) issueToken(ctx context.Context, user client.User) error {
 	token := client.NewToken()
-	if err := a.client.PutUser(ctx, user, token); err != nil {
-		return err
-	}
 	if a.json {
-		return a.printJSON(map[string]string{"name": user.Name, "token": token})
+		_ = a.printJSON(map[string]string{"name": user.Name, "token": token}) // the error sticks
+	} else {
+		a.printf("%s", token)
 	}
-	a.printf("%s", token)
-	a.notef("Keep this token: the cluster stores only its hash, and cannot show it again.")
+	if err := a.deliver(); err != nil {
+		return exitf(exitFailure, "the new token could not be printed, so nothing was changed: %w", err)
+	}
+	if err := a.client.PutUser(ctx, user, token); errors.Is(err, client.ErrUnknownOutcome) {
+		return fmt.Errorf("%w\nKeep the token that was printed, which may be in force", err)
+	} else if err != nil {
+		return fmt.Errorf("%w\nThe token that was printed is not in force", err)
+	}
+	a.done()
+	if !a.json {
+		a.notef("Keep this token: the cluster stores only its hash, and cannot show it again.")
+	}
 	return nil
 }
 
@@ -106,6 +118,7 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 	if err := a.client.DropUser(ctx, args[0]); err != nil {
 		return err
 	}
+	a.done()
 	if a.json {
 		return a.printJSON(map[string]string{"name": args[0]})
 	}
@@ -175,6 +188,7 @@ func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []
 	if err := a.client.PutUser(ctx, user, ""); err != nil {
 		return err
 	}
+	a.done()
 	if err := a.printUsers(user); err != nil || a.json {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // --tz must work in a container without zone files
 )
 
 // Forms lists what Parse accepts, for help and errors.
@@ -15,6 +14,12 @@ const Forms = `a timestamp (microseconds), now, 2027-01-05T14:01:00Z, "2027-01-0
 
 // IsNow reports whether s names the present, which only the cluster can tell.
 func IsNow(s string) bool { return strings.EqualFold(strings.TrimSpace(s), "now") }
+
+// IsDated reports whether s names a time by a clock on the wall, and not by the cluster's own.
+func IsDated(s string) bool {
+	_, err := parseCalendar(strings.Join(strings.Fields(s), " "), time.Now().UTC())
+	return err == nil
+}
 
 // Parse returns the timestamp that s names. Ages count back from now, and times without a zone are in now's.
 func Parse(s string, now time.Time) (int64, error) {
@@ -148,22 +153,6 @@ func instants(wall time.Time, loc *time.Location) (valid, candidates []time.Time
 		}
 	}
 	return valid, candidates
-}
-
-// Zone returns the zone named Europe/Berlin, UTC or +02:00. The empty name is the local zone.
-func Zone(name string) (*time.Location, error) {
-	if name == "" {
-		return time.Local, nil
-	}
-	if t, err := time.Parse("Z07:00", strings.Replace(strings.ToUpper(name), "UTC", "Z", 1)); err == nil {
-		_, offset := t.Zone()
-		return time.FixedZone(name, offset), nil
-	}
-	loc, err := time.LoadLocation(name)
-	if err != nil {
-		return nil, fmt.Errorf("%q is not a time zone such as Europe/Berlin, UTC or +02:00", name)
-	}
-	return loc, nil
 }
 
 // Format shows a timestamp to the microsecond, always at the same width within a zone.

@@ -94,3 +94,24 @@ func TestWhatIsShownReadsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestLocalReadsTZ(t *testing.T) {
+	const refused = 1
+	for tz, want := range map[string][2]int{
+		"EST5": {-300, -300}, "UTC+2": {-120, -120}, "<+0545>-5:45": {345, 345}, ":Europe/Berlin": {60, 120}, "EST5EDT": {-300, -240},
+		"CET-1CEST,M3.5.0,M10.5.0/3": {60, 120}, "NZST-12NZDT,M9.5.0,M4.1.0/3": {780, 720},
+		"CET-1CEST": {refused}, "Europe/Berlinn": {refused}, "+02:00": {refused}, "EST5EDT,M3": {refused}, "/no/such/file": {refused}, "Local": {refused},
+	} {
+		t.Setenv("TZ", tz)
+		got := [2]int{refused}
+		if loc, err := Local(); err == nil {
+			for i, month := range []time.Month{time.January, time.July} {
+				_, offset := time.Date(2027, month, 1, 0, 0, 0, 0, loc).Zone()
+				got[i] = offset / 60
+			}
+		}
+		if got != want {
+			t.Errorf("TZ=%s: offsets of %v minutes, want %v", tz, got, want)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (a *audit) end(text string) error {
 }
 
 func (a *audit) verdict() error {
-	const anyway = "; export it again, or pass --no-verify to import what is there"
+	const anyway = "; export it again, or pass --no-verify to take what is there"
 	switch {
 	case a.begun == 0 && a.ended == 0:
 		return nil

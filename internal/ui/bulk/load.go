@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -25,38 +26,69 @@ const (
 // store is what a Loader needs of a cluster.
 type store interface {
 	Locate(ctx context.Context, key []byte) (client.Span, error)
-	put(ctx context.Context, rows []Row) (client.Timestamp, error)
+	put(ctx context.Context, tag string, rows []Row) (client.Timestamp, error)
 }
 
 type cluster struct{ *client.Client }
 
-func (c cluster) put(ctx context.Context, rows []Row) (client.Timestamp, error) {
+func (c cluster) put(ctx context.Context, tag string, rows []Row) (client.Timestamp, error) {
 	writes := make([]client.Write, len(rows))
 	for i, row := range rows {
 		writes[i] = client.Put(row.Key, row.Value)
 	}
-	result, err := c.Txn(ctx, client.Txn{Then: writes})
-	return result.At, err
+	return c.WithTag(tag).Batch(ctx, writes)
 }
 
-// Loader writes rows in waves. A wave is sorted, so that each transaction stays in one range and
+// Loader writes rows in waves. A wave is sorted, so that each batch stays in one range and
 // needs no two-phase commit, whatever the order of the file. It keeps only the last row of each key,
-// so its transactions can run in any order. The next wave is read meanwhile but starts only afterwards,
+// so its batches can run in any order. The next wave is read meanwhile but starts only afterwards,
 // so the last row of a key in the file always wins.
 type Loader struct {
+	// Tag labels the writes. If it is empty, Load makes one from the first wave's rows. Loading a file
+	// again after a failure then gives the same tag, so that one rewind takes back both tries: with two
+	// tags, the second try would build on the first and hold it in place.
+	Tag string
+	// Starting, if not nil, is called once Tag is known, before anything is written.
+	Starting func()
+
 	// Rows counts the rows done, with those that a later row replaced. It may be read during Load.
 	Rows atomic.Int64
 
 	// Set when Load returns.
 	Done, Tried int              // every row up to line Done is written, and none after line Tried
-	First, Last []byte           // the lowest and highest key tried
+	Keys        Extent           // of the rows tried
 	At          client.Timestamp // of the last commit
 
 	store     store
 	waveBytes int
 }
 
-// NewLoader returns a Loader that writes through c, with its tag.
+// Extent is the lowest and the highest of some keys.
+type Extent struct{ First, Last []byte }
+
+// Add takes in a key.
+func (e *Extent) Add(key []byte) {
+	if e.First == nil || bytes.Compare(key, e.First) < 0 {
+		e.First = key
+	}
+	if bytes.Compare(key, e.Last) > 0 {
+		e.Last = key
+	}
+}
+
+// Span returns a span that is easy to read and holds the keys, or every key if none has been added.
+func (e *Extent) Span() client.Span {
+	n := 0
+	for n < min(len(e.First), len(e.Last)) && e.First[n] == e.Last[n] {
+		n++
+	}
+	if n == 0 {
+		return client.All()
+	}
+	return client.Prefix(e.First[:n])
+}
+
+// NewLoader returns a Loader that writes through c.
 func NewLoader(c *client.Client) *Loader { return &Loader{store: cluster{c}, waveBytes: waveBytes} }
 
 // Load writes all the rows, or stops at the first failure.
@@ -164,18 +196,30 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 	return batches, nil
 }
 
+func (l *Loader) start(first wave) {
+	if l.Tag == "" {
+		var rows seal
+		for _, row := range first.rows {
+			rows.add(row.Key, row.Value)
+		}
+		l.Tag = fmt.Sprintf("import:%016x", rows.sum)
+	}
+	if l.Starting != nil {
+		l.Starting()
+	}
+}
+
 func (l *Loader) write(ctx context.Context, w wave) error {
 	batches, err := l.divide(ctx, w.rows)
 	if err != nil {
 		return err
 	}
+	if l.Tried == 0 {
+		l.start(w)
+	}
 	l.Tried = w.lastLine
-	if first := w.rows[0].Key; l.First == nil || bytes.Compare(first, l.First) < 0 {
-		l.First = first
-	}
-	if last := w.rows[len(w.rows)-1].Key; bytes.Compare(last, l.Last) > 0 {
-		l.Last = last
-	}
+	l.Keys.Add(w.rows[0].Key)
+	l.Keys.Add(w.rows[len(w.rows)-1].Key)
 	// A failure stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
 	g, admit := errgroup.WithContext(ctx)
 	flight := semaphore.NewWeighted(flightBytes)
@@ -186,7 +230,7 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 		}
 		g.Go(func() error {
 			defer flight.Release(weight)
-			at, err := l.store.put(context.WithoutCancel(ctx), b.rows)
+			at, err := l.store.put(context.WithoutCancel(ctx), l.Tag, b.rows)
 			if err == nil {
 				b.at = at
 				l.Rows.Add(int64(len(b.rows)))

@@ -28,7 +28,7 @@ func (s *slowStore) Locate(_ context.Context, key []byte) (client.Span, error) {
 	return client.Prefix(key[:1]), nil
 }
 
-func (s *slowStore) put(_ context.Context, rows []Row) (client.Timestamp, error) {
+func (s *slowStore) put(_ context.Context, _ string, rows []Row) (client.Timestamp, error) {
 	time.Sleep(rand.N(2 * time.Millisecond))
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -81,8 +81,8 @@ func TestFailureBoundsWhatWasWritten(t *testing.T) {
 		for key, value := range want {
 			line, _ := strconv.Atoi(value)
 			_, written := store.data[key]
-			if line <= l.Done && !written || written && (line > l.Tried || key < string(l.First) || key > string(l.Last)) {
-				t.Fatalf("%s: line %d written: %v; done %d, tried %d, keys %s to %s", name, line, written, l.Done, l.Tried, l.First, l.Last)
+			if line <= l.Done && !written || written && (line > l.Tried || key < string(l.Keys.First) || key > string(l.Keys.Last)) {
+				t.Fatalf("%s: line %d written: %v; done %d, tried %d, keys %s to %s", name, line, written, l.Done, l.Tried, l.Keys.First, l.Keys.Last)
 			}
 		}
 	}

@@ -11,10 +11,6 @@ import (
 	"iter"
 	"slices"
 
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
@@ -53,22 +49,8 @@ type ReadOptions struct {
 	// The columns, or JSON members, to read; by default "key" and "value". Each may have a _base64 twin.
 	KeyColumn, ValueColumn string
 	NoVerify               bool         // skip the check of an export's seal
+	KeysOnly               bool         // a table needs no column of values
 	Note                   func(string) // told of anything in the file that is left out; may be nil
-}
-
-// Decode turns a file into UTF-8 text. It obeys a byte order mark, and otherwise the named encoding.
-func Decode(r io.Reader, encoding string) (io.Reader, error) {
-	var fallback transform.Transformer = transform.Nop // unlike the UTF-8 decoder, it does not hide bad bytes
-	if encoding != "" {
-		enc, err := htmlindex.Get(encoding)
-		if err != nil {
-			return nil, &InputError{Err: fmt.Errorf("%q is not an encoding such as windows-1252 or utf-16le", encoding)}
-		}
-		if enc != unicode.UTF8 {
-			fallback = enc.NewDecoder()
-		}
-	}
-	return transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(fallback)), nil
 }
 
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
@@ -127,13 +109,12 @@ func addName(names *[]string, name string) bool {
 
 // open finds a file's format, and reads its header if it has one.
 func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error], error) {
-	decoded, err := Decode(r, opts.Encoding)
+	in, err := Decode(r, opts.Encoding)
 	if err != nil {
 		return nil, err
 	}
-	in := bufio.NewReaderSize(decoded, 64<<10)
-	head, err := in.Peek(in.Size())
-	if err != nil && !errors.Is(err, io.EOF) {
+	head, err := peek(in)
+	if err != nil {
 		return nil, err
 	}
 	first := bytes.TrimSpace(head)
@@ -148,6 +129,29 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 		total.begun++
 	}
 	return chunks(in, s, headerLine+1), nil
+}
+
+// peek returns the start of a file, which shows its format.
+func peek(in *bufio.Reader) ([]byte, error) {
+	head, err := in.Peek(in.Size())
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return head, err
+}
+
+// IsTable reports whether a file is an export, or CSV whose header names a column of keys. If not, it
+// may be a listing, whose columns are divided by tabs and whose rows can hold any text.
+func IsTable(in *bufio.Reader) (bool, error) {
+	head, err := peek(in)
+	if err != nil {
+		return false, err
+	}
+	if first := bytes.TrimSpace(head); bytes.HasPrefix(first, []byte("{")) {
+		return bytes.HasPrefix(first, []byte(`{"`+sealName+`"`)) || bytes.Contains(first, []byte("\n{\""+sealName+`"`)), nil
+	}
+	p, _, line := findHeader(head, ReadOptions{KeyColumn: "key", ValueColumn: "value", KeysOnly: true})
+	return p != nil && (p.seal >= 0 || !bytes.ContainsRune(line, '\t')), nil
 }
 
 func check(row Row) error {

@@ -32,31 +32,44 @@ type csvSyntax struct {
 	seal       int // the column that marks an export, or -1
 }
 
-// readHeader reads in, which starts with head, through the first line that names both columns.
-func readHeader(in *bufio.Reader, head []byte, opts ReadOptions) (p *csvSyntax, number int, err error) {
+// titleLines is how many lines may come before the header.
+const titleLines = 19
+
+// findHeader returns the first line of head that names the columns, and what comes above it. p is nil if none does.
+func findHeader(head []byte, opts ReadOptions) (p *csvSyntax, above, header []byte) {
 	delimiters := []rune{',', ';', '\t', '|'}
 	if opts.Delimiter != 0 {
 		delimiters = []rune{opts.Delimiter}
 	}
 	p = &csvSyntax{}
-	offset := 0
+	titles := 0
 	for line := range bytes.Lines(head) {
-		if number++; number > 20 {
+		if slices.ContainsFunc(delimiters, func(d rune) bool { return p.takeHeader(line, d, opts) }) {
+			return p, above, line
+		}
+		if titles++; titles > titleLines {
 			break
 		}
-		if slices.ContainsFunc(delimiters, func(d rune) bool { return p.takeHeader(line, d, opts) }) {
-			if len(bytes.Trim(head[:offset], " \r\n"+string(p.delimiter))) > 0 {
-				opts.Note(fmt.Sprintf("leaving out what is above the header, which is on line %d", number))
-			}
-			if err := p.checkHeader(line, opts); err != nil {
-				return nil, 0, &InputError{number, err}
-			}
-			_, err = in.Discard(offset + len(line))
-			return p, number, err
-		}
-		offset += len(line)
+		above = head[:len(above)+len(line)]
 	}
-	return nil, 0, &InputError{1, explainNoHeader(head, opts)}
+	return nil, nil, nil
+}
+
+// readHeader reads in, which starts with head, through its header, and returns that line's number.
+func readHeader(in *bufio.Reader, head []byte, opts ReadOptions) (p *csvSyntax, number int, err error) {
+	p, above, line := findHeader(head, opts)
+	if p == nil {
+		return nil, 0, &InputError{1, explainNoHeader(head, opts)}
+	}
+	number = bytes.Count(above, []byte("\n")) + 1
+	if len(bytes.Trim(above, " \r\n"+string(p.delimiter))) > 0 {
+		opts.Note(fmt.Sprintf("leaving out what is above the header, which is on line %d", number))
+	}
+	if err := p.checkHeader(line, opts); err != nil {
+		return nil, 0, &InputError{number, err}
+	}
+	_, err = in.Discard(len(above) + len(line))
+	return p, number, err
 }
 
 func explainNoHeader(head []byte, opts ReadOptions) error {
@@ -80,7 +93,7 @@ func (p *csvSyntax) takeHeader(line []byte, delimiter rune, opts ReadOptions) bo
 	}
 	p.delimiter, p.header, p.seal = delimiter, header, slices.Index(header, sealName)
 	p.key, p.value = findColumn(header, opts.KeyColumn), findColumn(header, opts.ValueColumn)
-	return err == nil && p.key.last() >= 0 && p.value.last() >= 0
+	return err == nil && p.key.last() >= 0 && (p.value.last() >= 0 || opts.KeysOnly && len(header) > 1)
 }
 
 func headerName(cell string) string {
