@@ -31,14 +31,9 @@ func TestFoldersOpenWhole(t *testing.T) {
 	}
 	for _, name := range archives {
 		t.Run(filepath.Base(name), func(t *testing.T) {
-			dir, archive := t.TempDir(), must(zip.OpenReader(name))(t)
-			defer archive.Close()
-			check(t, os.CopyFS(filepath.Join(dir, "n0"), archive))
-			want := must(os.ReadFile(filepath.Join(dir, "n0", answersFile)))(t)
-			check(t, os.Remove(filepath.Join(dir, "n0", answersFile)))
-
+			dir, want := unpack(t, name)
 			c := open(t, devtest.Start(t, devcluster.Options{Dir: dir, Nodes: 1}))
-			if got := answers(t, c); got != string(want) {
+			if got := answers(t, c); got != want {
 				t.Errorf("the folder now answers\n%s\nbut once answered\n%s", got, want)
 			}
 			must(c.Undo(t.Context(), 1, "it still takes writes"))(t)
@@ -80,12 +75,27 @@ func TestSave(t *testing.T) {
 	said := answers(t, c)
 	cluster.Kill(0)
 
-	check(t, os.WriteFile(filepath.Join(cluster.DataDir(0), answersFile), []byte(said), 0o644))
+	pack(t, cluster.DataDir(0), said, filepath.Join("testdata", *save+".zip"))
+}
+
+// pack writes an archive of a node's folder and its answers.
+func pack(t *testing.T, folder, answers, name string) {
+	check(t, os.WriteFile(filepath.Join(folder, answersFile), []byte(answers), 0o644))
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
-	check(t, archive.AddFS(os.DirFS(cluster.DataDir(0))))
+	check(t, archive.AddFS(os.DirFS(folder)))
 	check(t, archive.Close())
-	check(t, os.WriteFile(filepath.Join("testdata", *save+".zip"), packed.Bytes(), 0o644))
+	check(t, os.WriteFile(name, packed.Bytes(), 0o644))
+}
+
+// unpack returns the folder of a cluster whose one node is an archive's, and the answers that it gave.
+func unpack(t *testing.T, name string) (dir, answers string) {
+	dir, archive := t.TempDir(), must(zip.OpenReader(name))(t)
+	defer archive.Close()
+	check(t, os.CopyFS(filepath.Join(dir, "n0"), archive))
+	said := must(os.ReadFile(filepath.Join(dir, "n0", answersFile)))(t)
+	check(t, os.Remove(filepath.Join(dir, "n0", answersFile)))
+	return dir, string(said)
 }
 
 // answers returns all that the node stores for its users.

@@ -1,0 +1,114 @@
+package stored
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+func eachUnfinished(t *testing.T, pattern string, test func(t *testing.T, dir, answers string)) {
+	archives := must(filepath.Glob("testdata/unfinished/" + pattern))(t)
+	if len(archives) == 0 {
+		t.Fatal("there are no archives")
+	}
+	for _, name := range archives {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			t.Parallel()
+			dir, answers := unpack(t, name)
+			test(t, dir, answers)
+		})
+	}
+}
+
+// A node that stops cleanly flushes, so what it had under way must be among its records.
+func TestArchivesHoldUnfinishedWork(t *testing.T) {
+	eachUnfinished(t, "*-stopped.zip", func(t *testing.T, dir, _ string) {
+		engine := must(mvcc.Open(mvcc.Options{Dir: filepath.Join(dir, "n0", "store", "data"), MustExist: true}))(t)
+		defer engine.Close()
+		var found []string
+		for _, records := range must(engine.Records())(t) {
+			for _, r := range records {
+				switch lock, marker := new(pb.Lock), new(pb.Marker); r.Key[0] {
+				case 'l':
+					check(t, pb.DecodeStored(lock, r.Value))
+					found = append(found, map[bool]string{true: "fence", false: "lock " + lock.Txn.GetTag()}[lock.Fence != nil])
+				case 'm':
+					check(t, pb.DecodeStored(marker, r.Value))
+					found = append(found, "marker "+pb.RewindTag(marker.Job))
+				}
+			}
+		}
+		want := []string{"fence", "lock decided", "lock undecided", "marker rewind:1", "marker rewind:2"}
+		if slices.Sort(found); !slices.Equal(found, want) {
+			t.Errorf("the records hold %q, want %q", found, want)
+		}
+	})
+}
+
+func TestUnfinishedWorkOpensWhole(t *testing.T) {
+	eachUnfinished(t, "*.zip", func(t *testing.T, dir, want string) {
+		tables := must(filepath.Glob(filepath.Join(dir, "n0", "store", "data", "*.sst")))(t)
+		cluster := devtest.Start(t, devcluster.Options{Dir: dir, Nodes: 1})
+		c, ctx := open(t, cluster), t.Context()
+		sameAnswers := func(when string) {
+			t.Helper()
+			if got := ledgerAnswers(t, c); got != want {
+				t.Fatalf("%s, the folder answers\n%s\nbut once answered\n%s", when, got, want)
+			}
+		}
+		sameAnswers("once opened")
+		if now := must(filepath.Glob(filepath.Join(dir, "n0", "store", "data", "*.sst")))(t); len(tables) == 0 || !slices.Equal(now, tables) {
+			t.Errorf("opening changed the tables from %q to %q", tables, now)
+		}
+
+		if r := must(c.WaitRewind(ctx, fencedRewind, nil))(t); !r.Committed() {
+			t.Errorf("the rewind whose fence was prepared ended as %+v", r)
+		}
+		expect(t, c, "fenced=sound", "too-fenced=sound")
+
+		cluster.Terminate(0)
+		check(t, cluster.Restart(0))
+		sameAnswers("after a restart")
+		repair(t, c)
+	})
+}
+
+// repair takes back what an earlier build wrote, and undoes that build's own rewinds.
+func repair(t *testing.T, c *client.Client) {
+	ctx, all := t.Context(), []client.Span{client.All()}
+	history := must(c.History(ctx, []byte("invoice/1"), client.HistoryOptions{}).Collect())(t)
+	good := history[len(history)-1].At
+	damaged := []string{"invoice/1=1000", "total/1=1000", "invoice/2=2000", "total/2=2005", "draft/1", "draft/2", "total/drafts=0"}
+
+	cut := must(c.Rewind(ctx, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.CutTransactions}))(t)
+	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=20", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")
+	must(c.Undo(ctx, cut.ID, ""))(t)
+	expect(t, c, damaged...)
+
+	must(c.Undo(ctx, filteredRewind, ""))(t)
+	must(c.Undo(ctx, plainRewind, ""))(t)
+	expect(t, c, "filtered/0=good", "filtered/51=bad", "plain/0=good", "plain/51=bad")
+}
+
+// expect checks keys, each given as KEY=VALUE, or alone if it is absent.
+func expect(t *testing.T, c *client.Client, want ...string) {
+	t.Helper()
+	var got []string
+	for _, pair := range want {
+		key, _, _ := strings.Cut(pair, "=")
+		for _, row := range must(c.Scan(t.Context(), []client.Span{client.Key([]byte(key))}, client.ScanOptions{}).Collect())(t) {
+			key += "=" + string(row.Value)
+		}
+		got = append(got, key)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the keys hold %q, want %q", got, want)
+	}
+}
