@@ -31,7 +31,7 @@ var nodeActions = []nodeAction{
 	{"resume", "Return a drained or decommissioning node to service", client.Active, nil},
 	{"decommission", "Move every replica off a node, and then remove it", client.Decommissioning,
 		func(n client.NodeStatus) bool { return n.State == client.Removed }},
-	{"lost", "Declare a node's disk gone for good, so that no range waits for it", client.Lost, nil},
+	{"lost", "Declare a node's disk gone for good", client.Lost, nil},
 }
 
 func nodesCommand(a *app) *cobra.Command {
@@ -44,7 +44,7 @@ func nodesCommand(a *app) *cobra.Command {
 	})
 	cmd := &cobra.Command{
 		Use:   "nodes",
-		Short: "List nodes, or drain, decommission or give up on one",
+		Short: "List nodes, or drain, decommission, trust or give up on one",
 		Example: `  ebb nodes
   ebb nodes drain 3 --wait
   ebb nodes decommission 10.0.0.7:7100`,
@@ -55,6 +55,7 @@ func nodesCommand(a *app) *cobra.Command {
 	for _, action := range nodeActions {
 		cmd.AddCommand(nodeActionCommand(a, action))
 	}
+	cmd.AddCommand(trustCommand(a))
 	return cmd
 }
 
@@ -68,10 +69,9 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 		Args:    arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
 			node, err := a.findNode(ctx, args[0])
-			if err == nil && action.state == client.Lost && !yes {
-				err = a.confirmLost(ctx, node)
-			}
-			if err == nil {
+			if err == nil && action.state == client.Lost {
+				err = a.declareLost(ctx, node, yes)
+			} else if err == nil {
 				err = a.client.SetNodeState(ctx, node.ID, action.state)
 			}
 			if node.State = action.state; err == nil && wait {
@@ -114,14 +114,6 @@ func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
 	default:
 		return client.Node{}, usagef("nodes %d and %d both have the address %s; type the id", nodes[0].ID, nodes[1].ID, name)
 	}
-}
-
-func (a *app) confirmLost(ctx context.Context, node client.Node) error {
-	warning := fmt.Sprintf("node %d at %s can then never return with its disk, and any write that only it still holds is lost", node.ID, node.Address)
-	if !isTerminal(a.stdin) {
-		return usagef("%s; add --yes to go ahead", warning)
-	}
-	return a.confirm(ctx, "This cannot be undone: "+warning+". Declare it lost?")
 }
 
 func (a *app) awaitNode(ctx context.Context, node client.Node, finished func(client.NodeStatus) bool) (client.Node, error) {

@@ -63,7 +63,15 @@ func (m *member) hear(meet *pb.Control_Meet) {
 	if meet.GetMeta() != nil {
 		m.router.Directory().SetMeta(meet.Meta)
 	}
-	m.learn(func(k *pb.Known) *pb.Known { return told(k, meet.GetNodes()) })
+	news := slices.Clone(meet.GetNodes())
+	for i, n := range news {
+		// Another life has claimed another address under the same revision. Giving way makes this one claim its own again.
+		if self := m.self(); n.Id == m.id && n.Revision == self.Revision && n.Address != self.Address {
+			news[i] = n.CloneVT()
+			news[i].Revision++
+		}
+	}
+	m.learn(func(k *pb.Known) *pb.Known { return told(k, news) })
 }
 
 // findPeers swaps news with a few nodes. It is how a node finds a meta range that has moved, and
@@ -146,8 +154,10 @@ func (r *reporter) claimAddress() bool {
 		return false
 	}
 	moved := self.CloneVT()
-	moved.Address, moved.Zone, moved.Revision = cfg.Address, cfg.Zone, self.Revision+1
+	// An old disk has forgotten the moves since, so counting alone would use their revisions again.
+	moved.Address, moved.Zone, moved.Revision = cfg.Address, cfg.Zone, max(self.Revision+1, uint32(r.rt.Wall().Unix()))
 	r.learn(func(k *pb.Known) *pb.Known { return told(k, []*pb.Node{moved}) })
+	r.save()
 	r.log.Info("the node has moved", "from", self.Address, "to", cfg.Address, "zone", cfg.Zone)
 	r.findPeers()
 	return true

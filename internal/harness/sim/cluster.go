@@ -57,6 +57,7 @@ type life struct {
 	endpoint *simnet.Endpoint
 	node     *node.Node
 	booting  *sched.Group
+	stopping bool
 }
 
 func newCluster(w *world.World, opts Options, s shape) *cluster {

@@ -17,6 +17,8 @@ type trouble struct {
 	// forgot is set once a disk has lost synced data. Nothing can survive that on two replicas
 	// at once, so it does not happen again until the cluster has settled.
 	forgot bool
+	// unmounted counts the disks that are set aside, and will return.
+	unmounted int
 	// restored is the machine that last went back to an earlier state.
 	restored *machine
 	// lost lists the nodes whose disks were wiped, and leaving the machines asked to leave.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -17,10 +18,32 @@ const attendEvery = 2 * time.Second
 func (c *cluster) attend() {
 	for {
 		c.driver.Sleep(attendEvery)
+		if c.forgot && c.unmounted == 0 {
+			c.giveUpStrays()
+		}
 		for _, m := range c.machines {
 			if len(c.lost)+len(c.leaving) > 0 {
 				c.trust(m, c.goneForGood)
 			}
+		}
+	}
+}
+
+// giveUpStrays declares the nodes lost that joined and were thrown away before they had said a word.
+func (c *cluster) giveUpStrays() {
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	nodes, _ := c.admin.client.Nodes(ctx)
+	var running []uint32
+	for _, m := range c.machines {
+		running = append(running, m.registered().GetId())
+	}
+	if slices.Contains(running, 0) || c.unmounted > 0 {
+		return
+	}
+	for _, n := range nodes {
+		if n.State != client.Lost && n.State != client.Removed && !slices.Contains(running, n.ID) && !slices.Contains(c.lost, n.ID) {
+			_ = c.setState(n.ID, client.Lost) // or the next time
 		}
 	}
 }
@@ -58,9 +81,9 @@ func (c *cluster) goneForGood(node uint32) bool {
 	return slices.Contains(c.lost, node) || slices.ContainsFunc(c.leaving, func(m *machine) bool { return m.id == node && m.registered().Gone() })
 }
 
-// stopped reports whether a node is gone or its machine is off.
+// stopped reports whether a node is gone or runs on no machine.
 func (c *cluster) stopped(node uint32) bool {
-	return c.goneForGood(node) || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.life == nil })
+	return c.goneForGood(node) || !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.life != nil })
 }
 
 // registered returns what a machine's process says of itself, as its log would show, or nil if it is not running.

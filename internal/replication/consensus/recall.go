@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -229,15 +230,20 @@ func (g *Group) Holder() (id uint64) {
 	if !g.caughtUp() {
 		return 0
 	}
-	memberships := g.memberships()
+	memberships, least := g.memberships(), time.Duration(math.MaxInt64)
 	for _, m := range g.desc.Members {
 		stays := !slices.ContainsFunc(memberships, func(desc *pb.Range) bool { return !votesAs(desc, ID(m)) })
-		if m.Node == g.env.Node || !stays || !g.env.Leases.Peer(m.Node).InTouch(g.now()) {
+		if m.Node == g.env.Node || !stays || g.LifeOf(m.Node) == 0 {
 			continue
 		}
-		// A leader is not about to stop too, for a node hands its leaderships over first.
-		if id == 0 || ID(m) == g.election.support.leader {
-			id = ID(m)
+		// The one heard last is the likeliest to be running still. A leader has a head start, since a node
+		// that is about to stop too hands its leaderships over first.
+		silence := g.now() - g.env.Leases.Peer(m.Node).Heard()
+		if ID(m) == g.election.support.leader {
+			silence -= lease.Interval * 3 / 2
+		}
+		if silence < least {
+			id, least = ID(m), silence
 		}
 	}
 	return id

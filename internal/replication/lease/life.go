@@ -29,3 +29,6 @@ func (p *Peer) PreviousLife() uint64 { return p.previous }
 
 // InTouch reports whether the peer has adopted this node's present life, and has been heard lately.
 func (p *Peer) InTouch(now time.Duration) bool { return p.held.epoch != 0 && !p.Silent(now) }
+
+// Heard returns when the peer last showed that it hears this node's present life.
+func (p *Peer) Heard() time.Duration { return p.heard }

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+func trustCommand(a *app) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "trust NODE",
+		Short: "Let a restarted node vote without hearing from neighbours that are down",
+		Long: `Let a restarted node vote without hearing from neighbours that are down. NODE is its id or its address.
+
+A node cannot tell its own disk from an old copy, so after a crash its replicas wait for all their fellows.
+If you can start those, do that instead. Otherwise give your word for two things:
+
+  1. The node's folder has not been restored from a backup or snapshot since it last caught up.
+  2. Every neighbour that it cannot reach has stopped, and is not merely paused or cut off.
+
+If either is untrue, acknowledged writes may be lost. The nodes that are down may still return with their disks.`,
+		Example: "  ebb nodes trust 2",
+		Args:    arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			node, err := a.findNode(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			status, err := a.client.NodeStatus(ctx, node.ID)
+			if err != nil {
+				return err
+			}
+			var w client.Waiting
+			if status.Waiting != nil {
+				w = *status.Waiting
+				if err := a.trust(ctx, w, yes); err != nil {
+					return err
+				}
+				a.done()
+			}
+			switch {
+			case a.json:
+				return a.printJSON(object{"id": node.ID, "address": node.Address, "replicas": w.Replicas, "stopped": append([]uint32{}, w.Unreachable...)})
+			case w.Replicas == 0:
+				a.printf("Node %d at %s waits for nobody, so nothing was done.", node.ID, node.Address)
+			default:
+				a.printf("Node %d at %s is trusted, and %s may vote.", node.ID, node.Address, text.Count(w.Replicas, "replica"))
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	return cmd
+}
+
+// attestation is what trusting a node gives one's word for.
+func attestation(w client.Waiting) string {
+	word := fmt.Sprintf("the folder of node %d has not been restored from a copy since the node last caught up", w.Node)
+	switch len(w.Unreachable) {
+	case 0:
+		return word
+	case 1:
+		return word + ", and " + text.Nodes(w.Unreachable) + " has stopped, and is not merely paused or cut off"
+	default:
+		return word + ", and " + text.Nodes(w.Unreachable) + " have stopped, and are not merely paused or cut off"
+	}
+}
+
+func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {
+	const risk = "acknowledged writes may be lost unless "
+	switch {
+	case yes:
+	case !isTerminal(a.stdin):
+		return usagef("%s; if that is so, add --yes", risk+attestation(w))
+	default:
+		if err := a.confirm(ctx, fmt.Sprintf("Take care: %s. Trust node %d?", risk+attestation(w), w.Node)); err != nil {
+			return err
+		}
+	}
+	return a.client.Trust(ctx, w)
+}
+
+// waitingFor returns the running nodes that wait after a restart, and cannot reach one node. spare holds those of
+// them that can reach every other neighbour that is still a member.
+func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiting, spare map[uint32]bool, err error) {
+	status, err := a.client.Status(ctx)
+	gone, spare := map[uint32]bool{id: true}, map[uint32]bool{}
+	for _, n := range status.Nodes {
+		gone[n.ID] = gone[n.ID] || view.Gone(n.Node)
+	}
+	for _, n := range status.Nodes {
+		if w := n.Waiting; n.Live && w != nil && slices.Contains(w.Unreachable, id) {
+			waiting = append(waiting, *w)
+			spare[n.ID] = !slices.ContainsFunc(w.Unreachable, func(other uint32) bool { return !gone[other] })
+		}
+	}
+	return waiting, spare, err
+}
+
+// declareLost gives a node up, and then asks for the operator's word for each node that waits for it.
+// Without a question, that word goes only as far as nodes that have been given up.
+func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error {
+	waiting, spare, err := a.waitingFor(ctx, node.ID)
+	if err != nil {
+		return err
+	}
+	warning := fmt.Sprintf("node %d at %s can then never return with its disk, and any write that only it still holds is lost", node.ID, node.Address)
+	switch {
+	case yes:
+	case isTerminal(a.stdin):
+		err = a.confirm(ctx, "This cannot be undone: "+warning+". Declare it lost?")
+	default:
+		for _, w := range waiting {
+			if spare[w.Node] {
+				warning += "; you also give your word that " + attestation(w)
+			}
+		}
+		err = usagef("%s; add --yes to go ahead", warning)
+	}
+	if err == nil {
+		err = a.client.SetNodeState(ctx, node.ID, client.Lost)
+	}
+	if err != nil {
+		return err
+	}
+	a.done()
+	for _, w := range waiting {
+		if yes && !spare[w.Node] {
+			a.notef("Node %d cannot reach %s: %s.", w.Node, text.Nodes(w.Unreachable), text.TrustAdvice(w.Node))
+		} else if err := a.trust(ctx, w, yes); err != nil {
+			a.notef("Node %d still waits (%v): %s.", w.Node, err, text.TrustAdvice(w.Node))
+		} else {
+			a.notef("Node %d is trusted, on your word that %s.", w.Node, attestation(w))
+		}
+	}
+	return nil
+}
