@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -78,6 +79,11 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	}
 	if _, err := a.syncClock(ctx); err != nil {
 		return 0, err
+	}
+	if when.IsDated(string(t.typed)) {
+		if err := a.client.CheckClocks(ctx); err != nil {
+			return 0, fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp or an age: %w", t.name, t.typed, err)
+		}
 	}
 	return parse()
 }

@@ -44,9 +44,6 @@ var faults = []fault{
 	{name: "giving a snapshot up at the first unanswered piece", scenario: "TestSnapshotOverConnectionsThatKeepBreaking", edits: []edit{
 		{"kv/store/snapshot_send.go", "try == chunkTries", "try == 1"},
 	}},
-	{name: "steering the clock while every replica is stopped", scenario: "TestWallClockADayAheadWhileEveryReplicaIsReplaced", edits: []edit{
-		{"kv/store/neighbours.go", "if !r.Stopped() {", "if r != nil {"},
-	}},
 
 	// Leases.
 	{name: "waiting for ever for a transferee", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{

@@ -4,44 +4,61 @@
 // back. The timestamp is the highest of physical time and everything the node has seen or issued.
 //
 // No single wall clock is ever read into either. Physical time rises to any neighbour's, which
-// keeps the cluster within a network delay of itself, and it is steered towards the time that
-// most wall clocks agree on. Wall clocks thus give timestamps their meaning, never their safety.
+// keeps the cluster within a network delay of itself. The wall clocks of the whole cluster set it
+// after a full stop, and from then on can only make it run a little faster or slower (walls.go).
+// They thus give timestamps their meaning, never their safety.
 package hlc
 
 import (
-	"slices"
+	"context"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// MaxOffset is the furthest, in microseconds, that a time named by a client can drag a clock
+// MaxOffset is the furthest, in microseconds, that the clock of a request's sender can drag a clock
 // ahead of physical time.
 const MaxOffset = 250_000
 
-// slewShare: physical time that is ahead of the wall clocks runs slower by one part in this many.
-const slewShare = 20
+// SlewShare says how physical time is corrected: it runs faster or slower by one part in this many.
+const SlewShare = 20
 
-// Clock is safe for concurrent use, but only one task may call Lift, Steer and Tick.
+// Clock is safe for concurrent use.
 type Clock struct {
 	rt       sched.Runtime
-	base     int64
 	physical atomic.Int64
 	last     atomic.Int64
+	set      atomic.Bool
+
+	mu sync.Mutex
+	// Physical time is base plus the monotonic clock, which read ticked at the last tick.
+	base, ticked int64
+	// slew is the correction still to be made. The time up to slewed has had its share.
+	slew, slewed int64
 }
 
-// New returns a clock that knows no time until Lift or Steer gives it one.
+// New returns a clock that knows no time until Set gives it one.
 func New(rt sched.Runtime) *Clock {
-	return &Clock{rt: rt, base: -rt.Mono().Microseconds()}
+	mono := rt.Mono().Microseconds()
+	return &Clock{rt: rt, base: -mono, ticked: mono}
 }
 
 // Tick reads the monotonic clock and advances physical time to it. Between ticks physical time
 // stands still, so one reading serves a whole batch of requests.
 func (c *Clock) Tick() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	mono := c.rt.Mono()
-	c.setPhysical(mono.Microseconds() + c.base)
+	c.ticked = mono.Microseconds()
+	if c.slew != 0 {
+		most := (c.ticked - c.slewed) / SlewShare
+		by := min(max(c.slew, -most), most)
+		c.base, c.slew, c.slewed = c.base+by, c.slew-by, c.slewed+most*SlewShare
+	}
+	c.setPhysical(c.ticked + c.base)
 	return mono
 }
 
@@ -55,6 +72,12 @@ func (c *Clock) setPhysical(t int64) {
 // Physical returns physical time as of the last tick.
 func (c *Clock) Physical() int64 { return c.physical.Load() }
 
+// Read returns physical time as of now.
+func (c *Clock) Read() int64 {
+	c.Tick()
+	return c.Physical()
+}
+
 // Now returns the highest timestamp seen. Every later Stamp is above it.
 func (c *Clock) Now() int64 { return c.last.Load() }
 
@@ -67,8 +90,8 @@ func (c *Clock) Forward(t int64) {
 	}
 }
 
-// Observe moves the clock to a timestamp that a client named, unless that is more than MaxOffset
-// ahead of physical time. It reports whether the clock is now at or past t.
+// Observe moves the clock to a timestamp that a request's sender has seen, unless that is more than
+// MaxOffset ahead of physical time. It reports whether the clock is now at or past t.
 func (c *Clock) Observe(t int64) bool {
 	if t > c.Now() {
 		if t > c.Physical()+MaxOffset {
@@ -79,28 +102,50 @@ func (c *Clock) Observe(t int64) bool {
 	return true
 }
 
+// Await waits for a time that a user has named, if it is at most MaxOffset away, and reports whether
+// it has come. Moving the clock there would stamp this node's writes after others' later ones.
+func (c *Clock) Await(ctx context.Context, t int64) bool {
+	for c.Tick(); t > c.Now(); c.Tick() {
+		early := t - c.Physical()
+		if early > MaxOffset || !sched.Sleep(ctx, c.rt, time.Duration(early)*time.Microsecond) {
+			return false
+		}
+	}
+	return true
+}
+
 // Lift raises physical time to one that a neighbour, or this node before a restart, has reached.
 func (c *Clock) Lift(physical int64) {
-	if ahead := physical - c.Physical(); ahead > 0 {
+	if physical <= c.Physical() {
+		return
+	}
+	c.Tick() // or the time since the last tick would be counted on top
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ahead := physical - (c.ticked + c.base); ahead > 0 {
 		c.base += ahead
+		c.slew = min(c.slew, max(0, c.slew-ahead))
 		c.setPhysical(physical)
 	}
 }
 
-// Steer corrects physical time after elapsed has passed. offsets holds wall minus physical time for
-// the nodes heard from, this one included, out of a neighbourhood of size nodes. Time steps forward
-// as far as a majority of them is ahead, and slows while a majority is behind.
-func (c *Clock) Steer(offsets []int64, size int, elapsed time.Duration) {
-	majority := size/2 + 1
-	if len(offsets) < majority {
-		return
-	}
-	slices.Sort(offsets)
-	if ahead := offsets[len(offsets)-majority]; ahead > 0 {
-		c.Lift(c.Physical() + ahead)
-	} else if behind := -offsets[majority-1]; behind > 0 {
-		c.base -= min(behind, elapsed.Microseconds()/slewShare)
-	}
+// Set is Lift to a time that is known to be the cluster's present one.
+func (c *Clock) Set(physical int64) {
+	c.Lift(physical)
+	c.set.Store(true)
+}
+
+// IsSet reports whether physical time names the present. Until it does, it is only known to be
+// above what came before a restart, and nothing may be stamped.
+func (c *Clock) IsSet() bool { return c.set.Load() }
+
+// Slew has physical time gain on the monotonic clock, or with a negative number lose, gradually.
+// It replaces what is left of an earlier call.
+func (c *Clock) Slew(by int64) {
+	c.Tick()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slew, c.slewed = by, c.ticked
 }
 
 // Format shows a timestamp in a message, as a number and as an instant.

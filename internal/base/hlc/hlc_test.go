@@ -7,10 +7,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-const (
-	start = int64(1e15)
-	day   = int64(24 * time.Hour / time.Microsecond)
-)
+const start = int64(1e15)
 
 type manual struct {
 	sched.Runtime
@@ -26,27 +23,29 @@ func started() (*Clock, *manual) {
 	return c, rt
 }
 
-func TestOnlyAMajorityOfWallClocksMovesTime(t *testing.T) {
-	for _, tc := range []struct {
-		name    string
-		offsets []int64
-		size    int
-		want    int64 // after a second
-	}{
-		{"one of three a day ahead", []int64{day, 0, 0}, 3, 1e6},
-		{"one of three a day behind", []int64{-day, 0, 0}, 3, 1e6},
-		{"a day ahead, and the others silent", []int64{day}, 3, 1e6},
-		{"one of two ahead", []int64{day, 0}, 2, 1e6},
-		{"most ahead", []int64{day, 5e6, 0}, 3, 6e6},
-		{"most behind: slows, never steps", []int64{-day, -day, 0}, 3, 1e6 - 1e6/slewShare},
-	} {
+func TestSlewingIsGradualAndEnds(t *testing.T) {
+	for _, by := range []int64{100_000, -100_000} {
 		c, rt := started()
-		c.Steer(tc.offsets, tc.size, time.Second)
-		rt.mono += time.Second
-		c.Tick()
-		if got := c.Physical() - start; got != tc.want {
-			t.Errorf("%s: time moved %d µs, want %d", tc.name, got, tc.want)
+		c.Slew(by)
+		for _, want := range []int64{1e6 + by/2, 2e6 + by, 3e6 + by} {
+			for range 100_000 { // ticks too short for a whole microsecond of correction
+				rt.mono += 10 * time.Microsecond
+				c.Tick()
+			}
+			if got := c.Physical() - start; got != want {
+				t.Fatalf("slewing by %d, time moved %d µs, want %d", by, got, want)
+			}
 		}
+	}
+}
+
+func TestLiftCountsTowardsASlew(t *testing.T) {
+	c, rt := started()
+	c.Slew(100_000)
+	c.Lift(start + 80_000)
+	rt.mono += 10 * time.Second
+	if got := c.Read() - start; got != 10_100_000 {
+		t.Fatalf("time moved %d µs", got)
 	}
 }
 

@@ -25,7 +25,9 @@ const (
 
 // GetClocks compares every node's wall clock with cluster time.
 type GetClocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for an answer as soon as most clocks are known to agree with it.
+	UntilAgreed   bool `protobuf:"varint,1,opt,name=until_agreed,json=untilAgreed,proto3" json:"until_agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,6 +60,13 @@ func (x *GetClocks) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetClocks.ProtoReflect.Descriptor instead.
 func (*GetClocks) Descriptor() ([]byte, []int) {
 	return file_clock_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetClocks) GetUntilAgreed() bool {
+	if x != nil {
+		return x.UntilAgreed
+	}
+	return false
 }
 
 // StepClock moves cluster time forward to the time that most wall clocks show. It answers with the clocks as they then are.
@@ -333,8 +342,9 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\x06ebb.v1\"\v\n" +
-	"\tGetClocks\"\x1b\n" +
+	"\vclock.proto\x12\x06ebb.v1\".\n" +
+	"\tGetClocks\x12!\n" +
+	"\funtil_agreed\x18\x01 \x01(\bR\vuntilAgreed\"\x1b\n" +
 	"\tStepClock\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\x03R\x02by\"\x89\x01\n" +
 	"\x06Clocks\x12\x10\n" +

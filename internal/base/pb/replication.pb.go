@@ -264,7 +264,6 @@ type Heartbeat struct {
 	PromisedSent  int64  `protobuf:"varint,6,opt,name=promised_sent,json=promisedSent,proto3" json:"promised_sent,omitempty"`
 	PromisedBound int64  `protobuf:"varint,7,opt,name=promised_bound,json=promisedBound,proto3" json:"promised_bound,omitempty"`
 	Physical      int64  `protobuf:"varint,8,opt,name=physical,proto3" json:"physical,omitempty"`
-	Wall          int64  `protobuf:"varint,9,opt,name=wall,proto3" json:"wall,omitempty"`
 	// The sender shares a range with the peer.
 	Wanted bool `protobuf:"varint,10,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender missed a ClosedSet and needs a full one.
@@ -362,13 +361,6 @@ func (x *Heartbeat) GetPromisedBound() int64 {
 func (x *Heartbeat) GetPhysical() int64 {
 	if x != nil {
 		return x.Physical
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetWall() int64 {
-	if x != nil {
-		return x.Wall
 	}
 	return 0
 }
@@ -1278,7 +1270,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xa8\x03\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x94\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1287,8 +1279,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12#\n" +
 	"\rpromised_sent\x18\x06 \x01(\x03R\fpromisedSent\x12%\n" +
 	"\x0epromised_bound\x18\a \x01(\x03R\rpromisedBound\x12\x1a\n" +
-	"\bphysical\x18\b \x01(\x03R\bphysical\x12\x12\n" +
-	"\x04wall\x18\t \x01(\x03R\x04wall\x12\x16\n" +
+	"\bphysical\x18\b \x01(\x03R\bphysical\x12\x16\n" +
 	"\x06wanted\x18\n" +
 	" \x01(\bR\x06wanted\x12#\n" +
 	"\rresend_closed\x18\v \x01(\bR\fresendClosed\x12\x1b\n" +

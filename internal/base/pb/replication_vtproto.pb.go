@@ -71,7 +71,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.PromisedSent = m.PromisedSent
 	r.PromisedBound = m.PromisedBound
 	r.Physical = m.Physical
-	r.Wall = m.Wall
 	r.Wanted = m.Wanted
 	r.ResendClosed = m.ResendClosed
 	r.DiskFull = m.DiskFull
@@ -544,11 +543,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.Wall != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Wall))
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.Physical != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Physical))
@@ -1428,9 +1422,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Physical != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Physical))
 	}
-	if m.Wall != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Wall))
-	}
 	if m.Wanted {
 		n += 2
 	}
@@ -2273,25 +2264,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Physical |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)
-			}
-			m.Wall = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Wall |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4886,25 +4858,6 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Physical |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wall", wireType)
-			}
-			m.Wall = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Wall |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -48,7 +48,7 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (store
 		if err != nil {
 			return err
 		}
-		if times.At = cmp.Or(pin.At, w.earliest()); ttl > 0 {
+		if times.At = cmp.Or(pin.At, w.horizon); ttl > 0 {
 			times.Expires = w.now + ttl.Microseconds()
 		}
 		return tx.putPin(w, timed())
@@ -83,10 +83,6 @@ func (w window) expired(r *pb.PinRecord) bool {
 	return r.Pin.Expires != 0 && r.Pin.Expires < w.now && r.Due < w.paced
 }
 
-func (w window) earliest() int64 {
-	return Earliest(&pb.Policy{Settings: w.settings, Horizon: w.horizon}, w.now)
-}
-
 func (tx *Tx) peekWindow() (window, error) {
 	entries, err := tx.scan(newListing(windowPrefix, nil))
 	if err != nil {
@@ -97,7 +93,7 @@ func (tx *Tx) peekWindow() (window, error) {
 
 func (tx *Tx) putPin(w window, pin *pb.Pin) error {
 	stored := &pb.Pin{Name: pin.Name, Spans: widen(pin.Spans), At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
-	if earliest := w.earliest(); pin.At >= earliest {
+	if earliest := w.horizon; pin.At >= earliest {
 		tx.conditions = append(tx.conditions, &pb.Condition{
 			Target: pb.Condition_VALUE, Comparison: pb.Condition_LESS, Key: []byte(horizonKey), Value: intValue(pin.At + 1),
 		})

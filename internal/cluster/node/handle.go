@@ -51,6 +51,8 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		} else {
 			done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
 		}
+	case *pb.Request_ReadClock:
+		reply(m.readClock(req.GetReadClock()))
 	case *pb.Request_Init:
 		n.serve(n.ctx, req, reply, n.found)
 	case *pb.Request_Bootstrap:
@@ -134,6 +136,10 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 		m.clock.Observe(req.Clock)
 		at, err := m.now(ctx)
 		return &pb.Response{At: at}, err
+	case *pb.Request_GetClocks:
+		return m.clocks(ctx, op.GetClocks)
+	case *pb.Request_StepClock:
+		return m.stepClock(ctx, op.StepClock)
 	case *pb.Request_GetNodeStatus:
 		status, err := m.status(ctx)
 		return &pb.Response{Result: &pb.Response_NodeStatus{NodeStatus: status}}, err

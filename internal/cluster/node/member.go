@@ -62,6 +62,8 @@ type member struct {
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
 	nextRange, endRange uint64
+	// reverted says that they may have been used after all.
+	reverted atomic.Bool
 }
 
 // open starts the node as a member.
@@ -93,8 +95,8 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, LastStop: m.lastStop(),
-		Fatal:      func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
-		NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
+		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
+		NewLife: m.newLife, NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
 	})
 	if err != nil {
 		m.jobs.Close()
@@ -113,7 +115,10 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 
 // run lasts as long as the membership is in force.
 func (m *member) run() {
+	timekeeper := sched.NewGroup(m.rt)
+	timekeeper.Go(m.keepTime)
 	newReporter(m).run()
+	timekeeper.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
 	m.jobs.Close()
 	if m.closeError = m.store.Close(); m.closeError == nil {
@@ -181,6 +186,9 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 
 func (m *member) newRangeID(ctx context.Context) (uint64, error) {
 	return sched.WithLock(ctx, m.reserving, func() (uint64, error) {
+		if m.reverted.Swap(false) {
+			m.nextRange = m.endRange
+		}
 		if m.nextRange == m.endRange {
 			resp, err := m.router.Meta(ctx, controlRequest(&pb.Control{Op: &pb.Control_Reserve_{Reserve: &pb.Control_Reserve{Count: rangeIDBlock}}}))
 			if err != nil {

@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -28,14 +25,17 @@ const (
 // usually that among all but one. Otherwise the ranges' leaders are asked. If some range has none,
 // the rest must still be readable: a majority of nodes then waits out the spread of the clocks.
 func (m *member) now(ctx context.Context) (int64, error) {
-	nodes := slices.DeleteFunc(slices.Clone(m.known.Load().Nodes), (*pb.Node).Gone)
+	nodes := m.activeNodes()
 	// A node gives its status only once its clock has passed all that it reached in an earlier life.
-	heard, answers := m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}})
+	var heard []*pb.Node
 	var holders, leaders, leaderless uint32
-	for _, answer := range answers {
+	ask := &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}
+	m.poll(ctx, nodes, ask, stragglerWait, func(n *pb.Node, answer *pb.Response) bool {
 		store := answer.GetNodeStatus().GetStore()
+		heard = append(heard, n)
 		holders, leaders, leaderless = holders+min(1, store.GetReplicas()), leaders+store.GetLeaders(), leaderless+store.GetLeaderless()
-	}
+		return false
+	})
 	// A replica that has not heard from a leader may be on an old disk, and have forgotten what only the silent node knows.
 	if silent := len(nodes) - len(heard); silent > 1 || silent == 1 && (holders < 2 || leaderless > 0) || leaders == 0 {
 		spreadEnds := m.rt.Mono() + clockSpread
@@ -62,37 +62,5 @@ func (m *member) askLeaders(ctx context.Context) error {
 
 // swapClocks moves this node's clock and those of nodes up to each other.
 func (m *member) swapClocks(ctx context.Context, nodes []*pb.Node) {
-	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
-}
-
-// poll sends a request to all of nodes at once, and returns those that answered, with their answers.
-func (m *member) poll(ctx context.Context, nodes []*pb.Node, req *pb.Request) (heard []*pb.Node, answers []*pb.Response) {
-	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout+time.Duration(len(nodes))*route.ConnectShare, m.rt.Remaining(ctx)/2))
-	defer cancel()
-	var mu sync.Mutex
-	ended, progress, calls := 0, m.rt.NewSignal(), sched.NewGroup(m.rt)
-	for _, n := range nodes {
-		calls.Go(func() {
-			resp, err := m.router.Node(ctx, n.Id, req)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				heard, answers = append(heard, n), append(answers, resp)
-			}
-			if ended++; ended >= len(nodes)-1 {
-				progress.Notify()
-			}
-		})
-	}
-	for wait := sched.Forever; len(nodes) > 0 && progress.Wait(ctx, wait); wait = stragglerWait {
-		mu.Lock()
-		all := ended == len(nodes)
-		mu.Unlock()
-		if all {
-			break
-		}
-	}
-	cancel()
-	calls.Wait()
-	return heard, answers
+	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, stragglerWait, func(*pb.Node, *pb.Response) bool { return false })
 }

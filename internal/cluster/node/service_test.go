@@ -143,7 +143,14 @@ func TestClockJumpsEraseNothing(t *testing.T) {
 			m.clock.Offset = 48 * time.Hour
 		}
 		l.driver.Sleep(10 * time.Second)
-		l.check(l.put(c, "k", "newer") > old.Add(47*time.Hour), "the cluster has not followed its clocks")
+		l.check(l.put(c, "k", "newer") < old.Add(time.Minute), "the clocks have stepped a running cluster")
+		l.refused(c.CheckClocks(ctx), client.ErrClocksDisagree)
+		_, err := c.StepClock(ctx, time.Hour)
+		l.refused(err, client.ErrConflict)
+		_, err = c.StepClock(ctx, 48*time.Hour)
+		l.must(err)
+		l.must(c.CheckClocks(ctx))
+		l.check(l.put(c, "k", "newest") > old.Add(47*time.Hour), "the cluster has not followed its operator")
 		v, err := c.GetAt(ctx, []byte("k"), old)
 		l.check(err == nil && string(v.Value) == "old", "after the jump: %q, %v", v.Value, err)
 	})

@@ -122,7 +122,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 
 // record stores a new job. Its pin has no expiry: the job is never without an owner for long, and drops it as it ends.
 func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job) (*pb.Job, error) {
-	if !j.cfg.Clock.Observe(plan.To) {
+	if !j.cfg.Clock.Await(ctx, plan.To) {
 		return nil, pb.Errorf(pb.Code_FUTURE, "cannot rewind to %s, which is in the future; the cluster's time is %s",
 			hlc.Format(plan.To), hlc.Format(j.cfg.Clock.Now()))
 	}

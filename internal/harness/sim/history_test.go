@@ -94,7 +94,11 @@ func TestEveryWallClockADayAheadKeepsTheWindow(t *testing.T) {
 		c.write("a")
 		c.jumped = true
 		c.onAll(c.machines, func(m *machine) func() { return c.step(m, 24*time.Hour) })
+		c.eventually("the operator's step", func() error { return c.stepClock(24 * time.Hour) })
 		c.driver.Sleep(1500 * time.Millisecond)
+		if after := c.write("b"); after-at < (23 * time.Hour).Microseconds() {
+			c.fail("scenario", "cluster time went only from %d to %d", at, after)
+		}
 		c.require("a read from before the jump", &c.admin.get(at, "a").Call, check.OK)
 	})
 }

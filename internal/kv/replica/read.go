@@ -60,7 +60,9 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 		return q.refuse(err)
 	}
 	_, leased := r.safeTime()
-	if leased && at > r.closedTime() && !r.env.Clock.Observe(at) {
+	// A time that the sender has only named is waited for. Moving the clock there would stamp this
+	// node's next writes after later ones elsewhere.
+	if r.env.Clock.Observe(q.Clock); leased && at > r.env.Clock.Now() && at > r.closedTime() {
 		r.underLease(q) // a leader that was paused may take the present for the future
 		return r.awaitClock(q, at)
 	}

@@ -17,8 +17,8 @@ const (
 	metaRetention = int64(time.Minute / time.Microsecond)
 	// unknownRetention is what a node serves until it has heard the policy.
 	unknownRetention = int64(5 * time.Second / time.Microsecond)
-	// policySlack allows for the age of a policy's horizon when it arrives.
-	policySlack = 2 * time.Second
+	// policyWait is how long after one policy the next is expected.
+	policyWait = 2 * time.Second
 )
 
 // Window is the node's copy of the retention policy.
@@ -26,16 +26,28 @@ type Window struct {
 	Policy *pb.Policy // nil until heard
 	// Heard is when it arrived, in monotonic time.
 	Heard time.Duration
+
+	// edge is where the window began at the monotonic time advanced.
+	edge     int64
+	advanced time.Duration
 }
 
 // Earliest returns the start of the retention window. Like the horizon, it moves at most twice as
-// fast as monotonic time, so a clock that jumps ahead does not make history unreadable.
+// fast as monotonic time, so a step of the clock does not make history unreadable.
 func (w Window) Earliest(now int64, mono time.Duration) int64 {
 	if w.Policy == nil {
 		return now - unknownRetention
 	}
-	fastest := w.Policy.Horizon + 2*(mono-w.Heard+policySlack).Microseconds()
+	fastest := w.edge + 2*(mono-w.advanced).Microseconds()
 	return max(w.Policy.Horizon, min(now-w.Policy.Settings.GetRetention(), fastest))
+}
+
+// Advance notes where the window begins, so that no later step of the clock can move it at once.
+func (w *Window) Advance(now int64, mono time.Duration) {
+	if w.Policy != nil {
+		w.edge = w.Earliest(now, mono)
+	}
+	w.advanced = mono
 }
 
 // earliest returns the oldest time at which all of spans may be read.
@@ -89,7 +101,7 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		return err
 	}
 	// Only below the horizon is the node's list of pins sure to be complete.
-	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policySlack {
+	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policyWait {
 		return errHorizon
 	}
 	return pb.Errorf(pb.Code_NOT_LEADER, "%s is outside the retention window, and node %d cannot learn whether a pin holds it", hlc.Format(at), r.env.Node)

@@ -5,14 +5,13 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
 // SetPolicy gives the store a reading of the meta range.
 func (s *Store) SetPolicy(p *pb.Policy) {
 	s.soon(func() {
 		if p.Horizon >= s.env.Window.Policy.GetHorizon() || s.env.Window.Policy == nil {
-			s.env.Window = replica.Window{Policy: p, Heard: s.now()}
+			s.env.Window.Policy, s.env.Window.Heard = p, s.now()
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 	var bytes int64
 	for _, p := range packets {
 		bytes += entryBytes(p)
-		s.receive(p)
+		s.receive(p, false)
 	}
 	if bytes > 0 {
 		s.afterSync(func() { s.intake.bytes.Add(-bytes) })
@@ -85,7 +85,8 @@ func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
 		}
 		synced := s.rt.NewSignal()
 		err := s.onLoop(func() {
-			s.receive(p)
+			s.noticeRevert(p)
+			s.receive(p, true)
 			s.afterSync(synced.Notify)
 		})
 		return err == nil && synced.Wait(s.ctx, sched.Forever), nil

@@ -15,8 +15,8 @@ const (
 	upkeepEvery = time.Second
 	// maxRounds bounds the Raft work of one turn. A replica with more left gets the next at once.
 	maxRounds = 4
-	// maxCeilingWait is the longest that a starting node waits for its wall clock to pass its ceiling.
-	maxCeilingWait = 4 * time.Second
+	// ceilingLead is the furthest that the ceiling is ahead of physical time.
+	ceilingLead = lease.Longest + ceilingSlack*3/2
 )
 
 // timers holds when each periodic job is next due.
@@ -53,13 +53,15 @@ func (s *Store) run() {
 
 // passCeiling starts the clock above every bound that an earlier life promised. After a quick
 // restart that is still in the future, and jumping there would drag the whole cluster's time along.
+// So the node waits until cluster time has passed it or, if it cannot learn the time, must have.
 func (s *Store) passCeiling() {
-	ceiling := s.log.Ceiling()
-	if early := time.UnixMicro(ceiling).Sub(s.rt.Wall()); early > 0 && early < maxCeilingWait {
-		sched.Sleep(s.ctx, s.rt, early)
+	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
+	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
+		if !sched.Sleep(s.ctx, s.rt, tickEvery) {
+			break
+		}
 	}
-	s.cfg.Clock.Tick()
-	s.cfg.Clock.Lift(ceiling)
+	clock.Lift(ceiling)
 	s.disk.ceiling = ceiling
 	s.env.Leases.SetCeiling(ceiling)
 }
@@ -82,6 +84,7 @@ func (s *Store) untilDue() time.Duration {
 // every request in the mail was sent, however long the turn takes.
 func (s *Store) turn(m *mail) {
 	s.env.Leases.Advance(s.cfg.Clock.Tick())
+	s.noticeRevert(m.packets...)
 	s.receiveAll(m.packets)
 	for _, call := range m.calls {
 		call()

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
@@ -23,6 +25,8 @@ type neighbours struct {
 	// strays are this turn's messages for ranges with no replica here.
 	strays []stray
 	sent   uint64
+	// reverted is evidence from outside that the loop has yet to act on.
+	reverted atomic.Pointer[string]
 }
 
 // neighbour is the store's end of everything that passes between it and one peer.
@@ -97,7 +101,8 @@ func (s *Store) flushPacket(n *neighbour) {
 	n.packet, n.bytes = nil, 0
 }
 
-func (s *Store) receive(p *pb.Packet) {
+// receive takes a packet. A large one takes long to carry, so nothing follows from its being late.
+func (s *Store) receive(p *pb.Packet, large bool) {
 	s.cfg.Clock.Forward(p.Clock)
 	n := s.neighbour(p.From)
 	if h := p.Heartbeat; h != nil {
@@ -114,14 +119,18 @@ func (s *Store) receive(p *pb.Packet) {
 	if s.env.Leases.Hear(n.Peer, p); p.Ping {
 		s.packetFor(n)
 	}
+	late := !large && s.env.Leases.Late(n.Peer, p)
 	for _, m := range p.Messages {
+		if late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
+			continue
+		}
 		if r := s.replicas.byID[m.Range]; r != nil {
 			r.Group().Receive(n.Peer, m)
 		} else {
 			s.neighbours.strays = append(s.neighbours.strays, stray{n, m})
 		}
 	}
-	if p.Closed != nil {
+	if p.Closed != nil && !late {
 		s.receiveClosed(n, p)
 	}
 }
@@ -163,7 +172,7 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 
 // greet puts a heartbeat in a neighbour's packet, and reports whether the pair still exchanges them.
 func (s *Store) greet(n *neighbour) bool {
-	h := s.env.Leases.Heartbeat(n.Peer, s.rt.Wall().UnixMicro())
+	h := s.env.Leases.Heartbeat(n.Peer)
 	if h == nil {
 		return false
 	}
@@ -177,13 +186,7 @@ func (s *Store) greet(n *neighbour) bool {
 // that have changed, not the ranges held.
 func (s *Store) heartbeat() {
 	leases := s.env.Leases
-	for r := range s.replicas.all() {
-		// Only a running replica gives the node neighbours to check its wall clock against.
-		if !r.Stopped() {
-			leases.Steer(s.rt.Wall().UnixMicro(), lease.Interval, s.env.Lost)
-			break
-		}
-	}
+	s.env.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling()
 	s.env.Overloaded = s.engine.Pressure() >= 1
 

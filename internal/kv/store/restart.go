@@ -16,7 +16,9 @@ import (
 // It must not be called while the lease table is at work.
 func (s *Store) newLife(why string) {
 	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
-	s.boot = s.rt.Uint64() | 1
+	// The random numbers have gone back too, and a second revert could draw the same.
+	s.boot = s.rt.Uint64() ^ uint64(s.cfg.Clock.Now())<<1 | 1
+	s.cfg.NewLife()
 	s.env.Leases.NewLife(s.boot)
 	s.env.Trusted, s.env.Tokens = false, replica.Tokens{}
 	s.fail(s.recallAll())

@@ -60,6 +60,8 @@ type Config struct {
 	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// Fatal is told of a failure after which the store serves nothing.
 	Fatal func(error)
+	// NewLife is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.
+	NewLife func()
 	// NewRangeID returns an id that no range has had.
 	NewRangeID func(context.Context) (uint64, error)
 	// ResolveFence returns the outcome of an overdue fence's attempt, aborting it if it has none.

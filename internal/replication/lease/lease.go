@@ -37,10 +37,6 @@ const (
 	// trusted is how long the asker relies on a promise. The rest allows for monotonic clocks
 	// whose rates differ by up to 5%.
 	trusted = Duration - Duration/20
-	// Amnesia is how long after it starts a node may assume that nobody still counts what an earlier
-	// life acknowledged or voted for. They stop after recent, which leaves room for clock rates.
-	Amnesia = 2 * Quiet
-	recent  = Amnesia - Amnesia/4
 	// overdue is a gap between a peer's heartbeats, or between this node's turns, that only a stall explains.
 	overdue = 2 * Interval
 	// recovery is how long a pair may need after a stall to exchange promises again.
@@ -53,7 +49,7 @@ const (
 type Table struct {
 	clock *hlc.Clock
 	boot  uint64
-	// changed is called when a promise to or from a peer starts or ends, and when Recent changes.
+	// changed is called when a promise to or from a peer starts or ends.
 	changed func(*Peer)
 
 	started, now time.Duration
@@ -80,8 +76,14 @@ func (t *Table) Now() time.Duration { return t.now }
 // Uptime returns the time since the process started.
 func (t *Table) Uptime() time.Duration { return t.now - t.started }
 
-// Ceiling returns the highest bound that a restart would honour.
-func (t *Table) Ceiling() int64 { return t.ceiling }
+// Ceiling returns the highest bound that this node may rely on: one that a restart would honour.
+// It is 0 until the node knows the time, so that it holds no lease and stamps nothing before then.
+func (t *Table) Ceiling() int64 {
+	if t.clock.IsSet() {
+		return t.ceiling
+	}
+	return 0
+}
 
 // SetCeiling records that a ceiling has reached the disk.
 func (t *Table) SetCeiling(ceiling int64) { t.ceiling = ceiling }
@@ -143,13 +145,12 @@ func (t *Table) lapse(p *Peer) {
 	p.given = promise{sent: p.given.sent}
 }
 
-// review brings p.holds and p.recent up to date and reports whether either changed. A promise whose
+// review brings p.holds up to date and reports whether it changed. A promise whose
 // bound has been overtaken is of no use, which is how a peer with a stalled disk drops out.
 func (t *Table) review(p *Peer) bool {
-	held, wasRecent := p.holds, p.recent
-	p.recent = p.held.epoch != 0 && t.now < time.Duration(p.held.sent)+recent
+	held := p.holds
 	p.holds = t.now < p.held.until && p.held.bound > t.clock.Physical()
-	return held != p.holds || wasRecent != p.recent
+	return held != p.holds
 }
 
 // Bound returns a timestamp at or below the bound of every lease that this node holds.
@@ -177,7 +178,7 @@ func (t *Table) Prune() (gone []*Peer) {
 }
 
 // Heartbeat returns the next heartbeat for a peer, or nil if the pair is winding down.
-func (t *Table) Heartbeat(p *Peer, wall int64) *pb.Heartbeat {
+func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 	wanted := p.Shared > 0 || t.now < p.usedUntil
 	if wanted {
 		p.needed = t.now
@@ -186,10 +187,10 @@ func (t *Table) Heartbeat(p *Peer, wall int64) *pb.Heartbeat {
 	}
 	physical := t.clock.Physical()
 	h := &pb.Heartbeat{
-		Sent: int64(t.now), EchoBoot: p.echoBoot, Echo: p.echo, Physical: physical, Wall: wall, Wanted: wanted,
+		Sent: int64(t.now), EchoBoot: p.echoBoot, Echo: p.echo, Physical: physical, Wanted: wanted,
 	}
 	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
-	if t.ceiling > physical {
+	if t.Ceiling() > physical {
 		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
 		t.promised = max(t.promised, h.Bound)
 	}
@@ -201,7 +202,9 @@ func (t *Table) Heartbeat(p *Peer, wall int64) *pb.Heartbeat {
 
 // Receive takes a heartbeat from one life of a peer, and reports whether to answer at once.
 func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
-	t.clock.Lift(h.Physical)
+	if t.clock.Lift(h.Physical); h.Bound != 0 {
+		t.clock.Set(h.Physical) // only a node that knows the time asks for a promise
+	}
 	if boot != p.echoBoot || h.Sent > p.echo {
 		answer = boot != p.echoBoot
 		p.echoBoot, p.echo = boot, h.Sent
@@ -220,14 +223,15 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		}
 		t.lapse(p)
 		p.previous, p.boot, p.adopted, p.given, p.held = p.boot, boot, t.now, promise{}, promise{}
-		p.echoes = echoes{}
+		p.echoes, p.pace = echoes{}, pace{}
 		t.review(p)
 		t.changed(p)
 		answer = true
 	}
 	// A peer whose heartbeat is overdue has little of its lease left, and cannot wait for the next beat.
 	answer = answer || t.now-p.heard >= overdue
-	p.heard, p.wallAhead = t.now, h.Wall-t.now.Microseconds()
+	p.heard = t.now
+	p.pace.bound(h, t.now)
 	p.DiskFull, p.Overloaded, p.Swamped = h.DiskFull, h.Overloaded, h.Swamped
 
 	began := t.give(p, h)
@@ -266,20 +270,4 @@ func (t *Table) take(p *Peer, h *pb.Heartbeat) (began bool) {
 	began = h.Epoch != p.held.epoch
 	p.held = promise{epoch: h.Epoch, sent: h.PromisedSent, until: time.Duration(h.PromisedSent) + trusted, bound: h.PromisedBound}
 	return began
-}
-
-// Steer corrects physical time by the wall clocks of this node and the neighbours it shares ranges with.
-func (t *Table) Steer(wall int64, elapsed time.Duration, lost func(node uint32) bool) {
-	physical := t.clock.Physical()
-	offsets, size := []int64{wall - physical}, 1
-	for _, p := range t.peers {
-		if p.Shared == 0 || lost(p.Node) {
-			continue
-		}
-		size++
-		if p.boot != 0 && t.now-p.heard < Duration {
-			offsets = append(offsets, p.wallAhead+t.now.Microseconds()-physical)
-		}
-	}
-	t.clock.Steer(offsets, size, elapsed)
 }

@@ -26,7 +26,7 @@ func (s *side) Mono() time.Duration { return s.mono }
 func newSide(boot uint64) *side {
 	s := &side{mono: time.Hour}
 	s.clock = hlc.New(s)
-	s.clock.Lift(1e15)
+	s.clock.Set(1e15)
 	s.table = NewTable(s.clock, boot, s.mono, func(*Peer) {})
 	s.peer = s.table.Peer(1)
 	s.peer.Shared = 1
@@ -42,7 +42,7 @@ func (s *side) pass(d time.Duration) {
 	}
 }
 
-func (s *side) beat() *pb.Heartbeat              { return s.table.Heartbeat(s.peer, 0) }
+func (s *side) beat() *pb.Heartbeat              { return s.table.Heartbeat(s.peer) }
 func (s *side) hear(from *side, h *pb.Heartbeat) { s.table.Receive(s.peer, from.table.boot, h) }
 
 // exchange runs heartbeats for a while, in the directions that are open.
@@ -97,9 +97,6 @@ func TestPromiseIsKeptWhileItIsReliedOn(t *testing.T) {
 				if giver.peer.Given() != held.epoch {
 					t.Fatalf("the asker relies on epoch %d, and the giver keeps %d", held.epoch, giver.peer.Given())
 				}
-				if !asker.peer.Recent() {
-					t.Fatal("the asker holds a promise from a peer that is not recent")
-				}
 				relied[held.epoch] = held.bound
 			}
 			for epoch, bound := range relied {
@@ -149,13 +146,13 @@ func TestLateHeartbeatOfAnEarlierLifeIsIgnored(t *testing.T) {
 	}
 }
 
-func TestARestartEndsRecencyAtOnce(t *testing.T) {
+func TestARestartEndsThePromiseAtOnce(t *testing.T) {
 	a, _ := connected(t)
 	ended := false
-	a.table.changed = func(p *Peer) { ended = ended || !p.Recent() }
+	a.table.changed = func(p *Peer) { ended = ended || !p.Holds() }
 	exchange(a, newSide(3), 4*Interval, true, true)
-	if !ended || !a.peer.Recent() {
-		t.Fatalf("told of the old life's end: %v; the new life is recent: %v", ended, a.peer.Recent())
+	if !ended || !a.peer.Holds() {
+		t.Fatalf("told of the old life's end: %v; the new life has promised: %v", ended, a.peer.Holds())
 	}
 }
 
@@ -202,5 +199,16 @@ func TestOverdueHeartbeatIsAnsweredAtOnce(t *testing.T) {
 		if got := b.table.Receive(b.peer, a.table.boot, a.beat()); got != want {
 			t.Errorf("after %v, the answer at once is %v", gap, got)
 		}
+	}
+}
+
+func TestNodeThatDoesNotKnowTheTimeAsksForNoPromise(t *testing.T) {
+	a, b := connected(t)
+	b.table.clock = hlc.New(b)
+	if b.beat().Bound != 0 || b.table.Ceiling() != 0 {
+		t.Fatal("it could hold a lease")
+	}
+	if b.hear(a, a.beat()); b.beat().Bound == 0 {
+		t.Fatal("it has not learned the time from its neighbour")
 	}
 }

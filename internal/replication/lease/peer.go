@@ -20,14 +20,14 @@ type Peer struct {
 	echo     int64
 
 	echoes echoes
+	pace   pace
 
-	given, held   promise
-	holds, recent bool
+	given, held promise
+	holds       bool
 
 	heard     time.Duration
 	needed    time.Duration // when either side last wanted the other
 	usedUntil time.Duration
-	wallAhead int64 // the peer's wall clock minus this node's monotonic clock
 }
 
 type promise struct {
@@ -46,10 +46,6 @@ func (p *Peer) Given() uint64 { return p.given.epoch }
 
 // Holds reports whether the peer's promise to this node is in force.
 func (p *Peer) Holds() bool { return p.holds }
-
-// Recent reports whether the peer's newest known life was running so lately that no later one can
-// yet be Amnesia old. It is true whenever Holds is, and for a while after.
-func (p *Peer) Recent() bool { return p.recent }
 
 // Backs returns the bound of the peer's promise if it is in force and unbroken since epoch, or else 0.
 func (p *Peer) Backs(epoch uint64) int64 {

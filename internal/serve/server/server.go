@@ -44,6 +44,8 @@ type Server struct {
 	pool   *transport.Pool
 	node   *node.Node
 	front  *front
+	// unwatch stops watching the machine's generation id.
+	unwatch func()
 }
 
 // Start starts a node. It also sets the process's memory limit, so a process should start only one.
@@ -84,6 +86,7 @@ func Start(config Config) (_ *Server, err error) {
 		s.pool.Close()
 		return nil, errors.Join(err, listener.Close(), s.folder.Close())
 	}
+	s.unwatch = watchGeneration(s.logger, s.node.Reverted)
 	s.front = openFront(listener, frontConfig{
 		node: s.node, peers: s.pool, address: advertise, certs: certs, memory: requestMemory(config.Memory),
 		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
@@ -168,6 +171,7 @@ func (s *Server) Drain() {
 
 // Close stops the node.
 func (s *Server) Close() error {
+	s.unwatch()
 	s.front.close()
 	s.pool.Close()
 	err := errors.Join(s.node.Close(), s.folder.Close())

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/hlc"
+)
+
+func init() { register(groupCluster, clockCommand) }
+
+func clockCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "clock",
+		Short: "Compare cluster time with the nodes' wall clocks",
+		Example: `  ebb clock
+  ebb clock step`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			clocks, err := a.client.Clocks(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printClocks(clocks)
+		}),
+	}
+	var yes bool
+	step := &cobra.Command{
+		Use:   "step",
+		Short: "Move cluster time forward to the wall clocks",
+		Long: `Move cluster time forward to the time that most nodes' wall clocks show, as after all the machines were paused.
+Check first that they are right. Cluster time never steps back: it gives up one second in twenty.`,
+		Example: "  ebb clock step",
+		Args:    arguments(0, 0),
+		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.stepClock(ctx, yes) }),
+	}
+	step.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	cmd.AddCommand(step)
+	return cmd
+}
+
+func (a *app) stepClock(ctx context.Context, yes bool) error {
+	clocks, err := a.client.Clocks(ctx)
+	if err != nil {
+		return err
+	}
+	by := clocks.Ahead()
+	if by < -hlc.Tolerance {
+		return fmt.Errorf("cluster time cannot step back: %w", clocks.Check())
+	}
+	if !yes {
+		warning := fmt.Sprintf("cluster time would move forward by %v, to %s, and can never be stepped back",
+			max(by, 0).Round(time.Millisecond), a.showSecond(clocks.Now.Add(max(by, 0))))
+		if !isTerminal(a.stdin) {
+			return usagef("%s; add --yes to go ahead", warning)
+		}
+		if err := a.confirm(ctx, "This cannot be undone: "+warning+". Step it?"); err != nil {
+			return err
+		}
+	}
+	if clocks, err = a.client.StepClock(ctx, by); err != nil {
+		return err
+	}
+	a.done()
+	return a.printClocks(clocks)
+}
+
+func (a *app) printClocks(clocks client.Clocks) error {
+	disagreement := clocks.Check()
+	if a.json {
+		nodes := make([]object, len(clocks.Nodes))
+		for i, n := range clocks.Nodes {
+			nodes[i] = object{"id": n.Node, "ahead_seconds": n.Ahead.Seconds()}
+		}
+		return a.printJSON(object{"now": clocks.Now, "agree": disagreement == nil, "asked": clocks.Asked, "nodes": nodes})
+	}
+	a.printf("Cluster time is %s. %d of %d nodes answer.", a.showTime(clocks.Now), len(clocks.Nodes), clocks.Asked)
+	t := a.table("NODE", "WALL CLOCK", "AHEAD BY")
+	for _, n := range clocks.Nodes {
+		t.row(n.Node, a.showSecond(clocks.Now.Add(n.Ahead)), n.Ahead.Round(time.Millisecond))
+	}
+	t.flush()
+	if disagreement != nil {
+		a.notef("Dates and times of day are refused: %v.", disagreement)
+	}
+	return nil
+}

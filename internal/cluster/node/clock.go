@@ -1,0 +1,175 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Cluster time is stepped on two occasions only: when nodes start and none of them knows it, and when an
+// operator says so. In between, the meta range's leader compares it with every node's wall clock and has all
+// nodes slew it. No node goes by its own neighbours, since a few wrong clocks can be a majority of those.
+
+const (
+	// startSample bounds the nodes that a starting one asks for the time.
+	startSample = 31
+	// startPatience is how long nodes that start wait for a majority of the wall clocks to agree.
+	startPatience = 3 * time.Second
+	// firstAsk is how long a starting node first waits for answers, and askPause how long it rests between tries.
+	firstAsk = 400 * time.Millisecond
+	askPause = 50 * time.Millisecond
+	// steerEvery is the time between two comparisons.
+	steerEvery = 3 * time.Second
+	// longestSlew is what can be slewed in two of those, so that slewing ends when they do.
+	longestSlew = 2 * steerEvery / hlc.SlewShare
+)
+
+// keepTime sets the node's clock, and then steers the cluster's whenever the node leads the meta range.
+func (m *member) keepTime() {
+	m.setClock()
+	// reference is the time by the wall clocks less the monotonic clock, or 0.
+	var reference int64
+	disagreed := false
+	for sched.Sleep(m.ctx, m.rt, steerEvery) {
+		if _, leading := m.store.MetaRoute(); !leading {
+			reference = 0
+			continue
+		}
+		if reference != 0 {
+			reference += m.rt.Mono().Microseconds()
+		}
+		_, walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
+		reference = m.clock.Read() + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
+		if walls.Disagree() && !disagreed {
+			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
+		}
+		disagreed = walls.Disagree()
+	}
+}
+
+// setClock returns once the node knows the time: from any node that does, or else from the wall clocks.
+func (m *member) setClock() {
+	var accompanied time.Duration // since when another node has answered
+	for limit := firstAsk; !m.clock.IsSet() && m.ctx.Err() == nil; limit = min(2*limit, 2*callTimeout) {
+		ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
+		_, walls := m.readClocks(ctx, m.sampleNodes(), 0, func(hlc.Walls) bool { return m.clock.IsSet() })
+		cancel()
+		if len(walls.Ahead) < 2 {
+			accompanied = 0
+		} else {
+			accompanied = cmp.Or(accompanied, m.rt.Mono())
+		}
+		by, ok := walls.Start()
+		if !ok && accompanied != 0 && m.rt.Mono()-accompanied >= startPatience {
+			by, ok = walls.StartAnyway()
+		}
+		if ok && !m.clock.IsSet() {
+			m.clock.Set(m.clock.Read() + by.Microseconds())
+			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
+		} else if !m.clock.IsSet() {
+			sched.Sleep(m.ctx, m.rt, askPause+time.Duration(walls.Asked)*retryShare)
+		}
+	}
+}
+
+// sampleNodes returns this node and enough others, at random, to stand for the cluster.
+func (m *member) sampleNodes() []*pb.Node {
+	nodes := slices.DeleteFunc(m.activeNodes(), func(n *pb.Node) bool { return n.Id == m.id })
+	size := min(len(nodes), startSample-1)
+	for i := range size {
+		j := i + int(m.rt.Uint64()%uint64(len(nodes)-i))
+		nodes[i], nodes[j] = nodes[j], nodes[i]
+	}
+	return append(nodes[:size], m.self())
+}
+
+// readClocks exchanges physical time with nodes, and reads their wall clocks until enough, if given, is satisfied.
+func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int64, enough func(hlc.Walls) bool) (ids []uint32, walls hlc.Walls) {
+	// Each wall clock is kept as its lead over the monotonic clock, since physical time may be stepped meanwhile.
+	var leads []int64
+	read := func() hlc.Walls {
+		base := m.clock.Read() - m.rt.Mono().Microseconds()
+		walls := hlc.Walls{Asked: len(nodes)}
+		for _, lead := range leads {
+			walls.Ahead = append(walls.Ahead, time.Duration(lead-base)*time.Microsecond)
+		}
+		return walls
+	}
+	ask := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}
+	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
+		reading := resp.GetClockReading()
+		wall := reading.GetWall()
+		if reading.GetPhysical() != 0 {
+			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
+			m.clock.Set(reading.Physical)
+			wall += m.clock.Read() - reading.Physical
+		}
+		ids, leads = append(ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
+		return enough != nil && enough(read())
+	})
+	return ids, read()
+}
+
+// knownTime returns physical time, or 0 if the clock is not set.
+func (m *member) knownTime() int64 {
+	if m.clock.IsSet() {
+		return m.clock.Read()
+	}
+	return 0
+}
+
+// readClock answers another node. It needs no store, which does not serve until the time is known.
+func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
+	if ask.GetPhysical() != 0 {
+		m.clock.Set(ask.Physical)
+	}
+	if ask.GetReference() != 0 {
+		// Both of the sender's times are equally late, so their difference is not.
+		most := longestSlew.Microseconds()
+		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
+	}
+	reading := &pb.ClockReading{Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro()}
+	return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: reading}}
+}
+
+var errTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has reached no other node to learn the time from")
+
+// clocks answers GetClocks.
+func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, error) {
+	if !m.clock.IsSet() {
+		return nil, errTimeUnknown
+	}
+	ids, walls := m.readClocks(ctx, m.activeNodes(), 0, func(w hlc.Walls) bool { return get.GetUntilAgreed() && 2*w.Agreeing() > w.Asked })
+	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(walls.Asked)}
+	for i, id := range ids {
+		clocks.Nodes = append(clocks.Nodes, &pb.Clocks_Node{Id: id, Ahead: walls.Ahead[i].Microseconds()})
+	}
+	slices.SortFunc(clocks.Nodes, func(a, b *pb.Clocks_Node) int { return cmp.Compare(a.Id, b.Id) })
+	return &pb.Response{Result: &pb.Response_Clocks{Clocks: clocks}}, ctx.Err()
+}
+
+// stepClock answers StepClock. It steps to a time and not by an amount, so a second try changes nothing.
+func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Response, error) {
+	if !m.clock.IsSet() {
+		return nil, errTimeUnknown
+	}
+	_, walls := m.readClocks(ctx, m.activeNodes(), 0, nil)
+	by, _, ok := walls.Bounds()
+	agreed := time.Duration(step.GetBy()) * time.Microsecond
+	switch {
+	case !ok:
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step needs the wall clocks of most nodes, and %d of %d answer", len(walls.Ahead), walls.Asked)
+	case by-hlc.Tolerance > agreed:
+		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
+			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
+	case by > 0:
+		m.clock.Set(m.clock.Read() + by.Microseconds())
+		m.log.Warn("an operator has stepped cluster time", "by", by)
+	}
+	return m.clocks(ctx, nil) // which tells every node
+}

@@ -1,0 +1,81 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A machine that is reverted to a snapshot with its memory has an old disk, and its process never restarts
+// to suspect it. Its neighbours' packets give it away in two ways. One of them may have heard a later turn
+// than the node has reached. And the node's monotonic clock has gone back with the rest, so that a
+// neighbour's is further on than it could be. A long pause of the machine looks just the same.
+//
+// Until such a packet arrives, a reverted leader may append other entries in the places that it has
+// already filled. To its followers those packets look late, so they pass over the appends in late packets.
+
+const (
+	// leap is the least loss of time that counts. Shorter pauses, as for a live migration, cost nothing.
+	leap = Duration
+	// driftShare allows for monotonic clocks whose rates differ by 5%.
+	driftShare = 16
+)
+
+// reading pairs a time on this node's monotonic clock with one on a peer's. The zero value is none.
+type reading struct{ own, peer time.Duration }
+
+// pace is what a node knows of the monotonic clock of a peer's life.
+type pace struct {
+	// The peer's clock was at most upper.peer at upper.own, and at least lower.peer at lower.own.
+	upper, lower reading
+	// doubted is the turn in which the peer's packets began to be late, or 0.
+	doubted uint64
+}
+
+func (r reading) atMost(now time.Duration) time.Duration {
+	return r.peer + (now - r.own) + (now-r.own)/driftShare
+}
+
+func (r reading) atLeast(now time.Duration) time.Duration {
+	return r.peer + (now - r.own) - (now-r.own)/driftShare
+}
+
+// Reverted returns the evidence in a packet that this node has gone back in time, or "". If there is any,
+// the node must begin a new life before it acts on the packet.
+func (t *Table) Reverted(p *Peer, packet *pb.Packet) (evidence string) {
+	if packet.EchoBoot == t.boot && packet.Echo > t.turn {
+		return fmt.Sprintf("node %d has heard later messages from this process than it remembers sending", p.Node)
+	}
+	if upper := p.pace.upper; packet.Boot == p.boot && upper != (reading{}) {
+		if lost := time.Duration(packet.Sent) - upper.atMost(t.now); lost > leap {
+			return fmt.Sprintf("the monotonic clock has lost %v against that of node %d", lost.Round(time.Millisecond), p.Node)
+		}
+	}
+	return ""
+}
+
+// bound takes a heartbeat of the peer's newest life, which was sent after the one that it echoes.
+func (c *pace) bound(h *pb.Heartbeat, now time.Duration) {
+	r := reading{own: time.Duration(h.Echo), peer: time.Duration(h.Sent)}
+	if c.upper == (reading{}) || r.atMost(now) < c.upper.atMost(now) {
+		c.upper = r
+	}
+}
+
+// Late reports whether a packet of the peer's newest life is so much later than the others that its sender
+// may have been reverted. One that has heard from this node since then is not: it would have noticed.
+func (t *Table) Late(p *Peer, packet *pb.Packet) bool {
+	c, sent := &p.pace, time.Duration(packet.Sent)
+	cleared := c.doubted != 0 && packet.EchoBoot == t.boot && packet.Echo >= c.doubted
+	switch expected := c.lower.atLeast(t.now); {
+	case c.lower == (reading{}) || sent >= expected || cleared:
+		c.lower, c.doubted = reading{own: t.now, peer: sent}, 0
+	case expected-sent > leap:
+		if c.doubted == 0 {
+			c.doubted = t.turn
+		}
+		return true
+	}
+	return false
+}
