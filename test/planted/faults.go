@@ -59,7 +59,7 @@ var faults = []fault{
 	{name: "voting against a supported leader", edits: []edit{
 		{"replication/consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
 	}},
-	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", edits: []edit{
+	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true, edits: []edit{
 		{"replication/consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
 		{"kv/replica/move.go", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
 	}},

@@ -3,6 +3,7 @@
 //
 //	go run ./test/planted              every fault
 //	go run ./test/planted lease        those whose name contains "lease"
+//	go run ./test/planted -scripts     those in packages that have scripted tests, hunted by these alone
 //	go run ./test/planted -power-loss  faults in syncing, hunted by the black-box test instead (needs root)
 //
 // A fault is a substitution in a copy of one source file, built with -overlay. The tree is never
@@ -26,6 +27,7 @@ import (
 var (
 	seeds     = flag.Int("n", 20000, "how many random seeds a fault may survive")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
+	scripts   = flag.Bool("scripts", false, "plant the faults in packages that have scripted tests, and run only those")
 	powerLoss = flag.Bool("power-loss", false, "plant the faults in syncing, and run the black-box test with --power-loss")
 )
 
@@ -35,6 +37,10 @@ type fault struct {
 	edits []edit
 	// scenario names the directed test that catches it, where random seeds seldom do.
 	scenario string
+	// script says that only a scripted test is sure to catch it, as when it costs time and no right answer.
+	script bool
+	// takesPeers says that it shows only between nodes, so that no script can catch it.
+	takesPeers bool
 }
 
 // edit replaces the one occurrence of some text in a file under internal. In new, $0 stands for the old text.
@@ -68,8 +74,12 @@ func plantAll(filter string) (missed int, err error) {
 		list, hunt = syncFaults, fault.cutPower
 	}
 	for _, f := range list {
-		if !strings.Contains(f.name, filter) {
+		if !strings.Contains(f.name, filter) || *scripts && !f.inScriptedPackage() {
 			continue
+		}
+		hunt := hunt
+		if *scripts || f.script {
+			hunt = fault.runScripts
 		}
 		verdict, err := hunt(f, root, scratch)
 		if planted++; err != nil {

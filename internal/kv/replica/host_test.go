@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/cache"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// testHost is a node that is its ranges' only voter, so that a command commits exactly when the script
+// lets the log sync. Time passes, and reads off the loop run, only when the script says so too.
+type testHost struct {
+	sched.Runtime
+	t    *testing.T
+	out  strings.Builder
+	mono time.Duration
+
+	engine   *mvcc.Engine
+	env      *Env
+	replicas []*Replica
+	woken    bool
+	// unsynced wait for the log, reads for a worker, and calls for the loop.
+	unsynced, reads, calls []func()
+	// holdReads keeps reads waiting.
+	holdReads bool
+}
+
+func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
+	h, fs := &testHost{t: t, mono: time.Second}, vfs.NewMem()
+	log, err := raftlog.Open(raftlog.Options{FS: fs, Dir: "raft"})
+	h.Fatal(err)
+	h.engine, err = mvcc.Open(mvcc.Options{FS: fs, Dir: "data", ManualFlush: true})
+	h.Fatal(err)
+	t.Cleanup(func() {
+		run(&h.reads)
+		h.Fatal(log.Close())
+		h.Fatal(h.engine.Close())
+	})
+	h.env = &Env{Clock: hlc.New(h), Log: log, Batch: h.engine.NewBatch()}
+	h.env.Window.Policy = &pb.Policy{Settings: &pb.Settings{Version: pb.Version2, Retention: time.Hour.Microseconds()}}
+	Bootstrap(h.env.Batch, &pb.Range{Id: 2, Span: keys.All(), Generation: 1, Members: members})
+	h.start()
+	h.elect()
+	return h
+}
+
+// start begins a life of the node, with what the last one had applied and logged.
+func (h *testHost) start() {
+	old := h.env
+	h.Fatal(old.Batch.Commit())
+	h.unsynced, h.replicas = nil, nil
+	h.env = &Env{Host: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits}
+	h.env.Env = consensus.Env{
+		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
+		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
+		Trusted: true,
+	}
+	h.env.Leases.SetCeiling(math.MaxInt64 / 2)
+	records, err := h.engine.Records()
+	h.Fatal(err)
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		r, err := Load(h.env, records[id])
+		h.Fatal(err)
+		h.replicas = append(h.replicas, r)
+	}
+}
+
+// elect lets two seconds pass, by when every range has its leader.
+func (h *testHost) elect() {
+	for range 20 {
+		h.wait(100 * time.Millisecond)
+		h.sync()
+	}
+}
+
+func (h *testHost) wait(d time.Duration) {
+	for ; d > 0; d -= 20 * time.Millisecond {
+		h.mono += min(d, 20*time.Millisecond)
+		h.env.Leases.Advance(h.env.Clock.Tick())
+		for _, r := range h.replicas {
+			r.Tick()
+		}
+		h.turn()
+	}
+}
+
+// turn does all that can be done without the log.
+func (h *testHost) turn() {
+	for h.woken = true; h.woken; {
+		h.woken = false
+		run(&h.calls)
+		for _, r := range h.replicas {
+			h.woken = r.Advance() || h.woken
+		}
+		h.env.Stamped = 0
+		if !h.holdReads {
+			run(&h.reads)
+		}
+	}
+}
+
+func run(queue *[]func()) {
+	due := *queue
+	*queue = nil
+	for _, f := range due {
+		f()
+	}
+}
+
+func (h *testHost) syncLog() {
+	h.env.Log.Seal()
+	_, err := h.env.Log.Sync()
+	h.Fatal(err)
+}
+
+func (h *testHost) syncOnce() {
+	h.syncLog()
+	run(&h.unsynced)
+	h.turn()
+}
+
+func (h *testHost) sync() {
+	for len(h.unsynced) > 0 {
+		h.syncOnce()
+	}
+}
+
+func (h *testHost) find(key []byte) *Replica {
+	return h.replicas[slices.IndexFunc(h.replicas, func(r *Replica) bool { return keys.Contains(r.desc.Span, key) })]
+}
+
+func (h *testHost) printf(format string, args ...any) { fmt.Fprintf(&h.out, format+"\n", args...) }
+
+func (h *testHost) Mono() time.Duration           { return h.mono }
+func (h *testHost) Wake(*Replica)                 { h.woken = true }
+func (h *testHost) Later(f func())                { h.calls = append(h.calls, f) }
+func (h *testHost) Soon(f func())                 { h.calls, h.woken = append(h.calls, f), true }
+func (h *testHost) Born(r *Replica)               { h.replicas, h.woken = append(h.replicas, r), true }
+func (h *testHost) Gathering(*Replica)            {}
+func (h *testHost) Republish(*Replica)            {}
+func (h *testHost) Remove(*Replica, *pb.Range)    {}
+func (h *testHost) SendSnapshot(*Replica, uint64) {}
+func (h *testHost) QueueMaintenance(*Replica)     {}
+func (h *testHost) Rewinding()                    {}
+
+// PushTxn and Finish never end: the script plays the other ranges.
+func (h *testHost) PushTxn(l *pb.Lock, patient bool, _ func()) {
+	h.printf("the range asks for the outcome of %d, patient=%t", l.Id.Low, patient)
+}
+
+func (h *testHost) Finish(d *pb.Decision, _ func()) {
+	h.printf("the range sets out to resolve the locks of %d", d.Id.Low)
+}
+
+func (h *testHost) Reader(view mvcc.View) (*mvcc.Reader, error) {
+	h.Fatal(h.env.Batch.Commit())
+	return h.engine.NewReader(view)
+}
+
+func (h *testHost) Offload(_ bool, read func()) bool {
+	h.reads = append(h.reads, read)
+	return true
+}
+
+func (h *testHost) Fatal(err error) {
+	if h.t.Helper(); err != nil {
+		h.t.Fatal(err)
+	}
+}

@@ -1,0 +1,115 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/kv/kvtest"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// TestScripts runs the files in testdata. `go test -run Scripts -rewrite` records what they print.
+//
+// Each block has a coordinator, and plays the ranges ..g, g..p and p.. itself. Its first line is
+// "txn STEP..." or "instant SPAN". Every request that the coordinator sends is printed with a number, and
+// "N RESPONSE" answers it, in protobuf's text format. "wait DURATION" lets time pass.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			w := world.New(1)
+			s := &script{rt: w.NewProcess(&world.Clock{})}
+			if err := w.Run(s.rt, 1_000_000, func() { s.run(kvtest.Lines(t, d.Input)) }); err != nil {
+				t.Fatal(err)
+			}
+			return s.printed
+		})
+	})
+}
+
+type script struct {
+	rt      *world.Process
+	out     strings.Builder
+	printed string
+	// asked has a function that answers each request sent, until it has been used.
+	asked []func(*pb.Response)
+}
+
+func (s *script) run(lines []*kvtest.Line) {
+	ranges := []*pb.Span{{End: []byte("g")}, {Start: []byte("g"), End: []byte("p")}, {Start: []byte("p")}}
+	clock := hlc.New(s.rt)
+	router := route.New(route.Config{Runtime: s.rt, Clock: clock, Self: 1, Local: s.send})
+	for i, span := range ranges {
+		desc := &pb.Range{Id: uint64(2 + i), Span: span, Generation: 1, Members: []*pb.Member{{Node: 1, Since: 1}}}
+		router.Directory().Learn(&pb.Route{Range: desc, Leader: 1, Term: 1})
+	}
+	c := New(s.rt, router, clock, s.call)
+	life, end := s.rt.WithCancel(context.Background())
+	for _, l := range lines {
+		switch word := l.Word(); word {
+		case "txn":
+			t := l.Txn()
+			home := keys.Overlapping(ranges, keys.Point(keys.Anchor(t)))[0]
+			s.rt.Go(func() {
+				c.Run(life, time.Minute, t, home, func(r *pb.Response) { s.printf("answer: %s", kvtest.Format(r)) })
+				s.printf("done")
+			})
+		case "instant":
+			in := &pb.Instant{Spans: []*pb.Span{l.Span()}, Linearizable: true}
+			s.rt.Go(func() {
+				at, err := c.Instant(life, in)
+				s.printf("answer: %d, %v", at, err)
+			})
+		case "wait":
+			d, err := time.ParseDuration(l.Word())
+			l.Check(err)
+			s.rt.Sleep(d)
+		default:
+			var n int
+			response := &pb.Response{}
+			_, err := fmt.Sscan(word, &n)
+			l.Check(err)
+			l.Check(prototext.Unmarshal([]byte(strings.Join(l.Rest(), " ")), response))
+			if n > len(s.asked) {
+				s.printf("request %d has not been sent", n)
+				break
+			}
+			s.printf("%d is answered", n)
+			s.asked[n-1](response)
+			s.asked[n-1] = nil
+		}
+		l.Done()
+		s.rt.Sleep(10 * time.Millisecond)
+	}
+	s.printed = s.out.String()
+	end()
+	s.rt.Sleep(time.Minute)
+}
+
+func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+func (s *script) send(req *pb.Request, done func(*pb.Response)) {
+	s.asked = append(s.asked, done)
+	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn"))
+}
+
+func (s *script) call(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	response, answered := pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "no answer")), s.rt.NewSignal()
+	s.send(req, func(r *pb.Response) {
+		response = r
+		answered.Notify()
+	})
+	if answered.Wait(ctx, time.Hour); response.Error != nil {
+		return nil, response.Error
+	}
+	return response, nil
+}

@@ -1,0 +1,76 @@
+package main
+
+func init() {
+	faults = append(faults, []fault{
+		// Adds beside each other.
+		{name: "an add sees the first write in flight, not the last", edits: []edit{
+			{"kv/replica/pipeline.go", "for i := len(p.inflight) - 1; i >= 0; i-- {", "for i := range p.inflight {"},
+		}},
+		{name: "an add misses a resolve in flight", edits: []edit{
+			{"kv/replica/pipeline.go", "l != nil && l.commitsBy(next.command.Resolve.Outcome)", "l != nil && false"},
+		}},
+		{name: "an add sees an aborted lock's write", edits: []edit{
+			{"kv/replica/pipeline.go", "l != nil && l.commitsBy(next.command.Resolve.Outcome)", "l != nil"},
+		}},
+		{name: "an add sees a second resolve as a new write", script: true, edits: []edit{
+			{"kv/replica/lock.go", "return p.command.Resolve != nil &&", "return false &&"},
+		}},
+		{name: "an add is refused before the writes that it saw commit", edits: []edit{
+			{"kv/replica/pipeline.go", "ok && !r.changedInFlight(q) {", "ok {"},
+		}},
+		{name: "an add passes a lock in flight", edits: []edit{
+			{"kv/replica/conflict.go", "p.takes != nil && p.takes.blocks(q) || ", ""},
+		}},
+		{name: "an add wraps around", script: true, edits: []edit{
+			{"kv/replica/evaluate.go", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
+		}},
+		{name: "an add that fails elsewhere commits at the anchor", edits: []edit{
+			{"kv/txn/effects.go", "cmp.Or(total.Error, f.GetError())", "cmp.Or(total.Error)"},
+		}},
+		{name: "an add's retry returns its own results", edits: []edit{
+			{"kv/txn/effects.go", "if a.decision.Outcome.GetAt() != 0 {", "if len(a.prepared) > 0 && a.prepared[0].Succeeded {"},
+		}},
+		{name: "an add's two retries both find nothing", script: true, edits: []edit{
+			{"kv/replica/once.go", " || s.logged != logged", ""},
+		}},
+
+		// Evaluation off the loop.
+		{name: "a lookup misses a write logged meanwhile", edits: []edit{
+			{"kv/replica/pipeline.go", "\tp.outdate(&next)\n", ""},
+		}},
+		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
+			{"kv/replica/lookup.go", "= exclusive, r.changedInFlight(q)", "= exclusive, false"},
+		}},
+		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
+			{"kv/replica/lookup.go", "l.stale, l.verdict = true, verdict{}", ""},
+		}},
+		{name: "a lookup runs on the loop", script: true, edits: []edit{
+			{"kv/replica/lookup.go", "accepted := host.Offload(bulk, func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
+		}},
+
+		// What a version records.
+		{name: "a count leaves out the other ranges", script: true, edits: []edit{
+			{"kv/replica/write.go", "here.count()+elsewhere.GetCount()", "here.count()"},
+		}},
+		{name: "a lock forgets its user", script: true, edits: []edit{
+			{"kv/replica/participant.go", " User: t.User,", ""},
+		}},
+
+		// Locks.
+		{name: "a writer passes a shared lock", edits: []edit{
+			{"kv/replica/lock.go", "len(l.Shared) > 0 && l.mayMeet", "false && l.mayMeet"},
+		}},
+		{name: "locks share nothing", script: true, edits: []edit{
+			{"kv/replica/participant.go", "l.Shared = keys.Subtract(l.Spans, q.written())", ""},
+		}},
+		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
+			{"kv/replica/conflict.go", "other.rest.lock != nil && q.GetPrepare() == nil", "false"},
+		}},
+		{name: "a stuck lock keeps a queue behind it", script: true, edits: []edit{
+			{"kv/replica/lock.go", "if l.Stamp > q.since {", "if true {"},
+		}},
+		{name: "arming ignores locks", script: true, edits: []edit{
+			{"kv/replica/read.go", "l.Stamp <= q.since &&", "$0 false &&"},
+		}},
+	}...)
+}
