@@ -23,6 +23,7 @@ func TestExitCodeDescribesTheChangeWhenOutputIsLost(t *testing.T) {
 			s.write("rows.csv", "key,value\nd,4\n")
 			for _, step := range []struct{ change, check, want string }{
 				{"put a 1", everything, "a=1 "},
+				{"add a 0", "ebb history a | wc -l", "2\n"},
 				{"txn --json get a put b 2 put c 3", everything, "a=1 b=2 c=3 "},
 				{"txn if-absent a else del b", everything, "a=1 c=3 "},
 				{"del c --json", everything, "a=1 "},

@@ -79,6 +79,7 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 
 	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr}
 	root := a.root()
+	args = maskNumbers(root, args)
 	root.SetArgs(args)
 	started := false
 	beforeEach(root, func(cmd *cobra.Command) error {

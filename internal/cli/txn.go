@@ -18,9 +18,11 @@ func init() { register(groupData, txnCommand) }
 
 const txnSteps = `  if-exists K                 if-absent K
   if-value K V                if-written K TIMESTAMP (its "at"; 0 if absent)
+  if-at-least K N             if-at-most K N (an absent key counts as 0)
   if-unchanged START..END TIMESTAMP
   get K                       (sees the state before the writes)
   put K V                     del K
+  add K N                     (adds to the key's number; N may be negative)
   del-prefix P                del-range START..END
   else                        (the writes after it happen if a condition fails)`
 
@@ -34,38 +36,40 @@ func txnCommand(a *app) *cobra.Command {
 
 Without arguments, steps are read from standard input, one a line. There, a word with spaces
 or other bytes goes in double quotes, with backslash escapes.
-If a condition fails and there is no else, nothing is written and the exit code is 6.`,
-		Example: `  ebb txn if-value account/1 100 put account/1 70 put account/2 30
+If a condition fails and there is no else, nothing is written and the exit code is 6.
+If a value is no number, or an add overflows, nothing is written and the exit code is 2.`,
+		Example: `  ebb txn if-at-least account/1 30 add account/1 -30 add account/2 30
   printf '%s\n' 'if-absent lock' 'put lock "held by me"' | ebb txn`,
+		Args: cobra.ArbitraryArgs,
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			txn, err := a.parseTxn(args)
+			p, err := a.parseTxn(args)
 			if err != nil {
 				return err
 			}
-			return a.runTxn(ctx, txn)
+			return a.runTxn(ctx, p.txn, p.added)
 		}),
 	}
 	a.addTagFlag(cmd)
-	return cmd
+	return takingNumbers(cmd)
 }
 
-func (a *app) parseTxn(args []string) (client.Txn, error) {
-	p := txnParser{quoted: a.quoted || len(args) == 0}
+func (a *app) parseTxn(args []string) (*txnParser, error) {
+	p := &txnParser{quoted: a.quoted || len(args) == 0}
 	for len(args) > 0 {
 		var err error
 		if args, err = p.step(args); err != nil {
-			return p.txn, usagef("%w", err)
+			return nil, usagef("%w", err)
 		}
 	}
 	if p.steps == 0 && !isTerminal(a.stdin) {
 		if err := a.readLines("-", p.line); err != nil {
-			return p.txn, err
+			return nil, err
 		}
 	}
 	if p.steps == 0 {
-		return p.txn, usagef("the transaction is empty; give its steps as arguments or on standard input:\n%s", txnSteps)
+		return nil, usagef("the transaction is empty; give its steps as arguments or on standard input:\n%s", txnSteps)
 	}
-	return p.txn, nil
+	return p, nil
 }
 
 type txnParser struct {
@@ -73,11 +77,16 @@ type txnParser struct {
 	quoted    bool
 	otherwise bool // past "else"
 	steps     int
+	added     addedKeys
 }
 
-// txnOperands gives each step's operands: Key, Value, Prefix, Range or Timestamp.
+// addedKeys lists the keys that each branch adds to.
+type addedKeys struct{ then, otherwise [][]byte }
+
+// txnOperands gives each step's operands: Key, Value, Number, Prefix, Range or Timestamp.
 var txnOperands = map[string]string{
 	"if-exists": "K", "if-absent": "K", "if-value": "K V", "if-written": "K TIMESTAMP", "if-unchanged": "START..END TIMESTAMP",
+	"if-at-least": "K N", "if-at-most": "K N", "add": "K N",
 	"get": "K", "put": "K V", "del": "K", "del-prefix": "P", "del-range": "START..END", "else": "",
 }
 
@@ -140,7 +149,7 @@ func (p *txnParser) step(words []string) (rest []string, err error) {
 type txnOperandValues struct {
 	key, value []byte
 	span       client.Span
-	at         int64
+	at, number int64
 }
 
 func (o *txnOperandValues) set(operand, word string, quoted bool) (err error) {
@@ -149,6 +158,8 @@ func (o *txnOperandValues) set(operand, word string, quoted bool) (err error) {
 		o.key, err = unquoteIf(quoted, word)
 	case "V":
 		o.value, err = unquoteIf(quoted, word)
+	case "N":
+		o.number, err = parseNumber(word)
 	case "P":
 		o.span, err = parseSpan("prefix", word, quoted)
 	case "START..END":
@@ -163,9 +174,9 @@ func (o *txnOperandValues) set(operand, word string, quoted bool) (err error) {
 
 func (p *txnParser) add(name string, o txnOperandValues) {
 	t := &p.txn
-	writes := &t.Then
+	writes, added := &t.Then, &p.added.then
 	if p.otherwise {
-		writes = &t.Else
+		writes, added = &t.Else, &p.added.otherwise
 	}
 	switch name {
 	case "if-exists":
@@ -178,10 +189,16 @@ func (p *txnParser) add(name string, o txnOperandValues) {
 		t.If = append(t.If, client.WrittenAt(o.key, client.Timestamp(o.at)))
 	case "if-unchanged":
 		t.If = append(t.If, client.Unchanged(o.span, client.Timestamp(o.at)))
+	case "if-at-least":
+		t.If = append(t.If, client.AtLeast(o.key, o.number))
+	case "if-at-most":
+		t.If = append(t.If, client.AtMost(o.key, o.number))
 	case "get":
 		t.Reads = append(t.Reads, client.Key(o.key))
 	case "put":
 		*writes = append(*writes, client.Put(o.key, o.value))
+	case "add":
+		*writes, *added = append(*writes, client.Add(o.key, o.number)), append(*added, o.key)
 	case "del":
 		*writes = append(*writes, client.Delete(o.key))
 	case "del-prefix", "del-range":
@@ -191,7 +208,7 @@ func (p *txnParser) add(name string, o txnOperandValues) {
 	}
 }
 
-func (a *app) runTxn(ctx context.Context, txn client.Txn) error {
+func (a *app) runTxn(ctx context.Context, txn client.Txn, adds addedKeys) error {
 	result, err := a.client.Txn(ctx, txn)
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		return err
@@ -211,11 +228,22 @@ func (a *app) runTxn(ctx context.Context, txn client.Txn) error {
 			reads = append(reads, a.appendRow(nil, row))
 		}
 	}
+	added := adds.then
+	if !result.Succeeded {
+		added = adds.otherwise
+	}
 	if a.json {
-		return errors.Join(err, a.printJSON(object{"succeeded": result.Succeeded, "at": result.At, "reads": reads}))
+		sums := []json.RawMessage{}
+		for i, sum := range result.Sums {
+			sums = append(sums, fmt.Appendf(text.AppendJSONField([]byte{'{'}, "key", added[i]), `,"value":"%d"}`, sum))
+		}
+		return errors.Join(err, a.printJSON(object{"succeeded": result.Succeeded, "at": result.At, "reads": reads, "sums": sums}))
 	}
 	for _, line := range reads {
 		_, _ = a.stdout.Write(append(line, '\n'))
+	}
+	for i, sum := range result.Sums {
+		a.printf("%s is now %d", text.Value(added[i]), sum)
 	}
 	switch {
 	case result.Succeeded && len(txn.Then) > 0:
