@@ -55,7 +55,7 @@ func TestLargeWritesUnderFaults(t *testing.T) {
 		made, err := nemesis.Round(ctx)
 		posting.Wait()
 		s.must(err)
-		s.await(s.Healed)
+		s.await(s.Recovered)
 		n := s.wantParcels(parcels)
 		t.Logf("seed %d, round %d: %d of %d parcels were acknowledged, through %d faults", seed, round, n, len(parcels), len(made))
 		acknowledged += n

@@ -76,6 +76,9 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 			last, err = r.runRound(ctx, func() bool { return enough.Err() != nil })
 		}
 		r.totals["splits"] = int(r.traffic.Splits.Load())
+		if r.cluster != nil {
+			r.totals["operator: nodes trusted"], r.totals["operator: nodes declared lost"] = int(r.cluster.Trusted.Load()), int(r.cluster.Declared.Load())
+		}
 		r.totals["seconds"] = int(r.clock().Seconds())
 		r.totals.Print(out)
 	}
@@ -141,6 +144,7 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 	if r.cluster, err = faults.StartOn(ctx, cluster, r.volumes); err != nil {
 		return err
 	}
+	r.cluster.SpareClients = r.etcd
 	r.client.Endpoints, r.nemesis = r.cluster.Endpoints(), faults.NewNemesis(r.cluster, r.seed, r.clock)
 	return nil
 }
@@ -186,17 +190,23 @@ func (r *runner) runRound(ctx context.Context, isLast func() bool) (last bool, e
 }
 
 func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
-	during, cancel := context.WithTimeout(ctx, r.round)
-	defer cancel()
 	if r.cluster == nil {
-		<-during.Done()
+		time.Sleep(r.round)
 		return nil, nil
 	}
-	made, err := r.nemesis.Round(during)
-	if err != nil {
-		return made, err
+	trial, err := r.nemesis.Trial(r.traffic.Serve)
+	made := []record.Fault{trial}
+	if err == nil {
+		during, cancel := context.WithTimeout(ctx, r.round)
+		defer cancel()
+		var more []record.Fault
+		more, err = r.nemesis.Round(during)
+		made = append(made, more...)
 	}
-	return made, r.await(ctx, "heal", r.cluster.Healed)
+	if err != nil {
+		return made, errors.Join(err, r.cluster.Crashed())
+	}
+	return made, r.await(ctx, "heal", r.cluster.Recovered)
 }
 
 // await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.
@@ -206,12 +216,10 @@ func (r *runner) await(ctx context.Context, what string, lacks func(context.Cont
 	var crash error
 	began := time.Now()
 	err := faults.Await(ctx, func(ctx context.Context) error {
-		select {
-		case crash = <-r.cluster.Crashes():
+		if crash = r.cluster.Crashed(); crash != nil {
 			return nil
-		default:
-			return lacks(ctx)
 		}
+		return lacks(ctx)
 	})
 	if err != nil {
 		return fmt.Errorf("the cluster did not %s in %v: %w", what, r.patience, err)

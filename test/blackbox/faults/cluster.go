@@ -10,6 +10,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,11 +23,22 @@ import (
 type Cluster struct {
 	*devcluster.Cluster
 	// Admin is an operator's client.
-	Admin   *client.Client
+	Admin *client.Client
+	// SpareClients keeps clients' bytes from being sent twice. The etcd protocol has no way to tell a copy from a new request.
+	SpareClients bool
+	// Trusted and Declared count the nodes that the operator has trusted, and declared lost.
+	Trusted, Declared atomic.Int64
+
 	network *network
 	volumes Volumes
-	// discarded is the node whose disk has been thrown away since the cluster was last healed, or 0.
-	discarded atomic.Uint32
+	dir     string
+	// disks holds the number of the disk that each process starts on.
+	disks []int
+	// desk is held while the operator looks at the nodes, and while a disk moves. It guards restored.
+	desk sync.Mutex
+	// restored is the folder that is an old copy, until the cluster has healed.
+	restored string
+	unasked  error
 }
 
 // OnTwoCores is a devcluster.Options.Wrap that keeps the nodes from crowding one machine with threads.
@@ -48,10 +60,10 @@ func StartOn(ctx context.Context, options devcluster.Options, volumes Volumes) (
 }
 
 func startAt(ctx context.Context, options devcluster.Options, volumes Volumes, port int) (*Cluster, error) {
-	c := &Cluster{network: newNetwork(), volumes: volumes}
+	c := &Cluster{network: newNetwork(), volumes: volumes, dir: options.Dir}
 	var hosts []string
 	for i := range options.Nodes {
-		hosts = append(hosts, fmt.Sprintf("127.0.0.%d", 10+i))
+		hosts, c.disks = append(hosts, fmt.Sprintf("127.0.0.%d", 10+i)), append(c.disks, i)
 	}
 	var proxyErr error
 	options.Port = port
@@ -63,14 +75,11 @@ func startAt(ctx context.Context, options devcluster.Options, volumes Volumes, p
 		if given != nil {
 			args = given(i)
 		}
-		if volumes != nil {
-			args = append(args, "--data", c.DataDir(i))
-		}
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free
 			proxyErr = errors.Join(proxyErr, c.network.serve(i, front, back, hosts))
 		}
-		return append(args, "--listen", back, "--advertise", front)
+		return append(args, "--data", c.DataDir(i), "--listen", back, "--advertise", front)
 	}
 	var err error
 	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
@@ -93,6 +102,27 @@ func (c *Cluster) Stop() {
 	c.network.close()
 }
 
+// Crashed returns an error if a node has ended unasked, other than by a message about its disk while that was bad.
+func (c *Cluster) Crashed() error {
+	c.excuseExit(-1)
+	return c.unasked
+}
+
+// excuseExit reports whether a node has ended by itself, and holds that against it only if it panicked.
+func (c *Cluster) excuseExit(node int) (ended bool) {
+	for {
+		select {
+		case err := <-c.Crashes():
+			mine := strings.HasPrefix(err.Error(), fmt.Sprintf("node %d ended", node))
+			if ended = ended || mine; !mine || strings.Contains(err.Error(), "panic") {
+				c.unasked = errors.Join(c.unasked, err)
+			}
+		default:
+			return ended
+		}
+	}
+}
+
 // Isolate cuts a node off from the other nodes, and perhaps from the clients too, until mend is called.
 func (c *Cluster) Isolate(node int, fromClients bool) (mend func()) {
 	return c.network.hold(func(f Flow) bool {
@@ -112,9 +142,7 @@ func Await(ctx context.Context, lacks func(context.Context) error) error {
 }
 
 // Healed returns nil if every process is a live node, and every range has its replicas and a leader.
-// It first does what falls to an operator.
 func (c *Cluster) Healed(ctx context.Context) error {
-	c.attend(ctx)
 	status, err := c.Admin.Status(ctx)
 	if err != nil {
 		return err
@@ -133,7 +161,6 @@ func (c *Cluster) Healed(ctx context.Context) error {
 			return errors.Join(fmt.Errorf("process %d is not a live, active node", i), err)
 		}
 	}
-	c.discarded.Store(0)
 	return nil
 }
 

@@ -23,10 +23,12 @@ type Nemesis struct {
 	cluster *Cluster
 	clock   func() time.Duration
 	lanes   [2]*lane
-	// copied holds the nodes that have an older copy of their present disk.
-	copied map[int]bool
-	// rounds starts from the seed, so that short runs do not all meet the same disk fault.
-	rounds int
+	// copied holds the data folders that have an older copy.
+	copied map[string]bool
+	// These start from the seed, so that short runs do not all meet the same faults.
+	rounds, trials int
+	// lasting holds the faults that go on after their lane has moved on.
+	lasting sync.WaitGroup
 
 	mu   sync.Mutex
 	made []record.Fault
@@ -50,12 +52,13 @@ type lane struct {
 
 // NewNemesis returns a nemesis whose choices follow from seed.
 func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
-	n := &Nemesis{cluster: c, clock: clock, copied: map[int]bool{}, rounds: int(seed % uint64(len(diskFaults)))}
+	n := &Nemesis{cluster: c, clock: clock, copied: map[string]bool{}, rounds: int(seed % uint64(len(diskFaults))), trials: int(seed % 1000)}
 	n.lanes[0] = &lane{Nemesis: n, rand: rand.New(rand.NewPCG(seed, 1<<32)), longestGap: 6 * time.Second, kinds: []fault{
 		{"kill", 1, (*lane).kill},
 		{"kill and restart at once", 1, (*lane).bounce},
 		{"kill two", 2, (*lane).kill},
 		{"kill all", len(c.Endpoints()), (*lane).bounce},
+		{"swap addresses", 2, (*lane).swap},
 		{"terminate", 1, (*lane).terminate},
 		{"pause", 1, (*lane).pause},
 		{"pause two", 2, (*lane).pause},
@@ -80,19 +83,24 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 		})},
 		{"answers to clients lost", 2, cut(func(f Flow, in side) bool { return f.To == Clients && in(f.From) })},
 		{"slow links", 1, (*lane).slow},
+		{"requests replayed, or delivered minutes late", 2, (*lane).replay},
+		{"requests replayed, or delivered minutes late", 3, (*lane).replay},
+		{"open connections stalled", 1, (*lane).delay},
 		{"reset connections", 0, func(l *lane, _ []int) error { l.cluster.network.reset(); return nil }},
 	}}
 	return n
 }
 
 // Round makes faults until ctx ends, undoes them, and returns them. One of them is a disk fault, so
-// the cluster must heal before the next round.
+// the cluster must have Recovered before the next round.
 func (n *Nemesis) Round(ctx context.Context) ([]record.Fault, error) {
 	n.made = nil
 	disk := diskFaults[n.rounds%len(diskFaults)]
 	n.rounds++
 	processes := n.lanes[0]
 	processes.deck = slices.Insert(processes.deck, min(processes.rand.IntN(2), len(processes.deck)), disk)
+	defer n.cluster.keepAttending()()
+	defer n.lasting.Wait()
 	lanes, ctx := errgroup.WithContext(ctx)
 	for _, l := range n.lanes {
 		lanes.Go(func() error { return l.run(ctx) })
@@ -112,9 +120,6 @@ func (l *lane) run(ctx context.Context) error {
 		if len(l.deck) == 0 {
 			l.deck = slices.Clone(l.kinds)
 			l.rand.Shuffle(len(l.deck), func(i, j int) { l.deck[i], l.deck[j] = l.deck[j], l.deck[i] })
-		}
-		if l == l.lanes[0] {
-			l.cluster.attend(ctx)
 		}
 		f := l.deck[0]
 		l.deck = l.deck[1:]

@@ -20,16 +20,20 @@ type Flow struct {
 // network carries every connection to a node, through a proxy at the node's advertised address.
 // It tells nodes apart by the address that they dial from.
 type network struct {
-	mu        sync.Mutex
-	changed   *sync.Cond
-	held      map[*Cut]bool
-	delay     func(Flow) time.Duration
+	mu      sync.Mutex
+	changed *sync.Cond
+	held    map[*Cut]bool
+	delay   func(Flow) time.Duration
+	// taping says whether to tape a new connection, and when to play it.
+	taping    func(Flow) (time.Duration, bool)
+	closed    chan struct{}
+	closing   sync.Once
 	listeners []net.Listener
 	conns     map[net.Conn]bool
 }
 
 func newNetwork() *network {
-	n := &network{held: map[*Cut]bool{}, conns: map[net.Conn]bool{}}
+	n := &network{held: map[*Cut]bool{}, conns: map[net.Conn]bool{}, closed: make(chan struct{})}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -58,6 +62,12 @@ func (n *network) slow(delay func(Flow) time.Duration) {
 	n.delay = delay
 }
 
+func (n *network) setTaping(taping func(Flow) (time.Duration, bool)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.taping = taping
+}
+
 func (n *network) holds(flow Flow) bool {
 	for cut := range n.held {
 		if (*cut)(flow) {
@@ -77,6 +87,7 @@ func (n *network) reset() {
 }
 
 func (n *network) close() {
+	n.closing.Do(func() { close(n.closed) })
 	for _, l := range n.listeners {
 		_ = l.Close()
 	}
@@ -110,21 +121,37 @@ func (n *network) relay(caller net.Conn, dialler, node int, back string) {
 	}
 	n.mu.Lock()
 	n.conns[caller] = true
+	taping := n.taping
 	n.mu.Unlock()
 	opened := time.Now()
-	go n.pump(Flow{dialler, dialler, node, opened}, caller, callee)
-	n.pump(Flow{dialler, node, dialler, opened}, callee, caller)
+	go func() {
+		flow := Flow{dialler, dialler, node, opened}
+		if taping != nil {
+			if delay, taped := taping(flow); taped {
+				t := &tape{began: opened}
+				_ = caller.SetReadDeadline(opened.Add(passFor + swallowFor))
+				n.pump(flow, caller, callee, t)
+				n.play(t, delay, back)
+				return
+			}
+		}
+		n.pump(flow, caller, callee, nil)
+	}()
+	n.pump(Flow{dialler, node, dialler, opened}, callee, caller, nil)
 	n.mu.Lock()
 	delete(n.conns, caller)
 	n.mu.Unlock()
 }
 
-// pump copies one flow. News of its end is held up like its bytes.
-func (n *network) pump(flow Flow, from, to net.Conn) {
+// pump copies one flow, and tapes it unless t is nil. News of its end is held up like its bytes.
+func (n *network) pump(flow Flow, from, to net.Conn, t *tape) {
 	defer to.Close()
 	buffer := make([]byte, 64<<10)
 	for {
 		size, readErr := from.Read(buffer)
+		if t != nil && !t.take(buffer[:size]) {
+			size = 0
+		}
 		time.Sleep(n.await(flow))
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
 			return

@@ -2,46 +2,94 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 )
 
-// attend does what an operator who has thrown a disk away would do next: it declares that node lost, and trusts
-// the nodes that wait for no other. That is truthful, since a round with an empty disk has no old one. What fails
-// here is left for the next call.
-func (c *Cluster) attend(ctx context.Context) {
-	discarded := c.discarded.Load()
-	if discarded == 0 {
-		return
+// Recovered does what an operator would about discarded disks, and then returns what Healed does.
+func (c *Cluster) Recovered(ctx context.Context) error {
+	c.attend(ctx)
+	err := c.Healed(ctx)
+	if err == nil {
+		c.desk.Lock()
+		defer c.desk.Unlock()
+		c.restored = ""
 	}
-	nodes, _ := c.Admin.Nodes(ctx)
-	gone := map[uint32]bool{discarded: true}
-	for _, n := range nodes {
-		gone[n.ID] = gone[n.ID] || n.State == client.Lost || n.State == client.Removed
-	}
-	for _, n := range nodes {
-		if n.ID == discarded && n.State != client.Lost {
-			_ = c.Admin.SetNodeState(ctx, n.ID, client.Lost)
+	return err
+}
+
+// keepAttending attends about once a second, until stop is called.
+func (c *Cluster) keepAttending(stopped ...int) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			c.attend(ctx, stopped...)
 		}
-		if gone[n.ID] {
+	}()
+	return func() { cancel(); <-done }
+}
+
+// attend is the operator, who says only what is true. It knows which processes are stopped, and asks every
+// other who it is. Any further node has no process: so it may trust a node that waits only for such, unless
+// that node's disk is an old copy. With no process stopped, such a node has no disk either, and is declared lost.
+// Whatever fails is tried again at the next call.
+func (c *Cluster) attend(ctx context.Context, stopped ...int) {
+	c.desk.Lock()
+	defer c.desk.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	// The list comes first, so that it lacks a node that joins meanwhile.
+	listed, _ := c.Admin.Nodes(ctx)
+	ids, joining := make([]uint32, len(c.Endpoints())), false
+	for i, address := range c.Endpoints() {
+		if slices.Contains(stopped, i) {
 			continue
 		}
-		status, _ := c.Admin.NodeStatus(ctx, n.ID)
-		if w := status.Waiting; w != nil && len(w.Unreachable) > 0 && !slices.ContainsFunc(w.Unreachable, func(id uint32) bool { return !gone[id] }) {
-			_ = c.Admin.Trust(ctx, *w)
+		who, err := c.Admin.Hello(ctx, address)
+		if err != nil {
+			return
+		}
+		ids[i], joining = who.Node.ID, joining || who.Node.ID == 0
+	}
+	processless := func(id uint32) bool {
+		return !slices.Contains(ids, id) && slices.ContainsFunc(listed, func(n client.Node) bool { return n.ID == id })
+	}
+	for i, id := range ids {
+		if id != 0 && c.DataDir(i) != c.restored {
+			c.trust(ctx, id, processless)
+		}
+	}
+	for _, n := range listed {
+		if len(stopped) == 0 && !joining && processless(n.ID) && n.State != client.Lost && n.State != client.Removed {
+			if c.Admin.SetNodeState(ctx, n.ID, client.Lost) == nil {
+				c.Declared.Add(1)
+			}
 		}
 	}
 }
 
-// discarding returns a fault that throws its first node's disk away, and tells the operator.
-func discarding(fault func(*lane, []int) error) func(*lane, []int) error {
-	return func(l *lane, nodes []int) error {
-		id, err := l.idOf(nodes[0])
-		if err != nil {
-			return err
-		}
-		defer l.cluster.discarded.Store(id)
-		return fault(l, nodes)
+func (c *Cluster) trust(ctx context.Context, id uint32, stopped func(uint32) bool) {
+	status, err := c.Admin.NodeStatus(ctx, id)
+	w := status.Waiting
+	if err != nil || w == nil || len(w.Unreachable) == 0 || slices.ContainsFunc(w.Unreachable, func(id uint32) bool { return !stopped(id) }) {
+		return
 	}
+	if c.Admin.Trust(ctx, *w) == nil {
+		c.Trusted.Add(1)
+	}
+}
+
+// move changes which disk is where, out of the operator's sight.
+func (c *Cluster) move(change func() error) error {
+	c.desk.Lock()
+	defer c.desk.Unlock()
+	if err := change(); err != nil {
+		return fmt.Errorf("moving a disk: %w", err)
+	}
+	return nil
 }

@@ -44,16 +44,19 @@ func (all Volumes) Unmount() (err error) {
 	return err
 }
 
-func (all Volumes) each(nodes []int, do func(volume) error) error {
-	return together(nodes, func(i int) error { return do(all[i]) })
+// volume returns the one that a process starts on.
+func (c *Cluster) volume(node int) volume { return c.volumes[c.disks[node]] }
+
+func (c *Cluster) eachVolume(nodes []int, do func(volume) error) error {
+	return together(nodes, func(i int) error { return do(c.volume(i)) })
 }
 
-// DataDir returns a node's data folder.
+// DataDir returns the data folder that a process starts on.
 func (c *Cluster) DataDir(node int) string {
 	if c.volumes == nil {
-		return c.Cluster.DataDir(node)
+		return filepath.Join(c.dir, fmt.Sprint("n", c.disks[node]))
 	}
-	return filepath.Join(string(c.volumes[node]), "data")
+	return filepath.Join(string(c.volume(node)), "data")
 }
 
 // keepFiles makes the test's own changes to a node's files safe from a later loss of power.
@@ -61,17 +64,17 @@ func (c *Cluster) keepFiles(node int) error {
 	if c.volumes == nil {
 		return nil
 	}
-	return c.volumes[node].sync()
+	return c.volume(node).sync()
 }
 
 // CutPower kills nodes and drops what they had not synced. The processes end first, since no real one
 // lives to see its disk go. That syncs nothing.
 func (c *Cluster) CutPower(nodes ...int) error {
 	c.Crash(nodes...)
-	if err := c.volumes.each(nodes, volume.cutPower); err != nil {
+	if err := c.eachVolume(nodes, volume.cutPower); err != nil {
 		return err
 	}
-	return c.volumes.each(nodes, volume.restorePower)
+	return c.eachVolume(nodes, volume.restorePower)
 }
 
 func (l *lane) losePower(nodes []int) error {
@@ -85,15 +88,15 @@ func (l *lane) losePower(nodes []int) error {
 }
 
 func (l *lane) stall(nodes []int) error {
-	err := l.cluster.volumes.each(nodes, volume.stall)
+	err := l.cluster.eachVolume(nodes, volume.stall)
 	l.linger()
-	return errors.Join(err, l.cluster.volumes.each(nodes, volume.resume))
+	return errors.Join(err, l.cluster.eachVolume(nodes, volume.resume))
 }
 
 // stallAndLosePower gives nodes time to acknowledge what is still on its way to the disk. Otherwise
 // a sync is over too soon for that to show.
 func (l *lane) stallAndLosePower(nodes []int) error {
-	err := l.cluster.volumes.each(nodes, volume.stall)
+	err := l.cluster.eachVolume(nodes, volume.stall)
 	time.Sleep(100*time.Millisecond + l.upTo(400*time.Millisecond))
 	// A process cannot finish dying until its write returns. It makes no further call, so no sync.
 	var dying sync.WaitGroup
@@ -101,7 +104,7 @@ func (l *lane) stallAndLosePower(nodes []int) error {
 		dying.Go(func() { l.cluster.Kill(i) })
 	}
 	time.Sleep(50 * time.Millisecond)
-	if err := errors.Join(err, l.cluster.volumes.each(nodes, volume.resume)); err != nil {
+	if err := errors.Join(err, l.cluster.eachVolume(nodes, volume.resume)); err != nil {
 		return err
 	}
 	dying.Wait()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,6 +53,26 @@ func (v volume) sync() error { return command("sync", "--file-system", string(v)
 func (v volume) stall() error  { return v.control(freeze, 0) }
 func (v volume) resume() error { return v.control(thaw, 0) }
 
+func (v volume) filler() string { return filepath.Join(string(v), "filler") }
+
+// fill takes all the free space, which costs the image nothing.
+func (v volume) fill() error {
+	f, err := os.Create(v.filler())
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := v.mounted(); err != nil {
+		return err
+	}
+	if err := unix.Fallocate(int(f.Fd()), 0, 0, volumeBytes); !errors.Is(err, unix.ENOSPC) {
+		return errors.Join(fmt.Errorf("%s did not fill up", v), err)
+	}
+	return nil
+}
+
+func (v volume) empty() error { return errors.Join(os.Remove(v.filler()), v.sync()) }
+
 // cutPower drops whatever the kernel has not yet written to the image.
 func (v volume) cutPower() error { return v.control(shutDown, withoutFlushing) }
 
@@ -63,19 +84,26 @@ func (v volume) restorePower() error {
 	return v.mount()
 }
 
-// control refuses a folder at which nothing is mounted: the request would strike the file system around it.
-func (v volume) control(request uint, argument int) error {
-	dir, err := os.Open(string(v))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
+// mounted refuses a folder at which nothing is mounted: a fault would strike the file system around it.
+func (v volume) mounted() error {
 	var inside, outside unix.Stat_t
-	if err := errors.Join(unix.Fstat(int(dir.Fd()), &inside), unix.Stat(v.image(), &outside)); err != nil {
+	if err := errors.Join(unix.Stat(string(v), &inside), unix.Stat(v.image(), &outside)); err != nil {
 		return err
 	}
 	if inside.Dev == outside.Dev {
 		return fmt.Errorf("%s is not mounted", v)
+	}
+	return nil
+}
+
+func (v volume) control(request uint, argument int) error {
+	dir, err := os.Open(string(v)) // first, since an open folder keeps its mount
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := v.mounted(); err != nil {
+		return err
 	}
 	return os.NewSyscallError("ioctl on "+string(v), unix.IoctlSetPointerInt(int(dir.Fd()), request, argument))
 }

@@ -222,6 +222,8 @@ type Fault struct {
 	Kind  string
 	Nodes []int
 	Interval
+	// Served is how long every range took to serve, if that was demanded while it lasted.
+	Served time.Duration `json:",omitzero"`
 }
 
 // Pulse is a moment at which the meta range was seen to answer, and the cluster's time just before it.

@@ -29,6 +29,9 @@ func (t Totals) Add(round *record.Round, verdict *check.Verdict) string {
 	}
 	for _, f := range round.Faults {
 		t["faults: "+f.Kind]++
+		if name := "longest time to serve, in ms, " + f.Kind; f.Served > 0 {
+			t[name] = max(t[name], int(f.Served.Milliseconds()))
+		}
 	}
 	n := verdict.Tally
 	rewinds := n["rewinds committed: plain"] + n["rewinds committed: filtered"] + n["rewinds committed: undo"]

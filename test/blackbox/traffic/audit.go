@@ -35,7 +35,7 @@ func insist(ctx context.Context, what string, f func(context.Context) error) err
 
 // insistOn records each try of an operation, and returns the one that succeeded.
 func (w *worker) insistOn(ctx context.Context, next func() *record.Op, send sender) (op *record.Op, err error) {
-	err = insist(ctx, "after the faults", func(context.Context) error {
+	err = insist(ctx, "demanding progress", func(context.Context) error {
 		op = next()
 		if err := w.callWithin(attemptTimeout, op, send); err != nil {
 			return fmt.Errorf("%s %d: %w", op.Kind, op.ID, err)
@@ -115,12 +115,12 @@ func (t *Traffic) Finish(ctx context.Context) (*record.Round, error) {
 	return round, t.nextRound(ctx)
 }
 
-// share has the staff do so many tasks between them.
-func (t *Traffic) share(tasks int, do func(w *worker, task int) error) error {
+// share has some workers do so many tasks between them.
+func share(workers []*worker, tasks int, do func(w *worker, task int) error) error {
 	var all errgroup.Group
-	for i, w := range t.workers[:t.staff] {
+	for i, w := range workers {
 		all.Go(func() (err error) {
-			for task := i; task < tasks && err == nil; task += t.staff {
+			for task := i; task < tasks && err == nil; task += len(workers) {
 				err = do(w, task)
 			}
 			return err
@@ -129,8 +129,29 @@ func (t *Traffic) share(tasks int, do func(w *worker, task int) error) error {
 	return all.Wait()
 }
 
+// Serve demands, amid a round's traffic, that every group takes a read and a transaction, and all of them a scan and a rewind.
+func (t *Traffic) Serve(ctx context.Context) error {
+	w, all := t.inspectors[0], t.Space.all()
+	err := t.useEveryGroup(ctx)
+	if err == nil {
+		_, err = w.insistOn(ctx, func() *record.Op {
+			op := w.newOp(record.Scan, all)
+			op.AsOf = record.AsOfNow
+			return op
+		}, w.native.read)
+	}
+	if err == nil {
+		_, err = w.insistOn(ctx, func() *record.Op {
+			op := w.newOp(record.Rewind, all)
+			op.Since = w.latest()
+			return op
+		}, w.native.rewind)
+	}
+	return err
+}
+
 func (t *Traffic) useEveryGroup(ctx context.Context) error {
-	return t.share(t.Space.Groups, func(w *worker, number int) error {
+	return share(t.inspectors, t.Space.Groups, func(w *worker, number int) error {
 		group := record.GroupSpan(number)
 		if _, err := w.insistOn(ctx, func() *record.Op { return w.newOp(record.Scan, group) }, w.door.read); err != nil {
 			return err
@@ -214,7 +235,7 @@ func (t *Traffic) pinEnd(ctx context.Context) error {
 
 // readReplicas has every replica answer for the end of the round, and for its start where that is pinned.
 func (t *Traffic) readReplicas(ctx context.Context) error {
-	return t.share(6, func(w *worker, task int) error {
+	return share(t.inspectors, 6, func(w *worker, task int) error {
 		_, err := w.insistOn(ctx, func() *record.Op {
 			op := w.newOp(record.Scan, t.Space.all())
 			if op.AsOf, op.Replica, op.Pinned = t.round.End, 1+task%3, true; task >= 3 {
@@ -227,7 +248,7 @@ func (t *Traffic) readReplicas(ctx context.Context) error {
 }
 
 func (t *Traffic) readHistories(ctx context.Context) error {
-	return t.share(int(t.Space.pinned().To), func(w *worker, k int) error {
+	return share(t.inspectors, int(t.Space.pinned().To), func(w *worker, k int) error {
 		op, err := w.insistOn(ctx, func() *record.Op {
 			op := w.newOp(record.History, record.One(record.Key(k)))
 			op.AsOf, op.Pinned = t.round.End, true

@@ -29,7 +29,8 @@ const (
 	// the time is out of date. A busy client tells a deposed leader that time has moved on.
 	watchers = 60
 	// The crowd follows the first team, and does nothing but update one of its keys.
-	crowd = 8
+	crowd      = 8
+	inspectors = 72
 )
 
 // Config describes the traffic.
@@ -54,10 +55,10 @@ type Traffic struct {
 	admins, users []*connection
 	// revoked was let in until the round began.
 	revoked *connection
-	// The first staff workers are the administrator's.
 	workers []*worker
-	staff   int
-	lastID  atomic.Int64
+	// inspectors are the workers that act only when progress is demanded, and in the audit.
+	inspectors []*worker
+	lastID     atomic.Int64
 	// Splits counts the ranges that it has split.
 	Splits atomic.Int64
 
@@ -162,7 +163,10 @@ func (t *Traffic) hireStaff() {
 	for i := range crowd {
 		t.hire(t.admins[i%teamSize], 0, (*worker).jostle, t.pace())
 	}
-	t.staff = len(t.workers)
+	for i := range inspectors {
+		t.hire(t.admins[i%teamSize], 0, nil, 0)
+	}
+	t.inspectors = t.workers[len(t.workers)-inspectors:]
 }
 
 // takePulse notes when the meta range answers, between rounds too: only then can the window's edge move.
@@ -206,7 +210,7 @@ func (t *Traffic) Start(ctx context.Context) {
 	ctx, t.stop = context.WithCancel(ctx)
 	for _, w := range t.workers {
 		t.running.Go(func() {
-			for ctx.Err() == nil {
+			for ctx.Err() == nil && w.act != nil {
 				pause := time.After(w.upTo(2 * w.gap))
 				w.act(w)
 				select {
