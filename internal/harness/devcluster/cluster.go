@@ -41,7 +41,7 @@ type Options struct {
 	Settings *pb.Settings
 	// Zones, if set, puts node i in zone z<i mod Zones>.
 	Zones int
-	// NodeArgs gives node i more flags. They come last, so they override.
+	// NodeArgs gives node i more flags. They replace the usual ones of the same names.
 	NodeArgs func(i int) []string
 	// Wrap gives a command, such as taskset, that node i is started through. It must exec the node.
 	Wrap func(i int) []string
@@ -190,13 +190,19 @@ func (c *Cluster) launch(i int) error {
 	if c.options.Wrap != nil {
 		args = slices.Clone(c.options.Wrap(i))
 	}
-	args = append(args, c.options.Binary, "node", "--"+LifelineFlag,
-		"--data", c.DataDir(i), "--listen", c.addresses[i], "--join", strings.Join(c.addresses, ","))
-	if c.options.Zones > 0 {
-		args = append(args, "--zone", "z"+strconv.Itoa(i%c.options.Zones))
-	}
+	var given []string
 	if c.options.NodeArgs != nil {
-		args = append(args, c.options.NodeArgs(i)...)
+		given = c.options.NodeArgs(i)
+	}
+	args = append(append(args, c.options.Binary, "node", "--"+LifelineFlag), given...)
+	usual := [][]string{{"--data", c.DataDir(i)}, {"--listen", c.addresses[i]}, {"--join", strings.Join(c.addresses, ",")}}
+	if c.options.Zones > 0 {
+		usual = append(usual, []string{"--zone", "z" + strconv.Itoa(i%c.options.Zones)})
+	}
+	for _, flag := range usual {
+		if !slices.Contains(given, flag[0]) {
+			args = append(args, flag...)
+		}
 	}
 	p, err := startProcess(i, args, c.LogFile(i), c.crashes)
 	if err == nil {
