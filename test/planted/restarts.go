@@ -1,20 +1,100 @@
 package main
 
-const recallFile = "replication/consensus/recall.go"
+const (
+	recallFile   = "replication/consensus/recall.go"
+	tokensFile   = "kv/replica/restart.go"
+	lifetimeFile = "kv/store/restart.go"
+)
+
+// excusing lets a restarted replica do without the word of the nodes that its store takes for lost.
+func excusing(more ...edit) []edit {
+	return append([]edit{
+		{"replication/consensus/group.go", "\tTrusted bool", "$0\nExcused func(uint32) bool"},
+		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: env.Lost,"},
+		{recallFile, "&& !g.accounted(m.Node)", "$0 && !g.env.Excused(m.Node)"},
+	}, more...)
+}
 
 func init() {
 	faults = append(faults, []fault{
+		// Rules that Ebb once had.
+		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing()},
+		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
+			edit{"cluster/node/known.go", "\t\tif n.Gone() {", "if n.Gone() || slices.ContainsFunc(k.Nodes, " +
+				"func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision }) {"})},
+		{name: "restart: a new node at an address makes the old one lost", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
+			{"cluster/meta/nodes.go", "id = nodes[len(nodes)-1].Id + 1",
+				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.putMessage(nodeKey(n.Id), n) } }\n$0"},
+		}},
+		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{
+			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
+		}},
+		{name: "restart: a half that comes by snapshot recalls", scenario: "TestFollowerThatMissedASplitBesideADeadNode", edits: []edit{
+			{"kv/replica/split.go", "c.Right.Members = r.bornNow()", ""},
+		}},
+		{name: "restart: a clean stop leaves no token", scenario: "TestCleanRestartsBesideADeadNode", edits: []edit{
+			{lifetimeFile, "s.cleanStop = stop", ""},
+		}},
+
+		// Birth and recall.
 		{name: "restart: voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
 			{"replication/consensus/group.go", "member.Born == env.Leases.Life()", "true"},
+		}},
+		{name: "restart: a birth admits every life", scenario: "TestOldDiskOfAHalf", edits: []edit{
+			{"replication/consensus/group.go", "member.Born == env.Leases.Life()", "member.Born != 0"},
 		}},
 		{name: "restart: asking only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
 			{recallFile, "len(g.unheard()) == 0)", "len(r.answers) > 0)"},
 		}},
+		{name: "restart: asking half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
+			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 2)"},
+		}},
+		{name: "restart: voting below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
+			{"replication/consensus/election.go", " && !last.before(g.floor())", ""},
+		}},
 		{name: "restart: leaving a learner's log out of the floor", edits: []edit{
 			{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"},
 		}},
-		{name: "restart: asking half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
-			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 2)"},
+		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", edits: []edit{
+			{"kv/replica/move.go", ", r.group.Stuck() == m.add:", ":"},
+		}},
+
+		// Tokens.
+		{name: "restart: a token below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
+			{recallFile, "\tif !g.caughtUp() {", "if !g.recall.admitted {"},
+		}},
+		{name: "restart: a token is good twice", scenario: "TestTokenIsGoodOnce", edits: []edit{
+			{recallFile, " || a.previous != token.Life", ""},
+		}},
+		{name: "restart: every voter may vouch", scenario: "TestOnlyTheHolderVouches", edits: []edit{
+			{recallFile, "\ttoken := g.recall.token", "$0\nfor _, a := range g.recall.answers { if token.Life != 0 && a.previous == token.Life { return true } }"},
+		}},
+		{name: "restart: a token beside older files", scenario: "TestStopRecordBesideOlderFiles", edits: []edit{
+			{lifetimeFile, "r == nil || !r.Has(then)", "r == nil"},
+		}},
+		{name: "restart: a half has no token", scenario: "TestCleanRestartInTheMiddleOfASplit", edits: []edit{
+			{tokensFile, "stopped = whole", "_ = whole"},
+		}},
+		{name: "restart: stopping before a missing half has come", scenario: "TestStopWaitsForAMissingHalf", edits: []edit{
+			{"kv/store/control.go", "s.awaitsHalves()", "false"},
+		}},
+
+		// Trust.
+		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
+			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
+		}},
+		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneLife", edits: []edit{
+			{lifetimeFile, "case word.GetLife() != s.boot:", "case false:"},
+		}},
+
+		// Addresses.
+		{name: "restart: two moves under one revision", edits: []edit{
+			{"cluster/node/peers.go", "max(self.Revision+1, uint32(r.rt.Wall().Unix()))", "self.Revision+1"},
+			{"cluster/node/peers.go", "\tr.save()", ""},
+			{"cluster/node/peers.go", "news[i].Revision++", ""},
+		}},
+		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
+			{"cluster/control/addresses.go", `n.Zone == "" || n.Zone != first.Zone`, "false"},
 		}},
 	}...)
 }

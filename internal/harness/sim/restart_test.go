@@ -92,19 +92,22 @@ func TestStopWaitsForAMissingHalf(t *testing.T) {
 	})
 }
 
-// The node that takes a dead one's place crashes while it is still a learner.
-func TestLearnerCrashesBesideADeadVoter(t *testing.T) {
+// The node that takes a dead one's place restarts before it has its copy, and so has neither birth nor token.
+func TestLearnerRestartsBesideADeadVoter(t *testing.T) {
 	s := calm(4)
 	s.settings.RepairAfter = 2 * time.Second
 	play(t, s, func(c *cluster) {
 		c.driver.Sleep(5 * time.Second) // for the balancer to come to rest
 		r, id := c.replicasOf("a"), c.routeOf("a").Range.Id
 		spare, dead := c.at(c.others(r...)[0]), r[2].id
+		isCopy := func(req *pb.Request) bool { return req.GetSnapshotChunk().GetRange().GetId() == id }
+		c.loseRequests(func(_ string, req *pb.Request) bool { return isCopy(req) })
 		c.crash(r[2])
-		if _, to := c.await(time.Minute, func(req *pb.Request) bool { return req.GetSnapshotChunk().GetRange().GetId() == id }); to != spare {
+		if _, to := c.await(time.Minute, isCopy); to != spare {
 			c.fail("scenario", "the range was not sent to the spare node")
 		}
-		c.powerOff(spare)()
+		c.stopCleanly(spare)()
+		c.network.Divert = nil
 		c.eventually("a repair", func() error {
 			if route := c.routeOf("a"); route.Range.Member(dead) != nil {
 				return fmt.Errorf("%v", route)
@@ -286,5 +289,17 @@ func TestOneOfFiveWaitsForAllTheOthers(t *testing.T) {
 			c.fail("scenario", "it has taken part: %v; it waits for %v", spoke, c.waiting(restarted))
 		}
 		c.network.Divert = nil
+	})
+}
+
+// The split named an earlier life, which is no reason to admit this one.
+func TestOldDiskOfAHalf(t *testing.T) {
+	s := calm(3)
+	s.splitKeys = []string{"j"}
+	play(t, s, func(c *cluster) {
+		c.eventually("a split", func() error { return c.admin.split("a") })
+		c.write("a")
+		c.driver.Sleep(time.Second)
+		forgetful(c, c.rollBackLater)
 	})
 }

@@ -96,6 +96,17 @@ func TestRecalledReplicaVotesAboveItsFloorAndInALaterTerm(t *testing.T) {
 	r.wantVote(9, 4, true)
 }
 
+func TestLearnersLogCountsTowardsTheFloor(t *testing.T) {
+	desc := voters(1, 1, 2, 3, 4)
+	desc.Members[3].Learner = true
+	r := restart(t, desc, 0)
+	r.hear(4, &pb.RangeMessage{LogTerm: 2, Index: 3})
+	r.hear(2, &pb.RangeMessage{})
+	r.hear(3, &pb.RangeMessage{})
+	r.wantVote(6, 2, false)
+	r.wantVote(6, 3, true)
+}
+
 func TestFloorFallsWhenAnUnsyncedEntryIsLost(t *testing.T) {
 	r := restart(t, voters(1, 1, 2, 3), 0)
 	r.hear(2, &pb.RangeMessage{})

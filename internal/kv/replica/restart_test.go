@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+)
+
+// At the stop, the node had range 2 below "m" and the meta range, and no token for the keys from "m" on.
+func TestWhichReplicasHaveTokens(t *testing.T) {
+	const stopped, later, holder = 7, 9, 1<<32 | 2
+	member := consensus.ID(&pb.Member{Node: 1, Since: 3})
+	tokens := NewTokens(&pb.CleanStop{Life: stopped, Replicas: []*pb.StoppedReplica{
+		{Range: 2, Span: &pb.Span{End: []byte("m")}, Member: member, Holder: holder},
+		{Range: pb.MetaRange, Span: &pb.Span{}, Member: member, Holder: holder + 1},
+	}})
+	for name, c := range map[string]struct {
+		id, since, born uint64
+		start, end      string
+		has             bool
+	}{
+		"the replica itself":                      {2, 3, 0, "", "m", true},
+		"its left half":                           {2, 3, 0, "", "f", true},
+		"a half that names the stopped life":      {5, 3, stopped, "f", "m", true},
+		"a half that names a later life":          {5, 3, later, "f", "m", false},
+		"a half that names no life":               {5, 3, 0, "f", "m", false},
+		"a half of other keys":                    {6, 3, stopped, "m", "", false},
+		"the same range, added again":             {2, 8, later, "", "m", false},
+		"a half to which the node was added anew": {5, 8, stopped, "f", "m", false},
+	} {
+		var want consensus.Token
+		if c.has {
+			want = consensus.Token{Life: stopped, Holder: holder}
+		}
+		desc := &pb.Range{Id: c.id, Span: &pb.Span{Start: []byte(c.start), End: []byte(c.end)}}
+		if got := tokens.of(desc, &pb.Member{Node: 1, Since: c.since, Born: c.born}); got != want {
+			t.Errorf("%s has the token %v, want %v", name, got, want)
+		}
+	}
+}
