@@ -78,7 +78,8 @@ func (c *cluster) waiting(m *machine) *pb.Waiting {
 
 // goneForGood reports whether a node's disk has been thrown away, or the node knows that it has been removed.
 func (c *cluster) goneForGood(node uint32) bool {
-	return slices.Contains(c.lost, node) || slices.ContainsFunc(c.leaving, func(m *machine) bool { return m.id == node && m.registered().Gone() })
+	nowhere := c.unmounted == 0 && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node })
+	return nowhere || slices.Contains(c.lost, node) || slices.ContainsFunc(c.leaving, func(m *machine) bool { return m.id == node && m.registered().Gone() })
 }
 
 // stopped reports whether a node is gone or runs on no machine.
