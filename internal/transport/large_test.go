@@ -49,7 +49,7 @@ func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 
 func TestLargePacketIsEncodedWithoutACopy(t *testing.T) {
 	data := bytes.Repeat([]byte("entry"), largeMessage/4)
-	sent := &pb.Packet{From: 1, To: 2, Heartbeat: &pb.Heartbeat{DiskFull: true}, Messages: []*pb.RangeMessage{
+	sent := &pb.Packet{From: 1, To: 2, Heartbeat: &pb.Heartbeat{Swamped: true}, Messages: []*pb.RangeMessage{
 		{Range: 3, Context: []byte("c")},
 		{},
 		{Range: 4, Entries: []*pb.LogEntry{{Index: 5, Data: []byte("small")}, {Index: 6, Data: data}, {Index: 7}}},

@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Room is what a node's disk can take, from most to least.
+type Room int32
+
+const (
+	Room_AMPLE Room = 0
+	Room_FULL  Room = 1 // only what makes room, such as deletes
+	Room_SPENT Room = 2 // only what keeps its ranges led
+)
+
+// Enum value maps for Room.
+var (
+	Room_name = map[int32]string{
+		0: "AMPLE",
+		1: "FULL",
+		2: "SPENT",
+	}
+	Room_value = map[string]int32{
+		"AMPLE": 0,
+		"FULL":  1,
+		"SPENT": 2,
+	}
+)
+
+func (x Room) Enum() *Room {
+	p := new(Room)
+	*p = x
+	return p
+}
+
+func (x Room) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Room) Descriptor() protoreflect.EnumDescriptor {
+	return file_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (Room) Type() protoreflect.EnumType {
+	return &file_replication_proto_enumTypes[0]
+}
+
+func (x Room) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Room.Descriptor instead.
+func (Room) EnumDescriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{0}
+}
+
 type RangeMessage_Kind int32
 
 const (
@@ -80,11 +130,11 @@ func (x RangeMessage_Kind) String() string {
 }
 
 func (RangeMessage_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_replication_proto_enumTypes[0].Descriptor()
+	return file_replication_proto_enumTypes[1].Descriptor()
 }
 
 func (RangeMessage_Kind) Type() protoreflect.EnumType {
-	return &file_replication_proto_enumTypes[0]
+	return &file_replication_proto_enumTypes[1]
 }
 
 func (x RangeMessage_Kind) Number() protoreflect.EnumNumber {
@@ -268,8 +318,7 @@ type Heartbeat struct {
 	Wanted bool `protobuf:"varint,10,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender missed a ClosedSet and needs a full one.
 	ResendClosed bool `protobuf:"varint,11,opt,name=resend_closed,json=resendClosed,proto3" json:"resend_closed,omitempty"`
-	// The sender cannot take more of users' writes.
-	DiskFull bool `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Room         Room `protobuf:"varint,12,opt,name=room,proto3,enum=ebb.v1.Room" json:"room,omitempty"`
 	// The sender's flushes and compactions are behind; if swamped, so far that no leader may add to them.
 	Overloaded bool `protobuf:"varint,13,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	Swamped    bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
@@ -379,11 +428,11 @@ func (x *Heartbeat) GetResendClosed() bool {
 	return false
 }
 
-func (x *Heartbeat) GetDiskFull() bool {
+func (x *Heartbeat) GetRoom() Room {
 	if x != nil {
-		return x.DiskFull
+		return x.Room
 	}
-	return false
+	return Room_AMPLE
 }
 
 func (x *Heartbeat) GetOverloaded() bool {
@@ -1165,7 +1214,9 @@ type SnapshotChunk struct {
 	Data     []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	Last     bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
 	// The offer says that the replica has many pieces, and so will hold more of the receiver's memory.
-	Large         bool `protobuf:"varint,7,opt,name=large,proto3" json:"large,omitempty"`
+	Large bool `protobuf:"varint,7,opt,name=large,proto3" json:"large,omitempty"`
+	// The size of the replica, before compression.
+	Bytes         uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1300,13 @@ func (x *SnapshotChunk) GetLarge() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
@@ -1270,7 +1328,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x94\x03\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x99\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1282,8 +1340,8 @@ const file_replication_proto_rawDesc = "" +
 	"\bphysical\x18\b \x01(\x03R\bphysical\x12\x16\n" +
 	"\x06wanted\x18\n" +
 	" \x01(\bR\x06wanted\x12#\n" +
-	"\rresend_closed\x18\v \x01(\bR\fresendClosed\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1e\n" +
+	"\rresend_closed\x18\v \x01(\bR\fresendClosed\x12 \n" +
+	"\x04room\x18\f \x01(\x0e2\f.ebb.v1.RoomR\x04room\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\r \x01(\bR\n" +
 	"overloaded\x12\x18\n" +
@@ -1372,7 +1430,7 @@ const file_replication_proto_rawDesc = "" +
 	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1f\n" +
 	"\vfirst_write\x18\b \x01(\x03R\n" +
 	"firstWrite\x12\x18\n" +
-	"\arewound\x18\x1e \x01(\x03R\arewound\"\xbc\x01\n" +
+	"\arewound\x18\x1e \x01(\x03R\arewound\"\xd2\x01\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
@@ -1380,7 +1438,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
-	"\x05large\x18\a \x01(\bR\x05largeB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x05large\x18\a \x01(\bR\x05large\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x04R\x05bytes*&\n" +
+	"\x04Room\x12\t\n" +
+	"\x05AMPLE\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\t\n" +
+	"\x05SPENT\x10\x02B'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_replication_proto_rawDescOnce sync.Once
@@ -1394,53 +1457,55 @@ func file_replication_proto_rawDescGZIP() []byte {
 	return file_replication_proto_rawDescData
 }
 
-var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_replication_proto_goTypes = []any{
-	(RangeMessage_Kind)(0), // 0: ebb.v1.RangeMessage.Kind
-	(*Packet)(nil),         // 1: ebb.v1.Packet
-	(*Heartbeat)(nil),      // 2: ebb.v1.Heartbeat
-	(*ClosedSet)(nil),      // 3: ebb.v1.ClosedSet
-	(*ClosedRange)(nil),    // 4: ebb.v1.ClosedRange
-	(*RangeMessage)(nil),   // 5: ebb.v1.RangeMessage
-	(*LogEntry)(nil),       // 6: ebb.v1.LogEntry
-	(*Commands)(nil),       // 7: ebb.v1.Commands
-	(*Command)(nil),        // 8: ebb.v1.Command
-	(*Applied)(nil),        // 9: ebb.v1.Applied
-	(*SnapshotChunk)(nil),  // 10: ebb.v1.SnapshotChunk
-	(*Range)(nil),          // 11: ebb.v1.Range
-	(*Write)(nil),          // 12: ebb.v1.Write
-	(*Lock)(nil),           // 13: ebb.v1.Lock
-	(*Resolve)(nil),        // 14: ebb.v1.Resolve
-	(*Decision)(nil),       // 15: ebb.v1.Decision
-	(*LockID)(nil),         // 16: ebb.v1.LockID
-	(*Freeze)(nil),         // 17: ebb.v1.Freeze
-	(*Stage)(nil),          // 18: ebb.v1.Stage
+	(Room)(0),              // 0: ebb.v1.Room
+	(RangeMessage_Kind)(0), // 1: ebb.v1.RangeMessage.Kind
+	(*Packet)(nil),         // 2: ebb.v1.Packet
+	(*Heartbeat)(nil),      // 3: ebb.v1.Heartbeat
+	(*ClosedSet)(nil),      // 4: ebb.v1.ClosedSet
+	(*ClosedRange)(nil),    // 5: ebb.v1.ClosedRange
+	(*RangeMessage)(nil),   // 6: ebb.v1.RangeMessage
+	(*LogEntry)(nil),       // 7: ebb.v1.LogEntry
+	(*Commands)(nil),       // 8: ebb.v1.Commands
+	(*Command)(nil),        // 9: ebb.v1.Command
+	(*Applied)(nil),        // 10: ebb.v1.Applied
+	(*SnapshotChunk)(nil),  // 11: ebb.v1.SnapshotChunk
+	(*Range)(nil),          // 12: ebb.v1.Range
+	(*Write)(nil),          // 13: ebb.v1.Write
+	(*Lock)(nil),           // 14: ebb.v1.Lock
+	(*Resolve)(nil),        // 15: ebb.v1.Resolve
+	(*Decision)(nil),       // 16: ebb.v1.Decision
+	(*LockID)(nil),         // 17: ebb.v1.LockID
+	(*Freeze)(nil),         // 18: ebb.v1.Freeze
+	(*Stage)(nil),          // 19: ebb.v1.Stage
 }
 var file_replication_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
-	3,  // 1: ebb.v1.Packet.closed:type_name -> ebb.v1.ClosedSet
-	5,  // 2: ebb.v1.Packet.messages:type_name -> ebb.v1.RangeMessage
-	4,  // 3: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
-	0,  // 4: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
-	6,  // 5: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
-	11, // 6: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
-	8,  // 7: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
-	12, // 8: ebb.v1.Command.writes:type_name -> ebb.v1.Write
-	13, // 9: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
-	14, // 10: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
-	15, // 11: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
-	16, // 12: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
-	11, // 13: ebb.v1.Command.range:type_name -> ebb.v1.Range
-	11, // 14: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	17, // 15: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	18, // 16: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	11, // 17: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
+	4,  // 1: ebb.v1.Packet.closed:type_name -> ebb.v1.ClosedSet
+	6,  // 2: ebb.v1.Packet.messages:type_name -> ebb.v1.RangeMessage
+	0,  // 3: ebb.v1.Heartbeat.room:type_name -> ebb.v1.Room
+	5,  // 4: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
+	1,  // 5: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
+	7,  // 6: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
+	12, // 7: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
+	9,  // 8: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
+	13, // 9: ebb.v1.Command.writes:type_name -> ebb.v1.Write
+	14, // 10: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
+	15, // 11: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
+	16, // 12: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
+	17, // 13: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
+	12, // 14: ebb.v1.Command.range:type_name -> ebb.v1.Range
+	12, // 15: ebb.v1.Command.right:type_name -> ebb.v1.Range
+	18, // 16: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	19, // 17: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	12, // 18: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1457,7 +1522,7 @@ func file_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

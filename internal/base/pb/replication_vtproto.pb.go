@@ -73,7 +73,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Physical = m.Physical
 	r.Wanted = m.Wanted
 	r.ResendClosed = m.ResendClosed
-	r.DiskFull = m.DiskFull
+	r.Room = m.Room
 	r.Overloaded = m.Overloaded
 	r.Swamped = m.Swamped
 	r.Duration = m.Duration
@@ -315,6 +315,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Index = m.Index
 	r.Last = m.Last
 	r.Large = m.Large
+	r.Bytes = m.Bytes
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -514,13 +515,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.DiskFull {
-		i--
-		if m.DiskFull {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Room != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Room))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -1279,6 +1275,11 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Large {
 		i--
 		if m.Large {
@@ -1428,8 +1429,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.ResendClosed {
 		n += 2
 	}
-	if m.DiskFull {
-		n += 2
+	if m.Room != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Room))
 	}
 	if m.Overloaded {
 		n += 2
@@ -1751,6 +1752,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	}
 	if m.Large {
 		n += 2
+	}
+	if m.Bytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2310,9 +2314,9 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			m.ResendClosed = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
 			}
-			var v int
+			m.Room = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2322,12 +2326,11 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Room |= Room(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DiskFull = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
@@ -4328,6 +4331,25 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Large = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4904,9 +4926,9 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ResendClosed = bool(v != 0)
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskFull", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
 			}
-			var v int
+			m.Room = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4916,12 +4938,11 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Room |= Room(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DiskFull = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
@@ -6921,6 +6942,25 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Large = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

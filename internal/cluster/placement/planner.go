@@ -28,7 +28,8 @@ type Node struct {
 	*pb.Node
 	Live bool
 	Dead bool // silent past the grace period
-	Full bool
+	// A node that is Full gives replicas up, and balancing brings none to one that is Short of room.
+	Full, Short bool
 	// Withheld keeps new replicas off the node.
 	Withheld bool
 }

@@ -22,7 +22,7 @@ func (s *shard) ails(ideal shape) bool {
 // leaver returns a voter that should be replaced, or nil.
 func (s *shard) leaver() (leaver *node) {
 	for _, n := range s.voters {
-		if !n.stays() && (leaver == nil || !n.Live) {
+		if (!n.stays() || n.Live && n.Full) && (leaver == nil || !n.Live) {
 			leaver = n
 		}
 	}

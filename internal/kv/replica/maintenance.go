@@ -18,9 +18,51 @@ type maintenance struct {
 	collectFrom []byte
 }
 
-// NeedsMaintenance reports whether the replica has markers to settle or history to collect.
+// Settling says which markers may be settled, from most to fewest. Settling takes as much room as the data
+// that a rewind brings back, and markers give right answers without it, so it can wait.
+type Settling int
+
+const (
+	// SettleAll is for a disk with room.
+	SettleAll Settling = iota
+	// SettleOverdue allows a range's markers once the threshold has passed them all. They then keep
+	// collection from giving back more than they take.
+	SettleOverdue
+	// SettleBegun allows only an overdue range that has begun, while the room of the one before comes back.
+	SettleBegun
+	// SettleNone is for a disk with no room to lend.
+	SettleNone
+)
+
+func (r *Replica) maySettle() bool {
+	if len(r.markers) == 0 {
+		return false
+	}
+	overdue := r.markers[len(r.markers)-1].At <= r.applied.Threshold
+	switch r.env.Settling {
+	case SettleAll:
+		return true
+	case SettleOverdue:
+		return overdue
+	case SettleBegun:
+		return overdue && r.maintenance.marker != nil
+	default:
+		return false
+	}
+}
+
+// collectUpTo returns how far history may be collected. A marker needs it from its To.
+func (r *Replica) collectUpTo() int64 {
+	upTo := r.applied.Threshold
+	for _, m := range r.markers {
+		upTo = min(upTo, m.To)
+	}
+	return upTo
+}
+
+// NeedsMaintenance reports whether the replica has markers that it may settle, or history to collect.
 func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && (len(r.markers) > 0 || r.applied.Collected < r.applied.Threshold)
+	return !r.stopped && (r.maySettle() || r.applied.Collected < r.collectUpTo())
 }
 
 // Markers returns the number of unsettled markers.
@@ -42,15 +84,15 @@ type MaintenanceStep struct {
 	resume []byte
 }
 
-// BeginMaintenance plans the next step of a replica that needs it. Markers come first: until one is settled,
-// the history that it points into cannot be collected.
+// BeginMaintenance plans the next step of a replica that needs it. Markers come first if there is room: until one
+// is settled, the history that it points into cannot be collected.
 func (r *Replica) BeginMaintenance() (*MaintenanceStep, error) {
 	t := &r.maintenance
 	var oldest *pb.Marker
-	if len(r.markers) > 0 {
+	if r.maySettle() {
 		oldest = r.markers[0]
 	} else if t.collectFrom == nil {
-		t.upTo = r.applied.Threshold
+		t.upTo = r.collectUpTo()
 	}
 	if t.marker != oldest {
 		t.marker, t.settleFrom = oldest, nil

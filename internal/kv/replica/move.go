@@ -64,7 +64,7 @@ func (r *Replica) TransferLeadership() (pending bool) {
 
 func (r *Replica) fitToLead(node uint32) bool {
 	m := r.desc.Member(node)
-	return m != nil && !m.Learner && r.group.Supported(node)
+	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node)
 }
 
 func (r *Replica) anyTransferee() uint32 {

@@ -38,8 +38,10 @@ type Env struct {
 	PageLimits query.Limits
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
-	// DiskFull and Overloaded make leaders refuse users' writes.
-	DiskFull, Overloaded bool
+	// Overloaded makes leaders refuse users' writes.
+	Overloaded bool
+	// Settling says which markers the disk has room to settle.
+	Settling Settling
 	// Stamped is the size of the commands that leaders have made since the store last advanced them.
 	Stamped int64
 	// Reads, Writes, Refused and Collected (bytes) are counters.

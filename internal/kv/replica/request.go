@@ -317,7 +317,7 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	}
 	// Even a member that the quorum can do without would have to keep the write in memory. And this
 	// node's next promise is logged behind the large writes of all its ranges.
-	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && q.isBulk() && !r.env.DiskFull {
+	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && q.isBulk() && r.group.Room() == pb.Room_AMPLE {
 		return q.wait("earlier writes to be stored")
 	}
 	switch op := q.Op.(type) {

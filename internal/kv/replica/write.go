@@ -116,25 +116,5 @@ func (r *Replica) checkWrite(t *pb.Txn, branches ...[]*pb.Write) error {
 			return err
 		}
 	}
-	return cmp.Or(r.checkFrozen(t, branches...), r.checkRoom())
-}
-
-// checkRoom refuses a user's write that this node or another member could not keep up with.
-// The meta range is spared, since making room takes its records.
-func (r *Replica) checkRoom() error {
-	if r.desc.Id == pb.MetaRange {
-		return nil
-	}
-	node, full := r.group.Pressed()
-	if r.env.DiskFull || !full && (r.env.Overloaded || r.lead.bytes > maxBytesInFlight) {
-		node, full = r.env.Node, r.env.DiskFull
-	}
-	if node == 0 {
-		return nil
-	}
-	r.env.Refused++
-	if full {
-		return pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is full: free some space, shorten the retention or add a node", node)
-	}
-	return pb.Errorf(pb.Code_OVERLOADED, "node %d is behind with writes to range %d", node, r.desc.Id)
+	return cmp.Or(r.checkFrozen(t, branches...), r.checkRoom(branches))
 }

@@ -5,19 +5,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/ballast"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
+	"github.com/ebbkv/ebb/internal/storage/stall"
 )
 
 const (
 	// ceilingSlack is how long the disk may stall before promises can no longer be renewed in full.
 	// The ceiling is logged again each time half as long has passed.
 	ceilingSlack = time.Second
-	// diskReserve is the free space below which users' writes are refused. The rest is for
-	// elections, collection and compaction, which are how a node gets its room back.
-	diskReserve = 512 << 20
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
 	// snapshotLogFactor is how much longer the log may grow for a snapshot's receiver, and
@@ -38,7 +38,11 @@ type disk struct {
 	unsealed int
 
 	ceiling int64 // the highest logged, durable or not
-	free    uint64
+
+	fs    vfs.FS
+	calls stall.Watch
+	hung  atomic.Bool
+	room  room
 	// ballast is nil in a simulation. It is filled whenever there is room again.
 	ballast *ballast.FS
 	filled  bool
@@ -123,30 +127,6 @@ func (s *Store) dropLog(rangeID uint64) {
 	}
 }
 
-// checkRoom notices a full disk.
-func (s *Store) checkRoom() {
-	d := &s.disk
-	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
-	if err != nil {
-		return
-	}
-	full := usage.AvailBytes < min(diskReserve, usage.TotalBytes/4)
-	if full && !s.env.DiskFull {
-		s.cfg.Logger.Warn("the disk is nearly full, so writes are refused", "free", usage.AvailBytes)
-	} else if !full && s.env.DiskFull {
-		s.cfg.Logger.Info("the disk has room again", "free", usage.AvailBytes)
-	}
-	d.free, d.filled, s.env.DiskFull = usage.AvailBytes, d.filled && !full, full
-	if !full && d.ballast != nil && (!d.filled || d.ballast.Spent()) {
-		d.filled = true
-		s.tasks.Go(func() {
-			if err := d.ballast.Fill(); err != nil {
-				s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
-			}
-		})
-	}
-}
-
 // checkLog shortens the log when it is due.
 func (s *Store) checkLog() {
 	d := &s.disk
@@ -158,7 +138,7 @@ func (s *Store) checkLog() {
 // logFactor keeps the log longer around snapshots. A member that finds the entries after its
 // snapshot gone needs another, and under steady writes would never catch up.
 func (s *Store) logFactor() int64 {
-	if s.now() < s.snapshots.wantLogUntil && !s.env.DiskFull {
+	if s.now() < s.snapshots.wantLogUntil && !s.disk.room.short() {
 		return snapshotLogFactor
 	}
 	return 1

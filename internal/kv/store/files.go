@@ -32,13 +32,13 @@ func Damaged(err error) bool {
 
 // openPair opens a log and its engine, and refuses one without the other: starting afresh would hide
 // the loss. An engine is made first, then the log gets a ceiling, and only then the engine any record.
-func openPair(fs vfs.FS, dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvcc.Engine, error) {
-	l.FS, l.Dir = fs, fs.PathJoin(dir, logFolder)
+func openPair(dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvcc.Engine, error) {
+	l.Dir = l.FS.PathJoin(dir, logFolder)
 	log, err := raftlog.Open(l)
 	if err != nil {
 		return nil, nil, err
 	}
-	e.FS, e.Dir, e.MustExist = fs, fs.PathJoin(dir, engineFolder), log.Ceiling() != 0
+	e.Dir, e.MustExist = e.FS.PathJoin(dir, engineFolder), log.Ceiling() != 0
 	engine, err := mvcc.Open(e)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
@@ -63,7 +63,7 @@ func openPair(fs vfs.FS, dir string, l raftlog.Options, e mvcc.Options) (*raftlo
 
 // Bootstrap durably creates a node's replicas of a new cluster's first ranges.
 func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
-	log, engine, err := openPair(fs, dir, raftlog.Options{}, mvcc.Options{ManualFlush: true})
+	log, engine, err := openPair(dir, raftlog.Options{FS: fs}, mvcc.Options{FS: fs, ManualFlush: true})
 	if err != nil {
 		return err
 	}
@@ -75,17 +75,21 @@ func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
 }
 
 func (s *Store) openFiles() (err error) {
-	fs := s.cfg.FS
+	d := &s.disk
+	// A simulated engine works outside simulated time, so only its log is watched.
+	d.fs = d.calls.FS(s.cfg.FS)
+	engineFS := s.cfg.FS
 	if !s.cfg.Simulated {
-		s.disk.ballast = ballast.New(fs, fs.PathJoin(s.cfg.Dir, ballastFolder), mvcc.IsDataFile, func() bool {
+		d.ballast = ballast.New(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, ballastFolder), mvcc.IsDataFile, func() bool {
 			// A node that is still starting could not be told to stop, so it fails instead.
-			return s.disk.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
+			return d.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
 		})
-		fs = s.disk.ballast
+		d.fs = d.calls.FS(d.ballast)
+		engineFS = d.fs
 	}
-	s.log, s.engine, err = openPair(fs, s.cfg.Dir,
-		raftlog.Options{SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
-		mvcc.Options{Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Yield: s.rt.Yield, Fatal: s.cfg.Fatal})
-	s.disk.opened.Store(true)
+	s.log, s.engine, err = openPair(s.cfg.Dir,
+		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
+		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Yield: s.rt.Yield, Fatal: s.cfg.Fatal})
+	d.opened.Store(true)
 	return err
 }

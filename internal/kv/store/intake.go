@@ -52,10 +52,13 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 	}
 }
 
-// advanceOne is Advance, unless the replica would pour much more into a flooded engine. The entries of several
-// leaders can commit at once, however slowly they came. A full disk may never flush, so then nobody waits.
+// flooded reports whether large entries should wait for a flush. A full disk may never flush, so then none waits.
+func (s *Store) flooded() bool { return s.engine.Flooded() && !s.diskFull() }
+
+// advanceOne is Advance, unless the replica would pour much more into a flooded engine, or anything into one that is
+// ingesting. The entries of several leaders can commit at once, however slowly they came.
 func (s *Store) advanceOne(r *replica.Replica) (more bool) {
-	if s.engine.Flooded() && !s.env.DiskFull && r.Group().CanPutOff(s.sizes.turn/2) {
+	if s.flooded() && r.Group().CanPutOff(s.sizes.turn/2) || s.snapshots.ingesting > 0 && r.Group().CanPutOff(0) {
 		s.intake.postponed.add(r)
 		return false
 	}
@@ -64,7 +67,7 @@ func (s *Store) advanceOne(r *replica.Replica) (more bool) {
 
 // resumePostponed gives the postponed replicas another try, in their order.
 func (s *Store) resumePostponed() {
-	if !s.engine.Flooded() || s.env.DiskFull {
+	if !s.flooded() && s.snapshots.ingesting == 0 {
 		s.intake.postponed.each(func(r *replica.Replica) bool {
 			host{s}.Wake(r)
 			return false

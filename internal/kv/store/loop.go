@@ -106,7 +106,6 @@ func (s *Store) turn(m *mail) {
 		// Neighbours beat at the same moments of cluster time, so an idle node wakes once for them all.
 		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
 		s.timers.heartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
-		s.checkRoom()
 		s.heartbeat()
 		s.adjustBatchInterval()
 		s.measureTraffic()

@@ -93,7 +93,7 @@ func (s *Store) flushPackets() {
 }
 
 func (s *Store) flushPacket(n *neighbour) {
-	if n.packet != nil && s.ctx.Err() == nil {
+	if n.packet != nil && s.ctx.Err() == nil && !s.disk.hung.Load() {
 		s.env.Leases.Stamp(n.Peer, n.packet)
 		s.cfg.Send(n.packet)
 		s.neighbours.sent++
@@ -106,8 +106,12 @@ func (s *Store) receive(p *pb.Packet, large bool) {
 	s.cfg.Clock.Forward(p.Clock)
 	n := s.neighbour(p.From)
 	if h := p.Heartbeat; h != nil {
+		room := n.Room
 		if s.env.Leases.Receive(n.Peer, p.Boot, h) {
 			s.greet(n)
+		}
+		if n.Room != room {
+			s.roomChanged()
 		}
 		if h.ResendClosed {
 			n.closing.Resend()
@@ -177,7 +181,7 @@ func (s *Store) greet(n *neighbour) bool {
 		return false
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	h.DiskFull, h.Overloaded, h.Swamped = s.env.DiskFull, s.env.Overloaded, s.engine.Pressure() >= swampedAt
+	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt
 	s.packetFor(n).Heartbeat = h
 	return true
 }

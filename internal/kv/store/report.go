@@ -11,12 +11,15 @@ const maxProblems = 8
 
 // State describes the node's replicas.
 func (s *Store) State(context.Context) (*pb.StoreState, error) {
+	if err := s.checkHung(); err != nil {
+		return nil, err
+	}
 	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes()}
 	return state, s.onLoop(func() {
 		env, clock := s.env, s.cfg.Clock
-		if env.DiskFull {
+		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
-				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: "the disk is full, so its ranges refuse writes",
+				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: "the disk is full, so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
 			})
 		}
 		for r := range s.replicas.all() {
@@ -32,7 +35,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
 		state.Neighbours, state.Earliest = uint32(len(env.Leases.Peers())), env.Window.Earliest(clock.Now(), s.now())
-		state.DiskFree, state.DiskBytes = s.disk.free, state.DiskBytes+uint64(s.log.Bytes())
+		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed

@@ -87,7 +87,7 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	if err := s.checkOffer(chunk); err != nil {
 		return nil, err
 	}
-	full := s.env.DiskFull || chunk.Large && n.largeIncoming() >= s.sizes.largeSnapshots
+	full := !s.hasRoomFor(chunk) || chunk.Large && n.largeIncoming() >= s.sizes.largeSnapshots
 	if full && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
 		return nil, s.noRoom()
 	}
@@ -96,6 +96,17 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 		n.incoming = append(n.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.now()})
 	}
 	return nil, err
+}
+
+func (s *Store) hasRoomFor(offer *pb.SnapshotChunk) bool {
+	var replaced, others uint64
+	if r := s.replicas.byID[offer.Range.Id]; r != nil {
+		replaced = r.Bytes()
+	}
+	for _, in := range s.snapshots.incoming {
+		others += in.offer.Bytes
+	}
+	return s.disk.room.fits(offer.Bytes, replaced, others)
 }
 
 func (s *Store) noRoom() error {
@@ -147,7 +158,7 @@ func (s *Store) install(in *incoming) (err error) {
 	if stopped != nil || err != nil {
 		return cmp.Or(stopped, err)
 	}
-	records, err := in.data.Commit(in.clearing)
+	records, err := s.commitSnapshot(in)
 	if s.cfg.Simulated {
 		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))
 	}
@@ -161,6 +172,23 @@ func (s *Store) install(in *incoming) (err error) {
 	}
 	s.fail(err)
 	return cmp.Or(stopped, err, refusal)
+}
+
+// commitSnapshot puts the data in the engine. Pebble makes every batch wait while it takes in tables, which reads and
+// syncs files. So the replicas put off applying for that moment, and the loop has no batch to wait with.
+func (s *Store) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
+	if ingests, err := in.data.Prepare(); err != nil {
+		return nil, err
+	} else if ingests {
+		if err := s.onLoop(func() {
+			s.commit()
+			s.snapshots.ingesting++
+		}); err != nil {
+			return nil, err
+		}
+		defer s.soon(func() { s.snapshots.ingesting-- })
+	}
+	return in.data.Commit(in.clearing)
 }
 
 func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {
@@ -180,7 +208,7 @@ func (s *Store) dropIncoming(drop func(*incoming) bool) {
 		if !drop(in) {
 			return false
 		}
-		in.data.Abort()
+		s.tasks.Go(in.data.Abort) // which deletes files
 		return true
 	})
 }
@@ -189,4 +217,8 @@ func (s *Store) expireSnapshots() {
 	s.dropIncoming(func(in *incoming) bool { return !in.busy && s.now()-in.heard > abandonAfter })
 }
 
-func (s *Store) abortSnapshots() { s.dropIncoming(func(*incoming) bool { return true }) }
+func (s *Store) abortSnapshots() {
+	for _, in := range s.snapshots.incoming {
+		in.data.Abort()
+	}
+}

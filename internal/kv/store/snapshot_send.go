@@ -38,6 +38,8 @@ type snapshots struct {
 
 	incoming  []*incoming
 	installed uint64
+	// ingesting counts the snapshots whose tables the engine is taking in.
+	ingesting int
 }
 
 type transfer struct {
@@ -118,7 +120,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 			err = r.NotLeader()
 		} else {
 			s.commit()
-			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Large: s.isLarge(int64(r.Bytes()))}
+			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
 	})

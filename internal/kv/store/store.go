@@ -175,7 +175,12 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
 	s.scans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	if measured, ok := s.measureRoom(); ok {
+		s.setRoom(measured)
+	}
 	s.tasks.Go(s.run)
+	s.tasks.Go(s.watchDisk)
+	s.tasks.Go(s.watchRoom)
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.maintain)
 	return s, nil

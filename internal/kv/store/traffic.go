@@ -29,7 +29,7 @@ func (s *Store) measureTraffic() {
 		return
 	}
 	s.traffic = traffic{work: s.env.Reads + s.disk.syncs.Load(), measured: s.now()}
-	s.traffic.serving = float64(s.traffic.work-last.work) > lightTraffic*seconds && !s.env.DiskFull
+	s.traffic.serving = float64(s.traffic.work-last.work) > lightTraffic*seconds && !s.disk.room.short()
 	s.engine.Serving(s.traffic.serving)
 	switch {
 	case s.batching.interval == 0:

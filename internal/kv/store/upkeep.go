@@ -24,6 +24,7 @@ const (
 
 type upkeep struct {
 	splitting, doubting int
+	looks               uint64
 	// notes has an entry only for replicas that something is being done about.
 	notes map[*replica.Replica]*note
 	// reported is the state in which Led last returned each range.
@@ -43,10 +44,12 @@ func (s *Store) lookOver() {
 	s.expireSnapshots()
 	s.forgetStrays()
 	u, now, old := &s.upkeep, s.now(), s.upkeep.notes
-	u.notes = map[*replica.Replica]*note{}
+	u.notes, u.looks = map[*replica.Replica]*note{}, u.looks+1
 	for r := range s.replicas.all() {
 		plan, split := r.PlanSplit()
 		r.RaiseThreshold()
+		r.YieldIfCramped()
+		s.offerSmaller(r)
 		led := r.Group().Led()
 		if old[r] == nil && led && !split {
 			continue

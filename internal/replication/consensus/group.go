@@ -36,6 +36,8 @@ type Env struct {
 	AfterSync func(f func())
 	// Trusted is an operator's word for this life of the node: see recall.go.
 	Trusted bool
+	// Room is what this node's disk can take.
+	Room pb.Room
 	// Draining makes this node's replicas slow to stand for election.
 	Draining bool
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.

@@ -141,10 +141,10 @@ func (g *Group) tickLeader() (awake bool) {
 		if !f.peer.Holds() {
 			continue // PeerChanged wakes the group when it is back
 		}
-		unsupported := f.peer.Backs(f.epoch) == 0
-		awake = awake || unsupported || f.match < last
+		unsupported, fed := f.peer.Backs(f.epoch) == 0, !g.Cramped(f.peer.Node) // RoomChanged wakes the group too
+		awake = awake || unsupported || fed && f.match < last
 		if due {
-			beat = beat || unsupported || f.match < f.owed
+			beat = beat || unsupported || fed && f.match < f.owed
 			f.owed = last
 		}
 	}

@@ -7,13 +7,10 @@ import "go.etcd.io/raft/v3"
 // A voter that is merely overloaded, as after a restart or a snapshot, holds nobody up while the
 // others make a quorum. It has a way to recover, since it refuses the writes to the ranges that it
 // leads. If that is not enough it becomes swamped, and then every leader waits for it.
-func (g *Group) Pressed() (node uint32, diskFull bool) {
+func (g *Group) Pressed() (node uint32) {
 	voters, fit, swamped := 1, 1, false
 	for _, f := range g.others {
-		live := f.peer.Holds()
-		if live && f.peer.DiskFull {
-			return f.peer.Node, true
-		}
+		live := f.peer.Holds() && !g.Cramped(f.peer.Node)
 		if !f.voter {
 			continue
 		}
@@ -26,15 +23,15 @@ func (g *Group) Pressed() (node uint32, diskFull bool) {
 		}
 	}
 	if !swamped && fit > voters/2 {
-		return 0, false
+		return 0
 	}
-	return node, false
+	return node
 }
 
 // AnyBehind reports whether the engine of another live member, voter or not, is behind with its writes.
 func (g *Group) AnyBehind() bool {
 	for _, f := range g.others {
-		if f.peer.Holds() && f.peer.Overloaded {
+		if f.peer.Holds() && f.peer.Overloaded && !g.Cramped(f.peer.Node) {
 			return true
 		}
 	}

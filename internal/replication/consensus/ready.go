@@ -134,6 +134,8 @@ func (g *Group) send(m *raftpb.Message) {
 	case kind == raftpb.MsgSnap:
 		g.owner.SendSnapshot(m.GetTo())
 		return
+	case kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo())):
+		return
 	case kind == raftpb.MsgApp && len(m.Entries) == 0 && !g.probing:
 		// It only announces a commit, and would double the messages for each entry.
 		// The next append or the closed set brings the same news.

@@ -139,6 +139,9 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		return
 	}
 	if heartbeat {
+		if g.Cramped(peer.Node) {
+			return // Raft would read the entries that it lacks, only for send to drop them
+		}
 		if f.answered == g.now() {
 			return // answers come in a burst after a delay, and for each Raft would read and send the same entries
 		}

@@ -232,7 +232,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 	answer = answer || t.now-p.heard >= overdue
 	p.heard = t.now
 	p.pace.bound(h, t.now)
-	p.DiskFull, p.Overloaded, p.Swamped = h.DiskFull, h.Overloaded, h.Swamped
+	p.Room, p.Overloaded, p.Swamped = h.Room, h.Overloaded, h.Swamped
 
 	began := t.give(p, h)
 	renewed := t.take(p, h)

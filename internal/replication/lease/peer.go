@@ -1,14 +1,19 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 // Peer is one neighbour.
 type Peer struct {
 	Node uint32
 	// Shared counts the ranges that the two nodes share. Their replicas keep it.
 	Shared int
-	// DiskFull, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
-	DiskFull, Overloaded, Swamped bool
+	// Room, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
+	Room                pb.Room
+	Overloaded, Swamped bool
 
 	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
 	boot    uint64

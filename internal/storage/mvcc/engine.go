@@ -21,7 +21,7 @@ const formatVersion = 2
 // ErrCorrupt marks files that are damaged or lost, as opposed to a failure of the machine around them.
 var ErrCorrupt = errors.New("storage is damaged")
 
-var errNoRoom = errors.New("the disk is full")
+var errStuck = errors.New("the disk is full or has failed")
 
 var formatKey = appendPrefix(nil, regionFormat, []byte("format"))
 
@@ -60,7 +60,7 @@ func Open(o Options) (*Engine, error) {
 	return e, nil
 }
 
-// markDamage judges a failure to open. Pebble marks only some of the damage that it finds, so all
+// markDamage judges a failure of Pebble's files. Pebble marks only some of the damage that it finds, so all
 // counts as damage but what the system has refused for a reason other than a missing file.
 func markDamage(err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
@@ -128,7 +128,7 @@ func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
 func (e *Engine) Close() error {
 	e.upkeep.stop()
 	err := e.Flush()
-	if errors.Is(err, errNoRoom) {
+	if errors.Is(err, errStuck) {
 		err = nil
 	}
 	return errors.Join(err, e.db.Close())

@@ -2,11 +2,14 @@ package mvcc
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -45,6 +48,37 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace(category)}, nil
 }
 
+func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	if err != nil || !IsDataFile(name) {
+		return file, err
+	}
+	return checkedFile{File: file, name: name, fatal: fs.upkeep.options.Fatal}, nil
+}
+
+// checkedFile tests the checksums of large blocks as they are read. Pebble does too, but before it reports one that
+// fails it looks for a flipped bit, by summing the block 300,000 times. That is most of a minute for a value of 4 MB.
+// Each read of this size is one whole block, which ends in a byte for its compression and then the checksum.
+type checkedFile struct {
+	vfs.File
+	name  string
+	fatal func(error)
+}
+
+const largeBlock = 64 << 10
+
+func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if end := n - block.TrailerLen; err == nil && n >= largeBlock {
+		sum := block.Checksummer{Type: block.ChecksumTypeCRC32c}
+		if sum.Checksum(p[:end], p[end]) != binary.LittleEndian.Uint32(p[end+1:]) {
+			err = fmt.Errorf("%w: %s is corrupt: the block at byte %d fails its checksum", ErrCorrupt, f.name, offset)
+			f.fatal(err)
+		}
+	}
+	return n, err
+}
+
 // Remove is paced like writing. A compaction frees many tables at once, and each can hold up the disk for milliseconds.
 func (fs bufferedFS) Remove(name string) error {
 	if !IsDataFile(name) {
@@ -65,7 +99,12 @@ type bufferedFile struct {
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) {
-	f.pace.wrote(len(p))
+	before := f.pace.written
+	if f.pace.wrote(len(p)); !f.pace.flush && f.pace.written/writeBytes != before/writeBytes {
+		if err := f.pace.upkeep.checkFloor(); err != nil {
+			return 0, pauseOn(err)
+		}
+	}
 	n, err := f.buffer.Write(p)
 	return n, pauseOn(err)
 }

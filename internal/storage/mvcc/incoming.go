@@ -41,7 +41,9 @@ type Incoming struct {
 	small pebble.Batch
 	paths []string
 	table *sstable.Writer // the last of them, while it is open
-	err   error
+	// prepared says that the tables are complete.
+	prepared bool
+	err      error
 }
 
 // NewIncoming prepares to receive what an Outgoing of the same range and span sends.
@@ -154,13 +156,27 @@ func (in *Incoming) Abort() {
 	in.paths, in.small, in.err = nil, pebble.Batch{}, errSnapshotEnded
 }
 
+// Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
+func (in *Incoming) Prepare() (ingests bool, err error) {
+	if in.err == nil && len(in.paths) > 0 && !in.prepared {
+		// Tables bypass the memtable, so earlier batches must reach the disk first.
+		if in.prepared, in.err = true, in.writeRecordTable(); in.err == nil {
+			in.err = in.engine.Flush()
+		}
+		if outOfSpace(in.err) {
+			in.err = ErrNoRoomForSnapshot
+		}
+	}
+	return in.prepared, in.err
+}
+
 // Commit atomically replaces the range's records, and the versions in clear, with the snapshot's.
 // clear must enclose the snapshot's span, and nothing else may write there meanwhile.
-// When Commit returns, the snapshot and every batch committed before the call are durable.
+// When Commit returns, the snapshot is durable, and so is every batch committed before the call or an earlier Prepare.
 func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	defer in.Abort()
-	if in.err != nil {
-		return nil, in.err
+	if _, err := in.Prepare(); err != nil {
+		return nil, err
 	}
 	if !keys.Encloses(clear, in.span) {
 		return nil, fmt.Errorf("snapshot of %s cannot replace only %s", keys.Format(in.span), keys.Format(clear))
@@ -168,7 +184,7 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	var err error
 	if len(in.paths) == 0 {
 		err = in.commitBatch(in.space.bounds(clear))
-	} else if err = in.commitTables(in.space.bounds(clear)); vfs.IsNoSpaceError(err) {
+	} else if err = in.commitTables(in.space.bounds(clear)); outOfSpace(err) {
 		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
 		err = ErrNoRoomForSnapshot
 	}
@@ -209,13 +225,6 @@ func (e *Engine) mayHold(lower, upper []byte) bool {
 }
 
 func (in *Incoming) commitTables(lower, upper []byte) error {
-	if err := in.writeRecordTable(); err != nil {
-		return err
-	}
-	// Tables bypass the memtable, so earlier batches must reach the disk first.
-	if err := in.engine.Flush(); err != nil {
-		return err
-	}
 	_, err := in.engine.db.IngestAndExcise(context.Background(), in.paths, nil, nil, pebble.KeyRange{Start: lower, End: upper})
 	if err == nil {
 		in.paths = nil

@@ -2,15 +2,20 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
 	// The engine is quiet when it takes less than quietBytes of writes in upkeepEvery.
 	quietBytes = 4 << 20
+	// shortEvery is how often a disk that is short of room is looked at, quiet or not.
+	shortEvery = time.Second
 	// A span is compacted when at least minReclaim bytes, and one part in reclaimRatio, are dead.
 	minReclaim   = 1 << 20
 	reclaimRatio = 8
@@ -55,6 +60,12 @@ func (s *deadSpans) add(spans []deadSpan, changed bool) {
 	s.changed = s.changed || changed
 }
 
+func (s *deadSpans) pending() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.changed
+}
+
 // take removes and returns the spans in order, if they are worth another look.
 func (s *deadSpans) take() []deadSpan {
 	s.mu.Lock()
@@ -67,36 +78,62 @@ func (s *deadSpans) take() []deadSpan {
 	return spans
 }
 
-// reclaimWhenQuiet returns deleted data's space. Under a stream of writes Pebble's own compactions
-// do that; without one, the deletions would wait in the memtable and the upper levels for ever.
-func (u *upkeep) reclaimWhenQuiet(ctx context.Context) {
-	for {
-		before := u.written.Load()
+// keepReclaiming returns deleted data's space. Under a stream of writes Pebble's own compactions do that, but
+// in their own time; without one, the deletions would wait in the memtable and the upper levels for ever.
+func (u *upkeep) keepReclaiming(ctx context.Context) {
+	var recovered bool
+	for before, since := u.written.Load(), time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(upkeepEvery):
+		case <-time.After(shortEvery):
 		}
-		if u.written.Load()-before < quietBytes {
-			if err := u.reclaim(ctx); err != nil && ctx.Err() == nil {
-				u.logError(err)
-			}
+		var err error
+		short, due := u.short.Load(), time.Since(since) >= upkeepEvery
+		if short && !recovered {
+			recovered, err = true, u.recoverDead()
+		}
+		if short || due && u.written.Load()-before < quietBytes {
+			err = errors.Join(err, u.reclaim(ctx))
+		}
+		if err != nil && ctx.Err() == nil {
+			u.backgroundError(err)
+		}
+		if due {
+			before, since = u.written.Load(), time.Now()
 		}
 	}
 }
 
-// reclaim compacts the spans that hold enough deleted data, until writes resume.
+// recoverDead finds the deletions that an earlier life of the node left in tables.
+func (u *upkeep) recoverDead() error {
+	levels, err := u.db.SSTables(pebble.WithProperties())
+	for _, table := range slices.Concat(levels...) {
+		lower, upper, p := table.Smallest.UserKey, table.Largest.UserKey, table.Properties
+		if bytes := p.RawPointTombstoneKeySize + p.RawPointTombstoneValueSize + table.TableStats.RangeDeletionsBytesEstimate; bytes > 0 && compare(lower, upper) < 0 {
+			u.dead.add([]deadSpan{{lower: slices.Clone(lower), upper: slices.Clone(upper), bytes: bytes}}, true)
+		}
+	}
+	return err
+}
+
+// reclaim compacts the spans that hold enough deleted data, until writes resume on a disk with room.
+// A span whose compaction does not fit is passed over, since the others may make room for it.
 func (u *upkeep) reclaim(ctx context.Context) error {
+	u.reclaiming.Store(true)
+	defer u.reclaiming.Store(false)
 	spans, before := u.dead.take(), u.written.Load()
 	defer func() { u.dead.add(spans, len(spans) > 0) }()
-	for len(spans) > 0 && u.written.Load()-before < quietBytes {
+	for len(spans) > 0 && (u.short.Load() || u.written.Load()-before < quietBytes) {
 		joined, size, count, err := u.join(spans)
 		if err != nil {
 			return err
 		}
 		if joined.bytes < max(minReclaim, size/reclaimRatio) {
 			u.dead.add(spans[:count], false)
-		} else if err := u.db.Compact(ctx, joined.lower, joined.upper, false); err != nil {
+		} else if err := u.db.Compact(ctx, joined.lower, joined.upper, false); outOfSpace(err) {
+			u.dead.add(spans[:count], true)
+		} else if err != nil {
 			return err
 		}
 		spans = spans[count:]

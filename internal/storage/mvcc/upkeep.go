@@ -7,10 +7,10 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -48,10 +48,14 @@ type upkeep struct {
 	resumeAt atomic.Int64
 	began    time.Time
 
-	// stuck is closed when Pebble first finds no room after impatient is set.
+	// stuck is closed when the disk fails, or when Pebble first finds no room after impatient is set.
 	impatient atomic.Bool
 	stuck     chan struct{}
 	giveUp    sync.Once
+
+	// floor and short are set by Engine.SetRoom.
+	floor             atomic.Uint64
+	short, reclaiming atomic.Bool
 
 	dead    deadSpans
 	respite respite
@@ -68,7 +72,7 @@ func (u *upkeep) listener() *pebble.EventListener {
 		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
 		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
 		TableDeleted:    func(pebble.TableDeleteInfo) { u.notify() },
-		BackgroundError: u.logError,
+		BackgroundError: u.backgroundError,
 		// Carrying on would leave keys unreadable that other replicas hold, and compaction stuck.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			u.options.Fatal(fmt.Errorf("%w: %s is corrupt: %w", ErrCorrupt, info.Path, info.Details))
@@ -76,12 +80,19 @@ func (u *upkeep) listener() *pebble.EventListener {
 	}
 }
 
-// logError logs at most once a second, because Pebble retries failed work at once.
-func (u *upkeep) logError(err error) {
+// backgroundError hears of a failed flush or compaction, which Pebble retries at once and for ever. That suits a lack
+// of space or descriptors. On a failing disk, level 0 would grow until every leader was waiting for this node.
+func (u *upkeep) backgroundError(err error) {
 	if errors.Is(err, pebble.ErrCancelledCompaction) { // a snapshot replaced its tables
 		return
 	}
-	if u.impatient.Load() && vfs.IsNoSpaceError(err) {
+	errno, refused := errors.AsType[syscall.Errno](err)
+	switch {
+	case refused && !outOfSpace(err) && !errno.Temporary() && errno != syscall.ENOMEM:
+		u.options.Fatal(fmt.Errorf("storage cannot flush or compact: %w", markDamage(err)))
+		u.giveUp.Do(func() { close(u.stuck) })
+		return
+	case u.impatient.Load() && outOfSpace(err):
 		u.giveUp.Do(func() { close(u.stuck) })
 	}
 	if now := time.Now().Unix(); u.lastError.Swap(now) != now {
@@ -98,7 +109,7 @@ func (u *upkeep) start(db *pebble.DB, memtable uint64) {
 	ctx, u.cancel = context.WithCancel(context.Background())
 	u.measure()
 	u.running.Go(func() { u.watch(ctx) })
-	u.running.Go(func() { u.reclaimWhenQuiet(ctx) })
+	u.running.Go(func() { u.keepReclaiming(ctx) })
 }
 
 func (u *upkeep) stop() {
@@ -137,7 +148,7 @@ func (u *upkeep) flush() error {
 	case <-done:
 		return nil
 	case <-u.stuck:
-		return errNoRoom
+		return errStuck
 	}
 }
 

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// A node keeps a reserve of free space, for the work that gets its room back. As the disk fills, each
+// kind of writing stops in turn, so that none can take what a more needed one would use:
+//
+//	2 reserves   settling, unless collection is waiting for it
+//	1            users' puts, and new replicas: the disk is FULL
+//	1/2          all settling, and snapshots that replace larger replicas
+//	1/4          users' deletes: the disk is SPENT
+//	1/8          compactions
+//	0            flushes; the log and the manifest go on into the ballast
+
+const (
+	// The reserve grows with the data, as its compactions do, and is at most a quarter of the disk.
+	leastReserve, mostReserve = 512 << 20, 8 << 30
+	dataPerReserve            = 50
+	// reofferEvery is the number of looks over the replicas between offers to a member that is left behind.
+	reofferEvery = 5
+)
+
+// room is one measurement of the disk, in bytes.
+type room struct {
+	// free counts what compactions under way will give back.
+	free, reserve uint64
+}
+
+// short reports whether work that can wait should.
+func (r room) short() bool { return r.free < 2*r.reserve }
+
+// level returns what the node can take. It takes a little more room to leave a level than to enter it.
+func (r room) level(was pb.Room) pb.Room {
+	below := func(level pb.Room, bytes uint64) bool {
+		return r.free < bytes || was >= level && r.free < bytes+bytes/8
+	}
+	switch {
+	case below(pb.Room_SPENT, r.reserve/4):
+		return pb.Room_SPENT
+	case below(pb.Room_FULL, r.reserve):
+		return pb.Room_FULL
+	}
+	return pb.Room_AMPLE
+}
+
+// settling returns which markers there is room to settle, given whether space is on its way back.
+func (r room) settling(reclaiming bool) replica.Settling {
+	switch {
+	case !r.short():
+		return replica.SettleAll
+	case r.free < r.reserve/2:
+		return replica.SettleNone
+	case reclaiming:
+		return replica.SettleBegun
+	}
+	return replica.SettleOverdue
+}
+
+// fits reports whether a snapshot may replace a replica, which is of 0 bytes if there is none, beside
+// others that are on their way. A smaller one is how a node that was left behind gets its room back.
+func (r room) fits(snapshot, replica, others uint64) bool {
+	if snapshot+others+r.reserve/2 > r.free {
+		return false
+	}
+	return snapshot < replica-replica/8 || snapshot+others+r.reserve <= r.free+min(replica, snapshot)
+}
+
+// watchRoom measures the disk outside the loop, which must not wait for it.
+func (s *Store) watchRoom() {
+	for sched.Sleep(s.ctx, s.rt, lookEvery) {
+		if measured, ok := s.measureRoom(); ok {
+			s.later(func() { s.setRoom(measured) })
+		}
+	}
+}
+
+func (s *Store) measureRoom() (r room, ok bool) {
+	usage, err := s.disk.fs.GetDiskUsage(s.cfg.Dir)
+	if err != nil {
+		return r, false
+	}
+	r.free, r.reserve = usage.AvailBytes, min(max(s.engine.DiskBytes()/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
+	if r.short() {
+		r.free += s.engine.TransientBytes()
+	}
+	s.engine.SetRoom(r.reserve/8, r.short())
+	return r, true
+}
+
+func (s *Store) setRoom(measured room) {
+	d, was := &s.disk, s.env.Room
+	d.room, s.env.Room = measured, measured.level(was)
+	if s.env.Room != was {
+		if was == pb.Room_AMPLE {
+			s.cfg.Logger.Warn("the disk is nearly full, so the node takes no more data", "free", measured.free)
+		} else if s.env.Room == pb.Room_AMPLE {
+			s.cfg.Logger.Info("the disk has room again", "free", measured.free)
+		}
+		s.roomChanged()
+	}
+	before := s.env.Settling
+	if s.env.Settling = measured.settling(s.engine.Reclaiming()); s.env.Settling < before {
+		for r := range s.replicas.all() {
+			if r.NeedsMaintenance() {
+				host{s}.QueueMaintenance(r)
+			}
+		}
+	}
+	if s.diskFull() {
+		d.filled = false
+	} else if d.ballast != nil && (!d.filled || d.ballast.Spent()) {
+		d.filled = true
+		s.tasks.Go(func() {
+			if err := d.ballast.Fill(); err != nil {
+				s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
+			}
+		})
+	}
+}
+
+func (s *Store) diskFull() bool { return s.env.Room != pb.Room_AMPLE }
+
+// roomChanged follows a change in the room of this node or a neighbour, which may change who is left behind.
+func (s *Store) roomChanged() {
+	for r := range s.replicas.all() {
+		r.RoomChanged()
+	}
+}
+
+// offerSmaller now and then offers a snapshot to each member that a leader has left behind. Such a member sees neither
+// deletes nor the threshold, so it can shrink only by taking the range again once that has. It refuses until then.
+func (s *Store) offerSmaller(r *replica.Replica) {
+	if (s.upkeep.looks+r.Range().Id)%reofferEvery == 0 {
+		for _, member := range r.Group().LeftBehind() {
+			s.offerSnapshot(r, member)
+		}
+	}
+}
