@@ -16,20 +16,37 @@ import (
 // A slot has the upper half of a key's hash, and its rate. A wrong guess costs only time.
 type heat [1024]atomic.Uint64
 
-const rateBits = 1<<32 - 1
+const (
+	rateBits = 1<<32 - 1
+	// aboutAsHot is a ratio of rates. The reports of one steady key can differ by a factor of two.
+	aboutAsHot = 4
+)
 
 func (h *heat) slot(key []byte) (slot *atomic.Uint64, name uint64) {
 	hash := xxhash.Sum64(key)
 	return &h[hash%uint64(len(h))], hash &^ rateBits
 }
 
-// hottest returns the key to anchor at, or nil if none of those that writes names is hot.
-func (h *heat) hottest(writes []*pb.Write) (key []byte) {
+func (h *heat) rate(w *pb.Write) uint64 {
+	slot, name := h.slot(w.Key)
+	if held := slot.Load(); held&^rateBits == name && !keys.DeletesSpan(w) {
+		return held & rateBits
+	}
+	return 0
+}
+
+// anchor returns the key to anchor at, or nil if none of those that writes names is hot.
+//
+// Of keys that are about as hot as each other it takes the lowest, so that every client takes the same.
+// Two transactions that each lock the other's anchor wait for each other until one gives way.
+func (h *heat) anchor(writes []*pb.Write) (key []byte) {
 	var most uint64
 	for _, w := range writes {
-		slot, name := h.slot(w.Key)
-		if held := slot.Load(); held&^rateBits == name && held&rateBits > most && !keys.DeletesSpan(w) {
-			key, most = w.Key, held&rateBits
+		most = max(most, h.rate(w))
+	}
+	for _, w := range writes {
+		if rate := h.rate(w); rate > most/aboutAsHot && (key == nil || bytes.Compare(w.Key, key) < 0) {
+			key = w.Key
 		}
 	}
 	return key
