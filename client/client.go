@@ -57,7 +57,11 @@ const (
 // Options says how to reach a cluster.
 type Options struct {
 	// Endpoints are the host:port addresses of some of its nodes. The client learns the rest.
+	// It uses the cluster that most of them belong to. If they disagree without a majority, calls fail with ErrInvalid.
 	Endpoints []string
+	// Cluster, if set, is the id of the only cluster to use, as Hello gives it. Without it, a client
+	// cannot tell if every endpoint that answers has passed to one other cluster.
+	Cluster uint64
 	// Timeout bounds each call whose context has no deadline. In a listing it bounds each page, so
 	// that a scan may take as long as it keeps moving.
 	Timeout time.Duration
@@ -122,6 +126,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 		c.endpoints = []string{DefaultEndpoint}
 	}
 	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout})
+	c.router.Directory().SetCluster(opts.Cluster)
 	return c
 }
 

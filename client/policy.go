@@ -21,8 +21,12 @@ func pinOf(p *pb.Pin) Pin {
 	return Pin{Name: p.GetName(), Spans: each(p.GetSpans(), spanOf), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires())}
 }
 
-// Pin adds a pin, or replaces the one of that name. An at of 0 means the earliest readable time, and
-// AsOfNow the present. A ttl of 0 means until Unpin.
+// Pin adds a pin, and returns it. An at of 0 means the earliest readable time, and AsOfNow the present.
+// A ttl of 0 means until Unpin.
+//
+// If there is a pin of that name, it gives up nothing: it goes on to hold the spans of both, from the earlier
+// time to the later expiry. If the new spans have no history from that time, the error is ErrConflict.
+// To hold less, add a pin under another name and then release this one.
 func (c *Client) Pin(ctx context.Context, name string, spans []Span, at Timestamp, ttl time.Duration) (Pin, error) {
 	set, err := wireSpans(spans)
 	if err == nil && at == AsOfNow {
@@ -98,6 +102,13 @@ func (c *Client) Policy(ctx context.Context) (Policy, error) {
 // Configure changes the settings that are not zero, while the cluster runs. Raising the retention
 // does not bring back history that has been collected.
 func (c *Client) Configure(ctx context.Context, s Settings) (Policy, error) {
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{Settings: s.wire()}}})
+	return c.ConfigureIf(ctx, s, 0)
+}
+
+// ConfigureIf is Configure, unless the retention is longer than replacesAtMost as the change commits. The error
+// is then ErrConflict. With s.Retention as the bound, it never gives up any history. A bound of 0 is none.
+func (c *Client) ConfigureIf(ctx context.Context, s Settings, replacesAtMost time.Duration) (Policy, error) {
+	change := &pb.Configure{Settings: s.wire(), ReplacesAtMost: wireDuration(replacesAtMost)}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err
 }

@@ -98,7 +98,11 @@ func (c *Client) pages(ctx context.Context, q query) iter.Seq2[*pb.PageResult, e
 			return
 		}
 		if len(q.start) > 0 {
-			if set = keys.Clip(set, &pb.Span{Start: q.start}); len(set) == 0 {
+			rest := &pb.Span{Start: q.start}
+			if q.kind.GetRows().GetReverse() {
+				rest = &pb.Span{End: keys.Next(q.start)}
+			}
+			if set = keys.Clip(set, rest); len(set) == 0 {
 				yield(nil, errorf(ErrInvalid, "the key to start at is past the end of the spans"))
 				return
 			}
@@ -139,7 +143,8 @@ type ScanOptions struct {
 	At Timestamp
 	// Limit is the most rows to return, if it is not 0.
 	Limit int
-	// Start, if set, leaves out the keys below it. With At and Limit, it takes a listing up where another ended.
+	// Start, if set, leaves out the keys below it, or with Reverse those above it. With At and Limit,
+	// it takes a listing up where another ended.
 	Start             []byte
 	Reverse, KeysOnly bool
 	// Unordered returns rows as they arrive, which is faster over very many ranges.

@@ -44,21 +44,70 @@ type User struct {
 	Grants []Grant
 }
 
-// NewToken returns a secret for PutUser.
+func (g Grant) wire() *pb.Grant {
+	return &pb.Grant{Prefix: g.Prefix, Rights: each(g.Rights, func(r Right) pb.Grant_Right { return pb.Grant_Right(r) })}
+}
+
+func userOf(u *pb.User) User {
+	return User{Name: u.GetName(), Grants: each(u.GetGrants(), func(g *pb.Grant) Grant {
+		return Grant{Prefix: g.GetPrefix(), Rights: each(g.GetRights(), func(r pb.Grant_Right) Right { return Right(r) })}
+	})}
+}
+
+// NewToken returns a secret for a user. Only a token's SHA-256 is sent and stored, so it should come from here and not from a person.
 func NewToken() string { return rand.Text() }
 
-// PutUser adds a user, or replaces the one of that name. An empty token keeps the present one.
-// Only the token's SHA-256 is sent and stored, so it should come from NewToken and not from a person.
-func (c *Client) PutUser(ctx context.Context, u User, token string) error {
-	user := &pb.User{Name: u.Name, Grants: each(u.Grants, func(g Grant) *pb.Grant {
-		return &pb.Grant{Prefix: g.Prefix, Rights: each(g.Rights, func(r Right) pb.Grant_Right { return pb.Grant_Right(r) })}
-	})}
-	if token != "" {
-		hash := sha256.Sum256([]byte(token))
-		user.TokenHash = hash[:]
+func hashOf(token string) []byte {
+	if token == "" {
+		return nil
 	}
+	hash := sha256.Sum256([]byte(token))
+	return hash[:]
+}
+
+// PutUser adds a user, or replaces the one of that name. An empty token keeps the present one.
+//
+// Writing back a record that was read from Users undoes whatever has changed since, a revocation too.
+// To change a part of a user, call Grant, Revoke or SetToken.
+func (c *Client) PutUser(ctx context.Context, u User, token string) error {
+	user := &pb.User{Name: u.Name, Grants: each(u.Grants, Grant.wire), TokenHash: hashOf(token)}
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PutUser{PutUser: &pb.PutUser{User: user}}})
 	return err
+}
+
+// AddUser adds a user. If there is one of that name, the error is ErrConflict.
+func (c *Client) AddUser(ctx context.Context, u User, token string) error {
+	return c.changeToken(ctx, &pb.ChangeUser{Name: u.Name, Add: true, Grant: each(u.Grants, Grant.wire)}, token)
+}
+
+// SetToken replaces a user's token, and leaves its rights as they are.
+func (c *Client) SetToken(ctx context.Context, name, token string) error {
+	return c.changeToken(ctx, &pb.ChangeUser{Name: name}, token)
+}
+
+func (c *Client) changeToken(ctx context.Context, change *pb.ChangeUser, token string) error {
+	if token == "" {
+		return errorf(ErrInvalid, "the token is empty")
+	}
+	change.TokenHash = hashOf(token)
+	_, err := c.changeUser(ctx, change)
+	return err
+}
+
+// Grant adds to a user's rights, and returns the user as the change left it.
+func (c *Client) Grant(ctx context.Context, name string, grants ...Grant) (User, error) {
+	return c.changeUser(ctx, &pb.ChangeUser{Name: name, Grant: each(grants, Grant.wire)})
+}
+
+// Revoke takes rights back, and returns the user as the change left it. Unless each was granted
+// over exactly that prefix, the error is ErrInvalid and nothing changes.
+func (c *Client) Revoke(ctx context.Context, name string, grants ...Grant) (User, error) {
+	return c.changeUser(ctx, &pb.ChangeUser{Name: name, Revoke: each(grants, Grant.wire)})
+}
+
+func (c *Client) changeUser(ctx context.Context, change *pb.ChangeUser) (User, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ChangeUser{ChangeUser: change}})
+	return userOf(resp.GetUser()), err
 }
 
 // DropUser removes a user.
@@ -70,9 +119,5 @@ func (c *Client) DropUser(ctx context.Context, name string) error {
 // Users lists the users.
 func (c *Client) Users(ctx context.Context) ([]User, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListUsers{ListUsers: &pb.ListUsers{}}})
-	return each(resp.GetUsers().GetUsers(), func(u *pb.User) User {
-		return User{Name: u.GetName(), Grants: each(u.GetGrants(), func(g *pb.Grant) Grant {
-			return Grant{Prefix: g.GetPrefix(), Rights: each(g.GetRights(), func(r pb.Grant_Right) Right { return Right(r) })}
-		})}
-	}), err
+	return each(resp.GetUsers().GetUsers(), userOf), err
 }

@@ -12,6 +12,7 @@ const maxPermits = 1 << 17
 
 // Permits keeps the permits that a client has been given and shows them when they apply, much as
 // a browser does cookies. Only a user without the HISTORY right is given any. The zero value is ready.
+// A nil Permits keeps none.
 type Permits struct {
 	any          atomic.Bool
 	mu           sync.Mutex
@@ -20,7 +21,7 @@ type Permits struct {
 
 // Learn keeps the response's permit, if it has one.
 func (p *Permits) Learn(resp *pb.Response) {
-	if resp.Permit == nil {
+	if p == nil || resp.Permit == nil {
 		return
 	}
 	p.any.Store(true)
@@ -38,7 +39,7 @@ func (p *Permits) keep(at int64, signature uint64) {
 
 // Attach returns req, or a copy of it with the permit for the timestamp that it reads at.
 func (p *Permits) Attach(req *pb.Request) *pb.Request {
-	if !p.any.Load() {
+	if p == nil || !p.any.Load() {
 		return req
 	}
 	at := max(req.GetGet().GetAt(), req.GetPage().GetAt(), req.GetPutPin().GetPin().GetAt())

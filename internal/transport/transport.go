@@ -59,13 +59,17 @@ type Pool struct {
 	neighbours  sync.Map // address to *neighbour
 	dialLimiter dialLimiter
 	watching    atomic.Bool
-	permits     Permits
+	permits     *Permits // nil in a node's pool, which carries many users' requests
 }
 
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
+	p := &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
+	if !config.Node {
+		p.permits = new(Permits)
+	}
+	return p
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.

@@ -192,7 +192,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -1011,10 +1011,12 @@ func (*Now) Descriptor() ([]byte, []int) {
 
 // Configure changes the non-zero settings and returns the policy.
 type Configure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// If set, the change is refused with CONFLICT while the retention is longer than this, in microseconds.
+	ReplacesAtMost int64 `protobuf:"varint,2,opt,name=replaces_at_most,json=replacesAtMost,proto3" json:"replaces_at_most,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -1054,13 +1056,21 @@ func (x *Configure) GetSettings() *Settings {
 	return nil
 }
 
-// PutPin adds or renews a pin, and returns it.
+func (x *Configure) GetReplacesAtMost() int64 {
+	if x != nil {
+		return x.ReplacesAtMost
+	}
+	return 0
+}
+
+// PutPin adds a pin, or extends the one of that name, and returns it. A pin never comes to hold less.
 type PutPin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	Ttl   int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"` // microseconds; 0 for a pin that lasts until it is dropped
 	// Return before the nodes have heard of the pin. The owner's reads then set Request.pinned.
-	NoWait        bool `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	NoWait        bool       `protobuf:"varint,3,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Rights        *PinRights `protobuf:"bytes,4,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,17 +1126,79 @@ func (x *PutPin) GetNoWait() bool {
 	return false
 }
 
+func (x *PutPin) GetRights() *PinRights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+// PinRights limits whose pins a request may change. The front door sets it, for a user.
+type PinRights struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The user may also change others' pins that lie within these.
+	Administers   []*Span `protobuf:"bytes,2,rep,name=administers,proto3" json:"administers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinRights) Reset() {
+	*x = PinRights{}
+	mi := &file_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinRights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinRights) ProtoMessage() {}
+
+func (x *PinRights) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
+func (*PinRights) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PinRights) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *PinRights) GetAdministers() []*Span {
+	if x != nil {
+		return x.Administers
+	}
+	return nil
+}
+
 type DropPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	NoWait        bool                   `protobuf:"varint,2,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Rights        *PinRights             `protobuf:"bytes,3,opt,name=rights,proto3" json:"rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1210,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1223,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DropPin) GetName() string {
@@ -1168,6 +1240,13 @@ func (x *DropPin) GetNoWait() bool {
 	return false
 }
 
+func (x *DropPin) GetRights() *PinRights {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
 type GetPolicy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1176,7 +1255,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1267,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1280,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type SetNode struct {
@@ -1214,7 +1293,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1305,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1318,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1264,7 +1343,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1355,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1368,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 // RangeState is what a leader says of its range.
@@ -1308,7 +1387,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1399,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1412,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -1396,7 +1475,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1487,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1500,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -1447,7 +1526,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1538,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1551,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -1494,7 +1573,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1585,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1598,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -1592,7 +1671,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1683,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1696,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -1842,7 +1921,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1933,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1946,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1949,7 +2028,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2040,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2053,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2042,7 +2121,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2133,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2146,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2086,7 +2165,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2177,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2190,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2226,16 +2305,22 @@ const file_cluster_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\x03R\tretention\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"9\n" +
+	"\x03Now\"c\n" +
 	"\tConfigure\x12,\n" +
-	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"R\n" +
+	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
+	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +
-	"\ano_wait\x18\x03 \x01(\bR\x06noWait\"6\n" +
+	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12)\n" +
+	"\x06rights\x18\x04 \x01(\v2\x11.ebb.v1.PinRightsR\x06rights\"O\n" +
+	"\tPinRights\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12.\n" +
+	"\vadministers\x18\x02 \x03(\v2\f.ebb.v1.SpanR\vadministers\"a\n" +
 	"\aDropPin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ano_wait\x18\x02 \x01(\bR\x06noWait\"\v\n" +
+	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12)\n" +
+	"\x06rights\x18\x03 \x01(\v2\x11.ebb.v1.PinRightsR\x06rights\"\v\n" +
 	"\tGetPolicy\"G\n" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
@@ -2355,7 +2440,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -2374,56 +2459,60 @@ var file_cluster_proto_goTypes = []any{
 	(*Now)(nil),           // 14: ebb.v1.Now
 	(*Configure)(nil),     // 15: ebb.v1.Configure
 	(*PutPin)(nil),        // 16: ebb.v1.PutPin
-	(*DropPin)(nil),       // 17: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 18: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 19: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 20: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 21: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 22: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 23: ebb.v1.RangeList
-	(*Problem)(nil),       // 24: ebb.v1.Problem
-	(*StoreState)(nil),    // 25: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 26: ebb.v1.NodeStatus
-	(*Status)(nil),        // 27: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 28: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 29: ebb.v1.Order
-	(*Span)(nil),          // 30: ebb.v1.Span
-	(*Route)(nil),         // 31: ebb.v1.Route
-	(*Waiting)(nil),       // 32: ebb.v1.Waiting
+	(*PinRights)(nil),     // 17: ebb.v1.PinRights
+	(*DropPin)(nil),       // 18: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 19: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 20: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 21: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 22: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 23: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 24: ebb.v1.RangeList
+	(*Problem)(nil),       // 25: ebb.v1.Problem
+	(*StoreState)(nil),    // 26: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 27: ebb.v1.NodeStatus
+	(*Status)(nil),        // 28: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 29: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 30: ebb.v1.Order
+	(*Span)(nil),          // 31: ebb.v1.Span
+	(*Route)(nil),         // 32: ebb.v1.Route
+	(*Waiting)(nil),       // 33: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	30, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	31, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
 	4,  // 2: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 3: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
 	3,  // 4: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
 	5,  // 5: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
 	4,  // 6: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	30, // 7: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	31, // 7: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
 	1,  // 8: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	31, // 9: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	31, // 10: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	32, // 9: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	32, // 10: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
 	3,  // 11: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
 	4,  // 12: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
 	6,  // 13: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	0,  // 14: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	31, // 15: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	30, // 16: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	21, // 17: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 18: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	24, // 19: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	32, // 20: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 21: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	25, // 22: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 23: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	24, // 24: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	26, // 25: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	7,  // 26: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 14: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	31, // 15: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	17, // 16: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 17: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	32, // 18: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	31, // 19: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	22, // 20: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 21: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	25, // 22: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	33, // 23: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 24: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	26, // 25: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 26: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	25, // 27: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	27, // 28: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	7,  // 29: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2439,7 +2528,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

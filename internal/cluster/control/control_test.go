@@ -108,7 +108,7 @@ func TestJoinerIsNotSentAwayWithoutARoute(t *testing.T) {
 func TestSilentNodeIsReplacedOnlyAfterTheGracePeriod(t *testing.T) {
 	r := newRig(t)
 	const grace = 2 * time.Second
-	if err := r.db.Configure(t.Context(), &pb.Settings{RepairAfter: grace.Microseconds()}); err != nil {
+	if err := r.db.Configure(t.Context(), &pb.Configure{Settings: &pb.Settings{RepairAfter: grace.Microseconds()}}); err != nil {
 		t.Fatal(err)
 	}
 	began := time.Now()

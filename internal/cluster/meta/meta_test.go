@@ -114,7 +114,7 @@ func TestRegistry(t *testing.T) {
 func TestClockJumpErasesNothingAtOnce(t *testing.T) {
 	r, ctx := new(metatest.Range), t.Context()
 	db := r.Seeded(t)
-	_, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("a"), At: time.Now().UnixMicro()}, time.Hour)
+	_, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("a"), At: time.Now().UnixMicro()}, time.Hour, nil)
 	must(t, err)
 	before := snapshot(t, db)
 	advance := func(d time.Duration) *pb.Policy {
@@ -133,13 +133,13 @@ func TestClockJumpErasesNothingAtOnce(t *testing.T) {
 
 func TestRetentionChanges(t *testing.T) {
 	db, ctx := metatest.New(t), t.Context()
-	wantCode(t, db.Configure(ctx, &pb.Settings{Retention: -1}), pb.Code_INVALID)
-	must(t, db.Configure(ctx, &pb.Settings{Retention: 30e6}))
+	wantCode(t, db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: -1}}), pb.Code_INVALID)
+	must(t, db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: 30e6}}))
 	short := snapshot(t, db)
 	if age := short.Edition.At - short.Policy.Horizon; age < 30e6 || age > 40e6 {
 		t.Fatalf("the horizon is %d µs old after cutting retention to 30 s", age)
 	}
-	must(t, db.Configure(ctx, &pb.Settings{Retention: 3600e6}))
+	must(t, db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: 3600e6}}))
 	must(t, db.Advance(ctx, time.Second))
 	if h := snapshot(t, db).Policy.Horizon; h != short.Policy.Horizon {
 		t.Fatalf("raising retention moved the horizon from %d to %d", short.Policy.Horizon, h)
@@ -150,16 +150,16 @@ func TestPinOutsideTheWindowNeedsCover(t *testing.T) {
 	db, ctx := metatest.New(t), t.Context()
 	at := time.Now().Add(-time.Hour).UnixMicro()
 	pin := func(name, p string, at int64) error {
-		_, err := db.PutPin(ctx, &pb.Pin{Name: name, Spans: prefix(p), At: at}, 0)
+		_, err := db.PutPin(ctx, &pb.Pin{Name: name, Spans: prefix(p), At: at}, 0, nil)
 		return err
 	}
 	must(t, pin("first", "a", at))
-	must(t, db.Configure(ctx, &pb.Settings{Retention: 30e6}))
+	must(t, db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: 30e6}}))
 	must(t, pin("first", "a", at))
 	wantCode(t, pin("older", "ab", at-1), pb.Code_TOO_OLD)
 	wantCode(t, pin("elsewhere", "b", at), pb.Code_TOO_OLD)
-	must(t, db.DropPin(ctx, "first"))
-	wantCode(t, db.DropPin(ctx, "first"), pb.Code_NOT_FOUND)
+	must(t, db.DropPin(ctx, "first", nil))
+	wantCode(t, db.DropPin(ctx, "first", nil), pb.Code_NOT_FOUND)
 	wantCode(t, pin("first", "a", at), pb.Code_TOO_OLD)
 }
 
@@ -167,12 +167,12 @@ func TestPinLosesRaces(t *testing.T) {
 	at := time.Now().Add(-time.Hour).UnixMicro()
 	for _, covered := range []bool{false, true} {
 		db, ctx := metatest.New(t), t.Context()
-		rival := func() error { return db.Configure(ctx, &pb.Settings{Retention: 30e6}) }
+		rival := func() error { return db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: 30e6}}) }
 		if covered {
-			_, err := db.PutPin(ctx, &pb.Pin{Name: "cover", Spans: prefix("a"), At: at}, 0)
+			_, err := db.PutPin(ctx, &pb.Pin{Name: "cover", Spans: prefix("a"), At: at}, 0, nil)
 			must(t, err)
 			must(t, rival())
-			rival = func() error { return db.DropPin(ctx, "cover") }
+			rival = func() error { return db.DropPin(ctx, "cover", nil) }
 		}
 		wantCode(t, db.Update(ctx, func(tx *meta.Tx) error {
 			if err := tx.PutPin(&pb.Pin{Name: "late", Spans: prefix("a"), At: at}); err != nil {
@@ -189,7 +189,7 @@ func TestWidePinStillCoversItsSpans(t *testing.T) {
 	for i := range 10_000 {
 		spans = append(spans, keys.Point(fmt.Appendf(nil, "%05d", i)))
 	}
-	_, err := db.PutPin(t.Context(), &pb.Pin{Name: "wide", Spans: spans}, 0)
+	_, err := db.PutPin(t.Context(), &pb.Pin{Name: "wide", Spans: spans}, 0, nil)
 	must(t, err)
 	stored := snapshot(t, db).Policy.Pins[0].Spans
 	if len(stored) > 256 || len(keys.Subtract(spans, stored)) > 0 {
@@ -225,19 +225,19 @@ func TestChangeIsMadeOnceForACall(t *testing.T) {
 		return db.For(&pb.Call{Client: 7, Sequence: sequence, Start: snapshot(t, db).Edition.At})
 	}
 	pin, first := &pb.Pin{Name: "p", Spans: prefix("a")}, newCall(1)
-	stored, err := first.PutPin(ctx, pin, time.Hour)
+	stored, err := first.PutPin(ctx, pin, time.Hour, nil)
 	must(t, err)
-	must(t, newCall(2).DropPin(ctx, "p"))
-	again, err := first.PutPin(ctx, pin, time.Hour)
+	must(t, newCall(2).DropPin(ctx, "p", nil))
+	again, err := first.PutPin(ctx, pin, time.Hour, nil)
 	if must(t, err); again.At != stored.At || again.Expires != stored.Expires || len(snapshot(t, db).Policy.Pins) > 0 {
 		t.Fatalf("the first try gave %v, the late one %v, and the pins are %v", stored, again, snapshot(t, db).Policy.Pins)
 	}
 
 	r.Jump(time.Hour)
-	must(t, newCall(3).Configure(ctx, &pb.Settings{RangeBytes: 1 << 30}))
+	must(t, newCall(3).Configure(ctx, &pb.Configure{Settings: &pb.Settings{RangeBytes: 1 << 30}}))
 	if receipts, err := db.List(ctx, "receipt/"); err != nil || len(receipts) != 1 {
 		t.Fatalf("an hour later the receipts are %v: %v", receipts, err)
 	}
-	_, err = first.PutPin(ctx, pin, time.Hour)
+	_, err = first.PutPin(ctx, pin, time.Hour, nil)
 	wantCode(t, err, pb.Code_STALE)
 }

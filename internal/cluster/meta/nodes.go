@@ -84,7 +84,7 @@ func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) 
 func StateName(state pb.Node_State) string { return strings.ToLower(state.String()) }
 
 func (db *DB) changeNode(ctx context.Context, id uint32, change func(n *pb.Node, all []*pb.Node) error) error {
-	return db.once(ctx, nil, func(tx *Tx) error {
+	return db.Once(ctx, nil, func(tx *Tx) error {
 		nodes, err := tx.nodes()
 		if err != nil {
 			return err

@@ -35,10 +35,6 @@ type Result interface {
 // Once is Update for a client's change. If an earlier try made it, f does not run, and result gets
 // what that try's f put in it. A change without a result passes nil.
 func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error) error {
-	return db.once(ctx, result, f)
-}
-
-func (db *DB) once(ctx context.Context, result Result, f func(tx *Tx) error) error {
 	call := db.call
 	if call == nil {
 		return db.Update(ctx, f)

@@ -27,38 +27,81 @@ func (tx *Tx) PutPin(pin *pb.Pin) error {
 	if err != nil {
 		return err
 	}
-	return tx.putPin(w, pin)
+	_, err = tx.putPin(w, pin, 0)
+	return err
 }
 
 // DropPin removes a pin, if there is one.
 func (tx *Tx) DropPin(name string) { tx.Delete(pinPrefix + name) }
 
-// PutPin adds or renews a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns
-// it. A pin with no timestamp holds all that is still readable.
-func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration) (stored *pb.Pin, err error) {
+// PutPin adds a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns it. A pin with no
+// timestamp holds all that is still readable. If there is a pin of that name, it is extended: it goes on to
+// hold the keys of both, from the earlier timestamp to the later expiry. Nil rights allow anything.
+func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
 	if ttl < 0 || ttl > longestSetting {
 		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
 	}
-	times := &pb.Pin{}
-	timed := func() *pb.Pin {
-		return &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: times.At, Owner: pin.Owner, Expires: times.Expires}
-	}
-	err = db.once(ctx, times, func(tx *Tx) error {
+	stored := &pb.PinRecord{}
+	err := db.Once(ctx, stored, func(tx *Tx) error {
 		w, err := tx.peekWindow()
 		if err != nil {
 			return err
 		}
-		if times.At = cmp.Or(pin.At, w.horizon); ttl > 0 {
-			times.Expires = w.now + ttl.Microseconds()
+		old, err := tx.pinToChange(pin.Name, rights)
+		if err != nil {
+			return err
 		}
-		return tx.putPin(w, timed())
+		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: cmp.Or(pin.At, w.horizon), Owner: pin.Owner}
+		if ttl > 0 {
+			wanted.Expires = w.now + ttl.Microseconds()
+		}
+		if old == nil {
+			stored.Pin, err = tx.putPin(w, wanted, 0)
+		} else {
+			stored.Pin, err = tx.extendPin(w, old, wanted)
+		}
+		return err
 	})
-	return timed(), err
+	return stored.Pin, err
 }
 
-// DropPin removes a pin, or fails with NOT_FOUND.
-func (db *DB) DropPin(ctx context.Context, name string) error {
-	return db.drop(ctx, pinPrefix, "pin", name)
+func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
+	old := record.Pin
+	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: old.Owner}
+	if old.Expires != 0 && wanted.Expires != 0 {
+		both.Expires = max(old.Expires, wanted.Expires)
+	}
+	stored, err := tx.putPin(w, both, record.Due)
+	if pb.Is(err, pb.Code_TOO_OLD) && wanted.At > old.At {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "the pin %q holds its keys from %s, and the keys to add have no history from then; pin them under another name",
+			old.Name, hlc.Format(old.At))
+	}
+	return stored, err
+}
+
+// pinToChange returns the pin of a name, or nil. Only its owner, or an administrator of its keys, may change it.
+func (tx *Tx) pinToChange(name string, rights *pb.PinRights) (*pb.PinRecord, error) {
+	e, err := tx.Get(pinPrefix + name)
+	if err != nil || e.At == 0 {
+		return nil, err
+	}
+	r, err := decode[pb.PinRecord](e)
+	if err == nil && rights != nil && r.Pin.Owner != rights.User && len(keys.Subtract(r.Pin.Spans, rights.Administers)) > 0 {
+		return nil, pb.Errorf(pb.Code_DENIED, "the pin %q belongs to another user", name)
+	}
+	return r, err
+}
+
+// DropPin removes a pin, or fails with NOT_FOUND. Nil rights allow anything.
+func (db *DB) DropPin(ctx context.Context, name string, rights *pb.PinRights) error {
+	return db.Once(ctx, nil, func(tx *Tx) error {
+		r, err := tx.pinToChange(name, rights)
+		if err == nil && r == nil {
+			return pb.Errorf(pb.Code_NOT_FOUND, "there is no pin %q", name)
+		}
+		tx.DropPin(name)
+		return err
+	})
 }
 
 // ExpirePins drops the pins whose time was up in s and that have not been renewed since.
@@ -91,7 +134,8 @@ func (tx *Tx) peekWindow() (window, error) {
 	return windowOf(entries, tx.at)
 }
 
-func (tx *Tx) putPin(w window, pin *pb.Pin) error {
+// putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
+func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	stored := &pb.Pin{Name: pin.Name, Spans: widen(pin.Spans), At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
 	if earliest := w.horizon; pin.At >= earliest {
 		tx.conditions = append(tx.conditions, &pb.Condition{
@@ -100,17 +144,17 @@ func (tx *Tx) putPin(w window, pin *pb.Pin) error {
 	} else {
 		held, err := tx.heldAt(pin.At, pin.Spans)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if len(keys.Subtract(pin.Spans, held)) > 0 {
-			return &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
+			return nil, &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
 				" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
 		}
 		// Widening must not claim keys whose history may be gone.
 		stored.Spans = keys.Subtract(stored.Spans, keys.Subtract(stored.Spans, held))
 	}
-	tx.putMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: w.paced + pin.Expires - w.now})
-	return nil
+	tx.putMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
+	return stored, nil
 }
 
 // heldAt returns the keys that pins which meet spans keep readable at a timestamp, and makes the commit depend on those pins.

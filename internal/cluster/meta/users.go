@@ -1,8 +1,10 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -37,44 +39,126 @@ func (db *DB) PutUser(ctx context.Context, user *pb.User) error {
 	if err := checkUser(user); err != nil {
 		return err
 	}
-	return db.once(ctx, nil, func(tx *Tx) error {
-		entries, err := tx.List(userPrefix)
-		if err != nil {
-			return err
-		}
-		users, err := decodeAll[pb.User](entries)
-		if err != nil {
-			return err
-		}
-		stored := user.CloneVT()
-		i := slices.IndexFunc(users, func(u *pb.User) bool { return u.Name == user.Name })
-		switch {
-		case i >= 0 && len(stored.TokenHash) == 0:
-			stored.TokenHash = users[i].TokenHash
-		case len(stored.TokenHash) == 0:
-			return pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q, and a new one needs a token", user.Name)
-		case i < 0 && len(users) >= maxUsers:
-			return pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d users", maxUsers)
-		case slices.ContainsFunc(users, func(u *pb.User) bool { return u.Name != user.Name && slices.Equal(u.TokenHash, user.TokenHash) }):
-			return pb.Errorf(pb.Code_CONFLICT, "another user has that token")
-		}
-		tx.putMessage(userPrefix+user.Name, stored)
-		return nil
+	return db.Once(ctx, nil, func(tx *Tx) error {
+		_, err := tx.editUser(user.Name, user.TokenHash, func(stored *pb.User, _ bool) error {
+			stored.Grants = user.Grants
+			return nil
+		})
+		return err
 	})
+}
+
+// ChangeUser applies a change to a user's current record, whole or not at all. It returns the result, without the token's hash.
+func (db *DB) ChangeUser(ctx context.Context, c *pb.ChangeUser) (*pb.User, error) {
+	asked := &pb.User{Name: c.GetName(), TokenHash: c.GetTokenHash(), Grants: slices.Concat(c.GetGrant(), c.GetRevoke())}
+	if err := checkUser(asked); err != nil {
+		return nil, err
+	}
+	result := &pb.User{}
+	err := db.Once(ctx, result, func(tx *Tx) error {
+		stored, err := tx.editUser(c.Name, c.TokenHash, func(stored *pb.User, exists bool) (err error) {
+			switch {
+			case c.Add && exists:
+				return pb.Errorf(pb.Code_CONFLICT, "the user %q exists", c.Name)
+			case !c.Add && !exists:
+				return pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q", c.Name)
+			}
+			stored.Grants, err = revoke(c.Name, mergeGrants(slices.Concat(stored.Grants, c.Grant)), mergeGrants(c.Revoke))
+			return err
+		})
+		result.Name, result.Grants = c.Name, stored.GetGrants()
+		return err
+	})
+	return result, err
+}
+
+// editUser stores what edit makes of a user's record, with a new token unless tokenHash is empty.
+func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User, exists bool) error) (*pb.User, error) {
+	e, err := tx.Get(userPrefix + name)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := decode[pb.User](e)
+	if err != nil {
+		return nil, err
+	}
+	if err := edit(stored, e.At != 0); err != nil {
+		return nil, err
+	}
+	if stored.Name = name; len(tokenHash) > 0 {
+		stored.TokenHash, err = tokenHash, tx.checkRoomForToken(name, tokenHash)
+	} else if e.At == 0 {
+		err = pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q, and a new one needs a token", name)
+	}
+	tx.putMessage(userPrefix+name, stored)
+	return stored, cmp.Or(err, checkUser(stored))
+}
+
+func (tx *Tx) checkRoomForToken(name string, tokenHash []byte) error {
+	entries, err := tx.List(userPrefix)
+	if err != nil {
+		return err
+	}
+	others, err := decodeAll[pb.User](slices.DeleteFunc(entries, func(e Entry) bool { return e.Key == userPrefix+name }))
+	switch {
+	case err != nil:
+		return err
+	case len(others) >= maxUsers:
+		return pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d users", maxUsers)
+	case slices.ContainsFunc(others, func(u *pb.User) bool { return slices.Equal(u.TokenHash, tokenHash) }):
+		return pb.Errorf(pb.Code_CONFLICT, "another user has that token")
+	}
+	return nil
+}
+
+func grantOver(grants []*pb.Grant, prefix []byte) *pb.Grant {
+	if i := slices.IndexFunc(grants, func(g *pb.Grant) bool { return slices.Equal(g.Prefix, prefix) }); i >= 0 {
+		return grants[i]
+	}
+	return nil
+}
+
+// mergeGrants returns a new grant for each prefix, which names each of its rights once.
+func mergeGrants(grants []*pb.Grant) (merged []*pb.Grant) {
+	for _, g := range grants {
+		same := grantOver(merged, g.Prefix)
+		if same == nil {
+			same = &pb.Grant{Prefix: g.Prefix}
+			merged = append(merged, same)
+		}
+		same.Rights = slices.Compact(slices.Sorted(slices.Values(append(same.Rights, g.Rights...))))
+	}
+	return merged
+}
+
+// revoke takes rights out of a user's merged grants. A revocation that quietly did nothing would leave
+// a right that is thought to be gone, so each must be there.
+func revoke(name string, held, revoked []*pb.Grant) ([]*pb.Grant, error) {
+	for _, r := range revoked {
+		g := grantOver(held, r.Prefix)
+		for _, right := range r.Rights {
+			i := slices.Index(g.GetRights(), right)
+			if i < 0 {
+				over := "every key"
+				if len(r.Prefix) > 0 {
+					over = fmt.Sprintf("prefix %q", r.Prefix)
+				}
+				return nil, pb.Errorf(pb.Code_INVALID, "%q was not granted %s over exactly %s, so nothing was changed", name, strings.ToLower(right.String()), over)
+			}
+			g.Rights = slices.Delete(g.Rights, i, i+1)
+		}
+	}
+	return slices.DeleteFunc(held, func(g *pb.Grant) bool { return len(g.Rights) == 0 }), nil
 }
 
 // DropUser removes a user, or fails with NOT_FOUND.
 func (db *DB) DropUser(ctx context.Context, name string) error {
-	return db.drop(ctx, userPrefix, "user", name)
-}
-
-func (db *DB) drop(ctx context.Context, prefix, kind, name string) error {
-	return db.once(ctx, nil, func(tx *Tx) error {
-		e, err := tx.Get(prefix + name)
+	return db.Once(ctx, nil, func(tx *Tx) error {
+		e, err := tx.Get(userPrefix + name)
 		if err == nil && e.At == 0 {
-			return pb.Errorf(pb.Code_NOT_FOUND, "there is no %s %q", kind, name)
+			return pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q", name)
 		}
-		tx.Delete(prefix + name)
+		tx.Delete(userPrefix + name)
 		return err
 	})
 }

@@ -85,14 +85,18 @@ func (db *DB) Advance(ctx context.Context, elapsed time.Duration) error {
 
 // Configure changes the settings that are not zero in change. A shorter retention moves the horizon
 // at once. A longer one leaves it where it is, so the window grows only as time passes.
-func (db *DB) Configure(ctx context.Context, change *pb.Settings) error {
+func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
+	change := req.GetSettings()
 	if err := CheckSettings(change); err != nil {
 		return err
 	}
-	return db.once(ctx, nil, func(tx *Tx) error {
+	return db.Once(ctx, nil, func(tx *Tx) error {
 		w, err := tx.window()
 		if err != nil {
 			return err
+		}
+		if most := req.GetReplacesAtMost(); most > 0 && w.settings.Retention > most {
+			return pb.Errorf(pb.Code_CONFLICT, "the retention is now %v, so nothing was changed", time.Duration(w.settings.Retention)*time.Microsecond)
 		}
 		settings := overlay(change, w.settings)
 		tx.putMessage(settingsKey, settings)

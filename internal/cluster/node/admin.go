@@ -1,20 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
-
-// maxPins bounds users' pins, since every node holds them all. Rewinds pin for themselves regardless.
-const maxPins = 1000
 
 // administer serves the requests that read or change the cluster's records.
 func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response, error) {
@@ -27,19 +20,22 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 	case *pb.Request_GetPolicy:
 		return m.currentPolicy(ctx), nil
 	case *pb.Request_Configure:
-		if err := m.publish(ctx, records.Configure(ctx, op.Configure.GetSettings())); err != nil {
+		if err := m.publish(ctx, records.Configure(ctx, op.Configure)); err != nil {
 			return nil, err
 		}
 		return m.currentPolicy(ctx), nil
 	case *pb.Request_PutPin:
-		pin, err := m.putPin(ctx, records, op.PutPin, req.User)
+		pin, err := m.putPin(ctx, req, op.PutPin)
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
 	case *pb.Request_DropPin:
-		return &pb.Response{}, m.dropPin(ctx, records, op.DropPin)
+		return &pb.Response{}, m.dropPin(ctx, req, op.DropPin)
 	case *pb.Request_SetNode:
 		return &pb.Response{}, m.setNode(ctx, records, op.SetNode.GetNode(), op.SetNode.GetState())
 	case *pb.Request_PutUser:
 		return &pb.Response{}, m.publish(ctx, records.PutUser(ctx, op.PutUser.GetUser()))
+	case *pb.Request_ChangeUser:
+		user, err := records.ChangeUser(ctx, op.ChangeUser)
+		return &pb.Response{Result: &pb.Response_User{User: user}}, m.publish(ctx, err)
 	case *pb.Request_DropUser:
 		return &pb.Response{}, m.publish(ctx, records.DropUser(ctx, op.DropUser.GetName()))
 	case *pb.Request_ListUsers:
@@ -89,41 +85,6 @@ func (m *member) currentPolicy(ctx context.Context) *pb.Response {
 		policy = records.Policy
 	}
 	return &pb.Response{Result: &pb.Response_Policy{Policy: policy}}
-}
-
-func (m *member) putPin(ctx context.Context, records *meta.DB, put *pb.PutPin, user string) (*pb.Pin, error) {
-	pin := &pb.Pin{Name: put.Pin.Name, Spans: put.Pin.Spans, At: put.Pin.At, Owner: cmp.Or(put.Pin.Owner, user)}
-	if err := checkPinName(pin.Name); err != nil {
-		return nil, err
-	}
-	pins := m.known.Load().Policy.Pins
-	if len(pins) >= maxPins && !slices.ContainsFunc(pins, func(p *pb.Pin) bool { return p.Name == pin.Name }) {
-		return nil, pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d pins", maxPins)
-	}
-	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
-	stored, err := records.PutPin(ctx, pin, ttl)
-	if !put.NoWait {
-		err = m.publish(ctx, err)
-	}
-	return stored, err
-}
-
-func (m *member) dropPin(ctx context.Context, records *meta.DB, drop *pb.DropPin) error {
-	if err := checkPinName(drop.GetName()); err != nil {
-		return err
-	}
-	err := records.DropPin(ctx, drop.GetName())
-	if !drop.GetNoWait() {
-		err = m.publish(ctx, err)
-	}
-	return err
-}
-
-func checkPinName(name string) error {
-	if strings.HasPrefix(name, meta.RewindPinPrefix) {
-		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to rewinds, and end with them; cancel the rewind to release one", meta.RewindPinPrefix)
-	}
-	return nil
 }
 
 func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state pb.Node_State) error {

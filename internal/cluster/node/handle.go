@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -24,6 +25,10 @@ const (
 // Handle serves any request, which the caller has authorized. It never blocks. It calls done once,
 // perhaps inline, and done must not block.
 func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
+	if m := n.relayFor(req); m != nil {
+		m.router.Relay(req, done)
+		return
+	}
 	m, err := n.admit(req)
 	if err != nil {
 		if way := n.wayOn(req); way != nil {
@@ -38,6 +43,12 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	reply := func(resp *pb.Response) {
 		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), m != nil && m.store.Busy()
 		done(resp)
+	}
+	if m != nil {
+		if err := m.router.Admit(req); err != nil {
+			reply(pb.Failure(err))
+			return
+		}
 	}
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Commit, *pb.Request_Resolve,
@@ -60,6 +71,17 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	default:
 		n.serve(m.ctx, req, reply, m.handle)
 	}
+}
+
+// relayFor returns the node's membership if it is to pass a request on to another node of its cluster.
+func (n *Node) relayFor(req *pb.Request) *member {
+	if !req.Relay {
+		return nil
+	}
+	if m, err := n.active(); err == nil && req.Cluster == m.cluster && req.Node != m.id {
+		return m
+	}
+	return nil
 }
 
 // admit checks that a request is meant for this node and well formed. It returns no member for
@@ -96,17 +118,22 @@ func (n *Node) wayOn(req *pb.Request) *pb.LookupResult {
 }
 
 // serve gives a request a task, and nine tenths of its time, so that the reason for a failure still reaches the sender.
+// Its changes expire when that time is up on the cluster's clock, even if this machine's has stood still.
 func (n *Node) serve(life context.Context, req *pb.Request, reply func(*pb.Response), f func(context.Context, *pb.Request) (*pb.Response, error)) {
 	if n.serving.Add(1) > maxServing {
 		n.serving.Add(-1)
 		reply(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is serving its limit of %d cluster requests", maxServing)))
 		return
 	}
+	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
 	n.tasks.Go(func() {
 		defer n.serving.Add(-1)
-		timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
 		ctx, cancel := n.cfg.Runtime.WithTimeout(life, timeout-max(timeout/10, min(timeout/2, replyTime)))
 		defer cancel()
+		if req.Serial != 0 && req.GetInit() == nil {
+			// The request's date may be as old as TryLife.
+			ctx = route.WithOrigin(ctx, &route.Origin{Expires: req.Clock + (route.TryLife + timeout).Microseconds()})
+		}
 		resp, err := f(ctx, req)
 		switch {
 		case err == nil:

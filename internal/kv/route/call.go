@@ -55,6 +55,10 @@ type call struct {
 	// req is the pattern for each try. If txn is set, it is the operation.
 	req pb.Request
 	txn *pb.Txn
+	// origin is set if the call is a change that a node makes for someone else.
+	origin *Origin
+	// peers are the replicas of the call's range, if it has one.
+	peers []*pb.Member
 	// began is set while the router's own timeout applies and is not yet part of ctx.
 	began  time.Time
 	cancel context.CancelFunc
@@ -93,8 +97,12 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 func (c *call) begin() {
 	c.age = c.r.clock.Now()
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
-	if c.txn != nil || c.needsReceipt() {
+	changes := c.hasEffect()
+	if changes || c.txn != nil {
 		c.sequence = c.r.sequence.Add(1)
+	}
+	if changes {
+		c.origin = originOf(c.ctx)
 	}
 	if _, has := c.ctx.Deadline(); !has && c.r.cfg.Timeout > 0 && c.r.rt.Remaining(c.ctx) == sched.Forever {
 		c.began = c.r.rt.Wall()
@@ -203,21 +211,34 @@ func newReply(rt sched.Runtime) *reply {
 // errAbandoned is the error of a try whose caller stopped waiting.
 var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
 
+var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
+
 // try sends the request once and waits for the response.
 func (c *call) try(to target, timeout time.Duration) *pb.Response {
-	r := c.r
+	r, req := c.r, c.message(to, timeout)
+	if refusal := c.origin.vouch(req); refusal != nil {
+		return &pb.Response{Error: refusal}
+	}
 	local := r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0
-	if to.node != 0 {
-		to.address = r.dir.Address(to.node)
+	// A snapshot is of no use to a replica that its leader cannot reach.
+	mayRelay := !local && to.node != 0 && req.GetSnapshotChunk() == nil
+	address := r.addressOf(to)
+	if mayRelay {
+		if via := r.relayTo(to.node); via != (target{}) {
+			address, req.Relay = r.addressOf(via), true
+		}
 	}
-	if !local && to.address == "" {
-		return pb.Failure(pb.Errorf(pb.Code_UNREACHABLE, "its address is not known"))
+	if !local && address == "" {
+		return pb.Failure(errNoAddress)
 	}
-	p := r.replies.Get().(*reply)
+	relayed, p := req.Relay, r.replies.Get().(*reply)
 	if local {
-		r.cfg.Local(c.message(to, timeout), p.done)
+		r.cfg.Local(req, p.done)
 	} else {
-		r.cfg.Network.Send(to.address, c.message(to, timeout), p.done)
+		if c.hasEffect() {
+			req.Serial = r.serial.Add(1)
+		}
+		r.cfg.Network.Send(address, req, p.done)
 	}
 	if !p.arrived.Wait(c.ctx, sched.Forever) {
 		return &pb.Response{Error: errAbandoned}
@@ -226,8 +247,11 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 	p.resp = nil
 	r.replies.Put(p)
 	// Another cluster's time must not enter this one's.
-	if resp.Error.GetCode() != pb.Code_WRONG_NODE {
+	if hello := resp.GetHello(); resp.Error.GetCode() != pb.Code_WRONG_NODE && (hello == nil || hello.Cluster == r.dir.Cluster()) {
 		r.clock.Forward(resp.Clock)
+	}
+	if mayRelay && lostTouch(resp, relayed) && r.seekPath(to.node, c.peers) {
+		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}
 	return resp
 }
@@ -251,6 +275,9 @@ func (c *call) judge(from target, e *pb.Error) step {
 	c.bound()
 	c.note(from, e)
 	c.r.dir.Learn(e.Routes...)
+	if e == errExpired {
+		return stop
+	}
 	switch e.Code {
 	case pb.Code_NOT_LEADER, pb.Code_WRONG_RANGE, pb.Code_UNREACHABLE, pb.Code_WRONG_NODE:
 		return elsewhere
@@ -264,11 +291,11 @@ func (c *call) judge(from target, e *pb.Error) step {
 		}
 		return elsewhere
 	case pb.Code_STALE:
-		if c.doubts > 0 && c.needsReceipt() {
-			return stop // its start can no longer move
-		}
 		if c.stales++; c.stales <= 3 {
 			return again
+		}
+		if c.doubts > 0 && c.needsReceipt() {
+			return stop // it is the call's start that is too old, and that can no longer move
 		}
 		return later
 	case pb.Code_OVERLOADED:
@@ -292,7 +319,7 @@ func (c *call) hasEffect() bool {
 	case *pb.Request_StartRewind:
 		return op.StartRewind.GetTicket() != 0
 	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
-		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
+		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
 	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
@@ -306,7 +333,7 @@ func (c *call) needsReceipt() bool {
 		return !op.PutPin.GetNoWait()
 	case *pb.Request_DropPin:
 		return !op.DropPin.GetNoWait()
-	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
+	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
 	return false

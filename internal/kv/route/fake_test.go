@@ -34,10 +34,13 @@ type fake struct {
 
 	nodes    []*pb.Node // node n is at n-1
 	down     map[uint32]bool
-	routes   []*pb.Route // the truth, in key order
+	cut      map[uint32]bool // the nodes that only other nodes reach
+	routes   []*pb.Route     // the truth, in key order
 	meta     *pb.Route
 	metaDown bool
 	lastID   uint64
+	// strangers has the cluster of each address that belongs to another.
+	strangers map[string]uint64
 
 	versions  map[string][]*pb.Version // oldest first
 	sorted    []string
@@ -210,9 +213,19 @@ func refuse(code pb.Code, routes ...*pb.Route) *pb.Response {
 
 func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	i := slices.IndexFunc(f.nodes, func(n *pb.Node) bool { return n.Address == address })
-	if i < 0 || f.down[uint32(i+1)] {
+	if cluster := f.strangers[address]; cluster != 0 {
+		f.rt.After(0, func() { done(stranger(cluster, req)) })
+		return
+	}
+	if i < 0 || f.down[uint32(i+1)] || f.cut[uint32(i+1)] {
 		done(refuse(pb.Code_UNREACHABLE))
 		return
+	}
+	if req.Relay {
+		if i = int(req.Node - 1); f.down[req.Node] {
+			f.rt.After(f.latency, func() { done(refuse(pb.Code_UNREACHABLE)) })
+			return
+		}
 	}
 	f.rt.After(f.w.Between(f.latency/10, f.latency), func() {
 		f.delivered = append(f.delivered, req)
@@ -243,7 +256,7 @@ func (f *fake) serve(node uint32, req *pb.Request) *pb.Response {
 		return refuse(pb.Code_WRONG_RANGE)
 	case req.Meta && node != f.meta.Leader:
 		return refuse(pb.Code_NOT_LEADER, f.meta)
-	case req.Meta, req.GetInstant() != nil:
+	case req.Meta, req.GetInstant() != nil, req.GetHello() != nil:
 		return &pb.Response{At: f.now()}
 	case req.GetLookup() != nil:
 		return f.lookup(req.GetLookup())

@@ -122,7 +122,6 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 // absorb learns all that the answer to a lookup says.
 func (r *Router) absorb(resp *pb.Response) {
 	result := resp.GetLookup()
-	r.dir.cluster.CompareAndSwap(0, result.GetCluster())
 	r.dir.mergeNodes(result.GetNodes(), false)
 	r.dir.SetMeta(result.GetMeta())
 	r.dir.Learn(result.GetRoutes()...)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 const (
@@ -40,6 +42,11 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 
 // round tries a few nodes once each, and returns nothing if none of them gave an answer.
 func (c *call) round(anyone bool) (*pb.Response, error) {
+	if c.r.dir.Cluster() == 0 {
+		if err := c.identify(); err != nil || c.r.dir.Cluster() == 0 {
+			return nil, err
+		}
+	}
 	local := c.req.GetLookup() != nil || c.req.GetInstant() != nil
 	for to := range c.r.candidates(local, anyone) {
 		timeout := c.timeLeft()
@@ -128,14 +135,43 @@ func (r *Router) shuffled(others bool) []target {
 // draw returns up to roundNodes of targets in random order.
 func (r *Router) draw(targets []target) []target {
 	n := min(len(targets), roundNodes)
-	for i := range n {
-		j := i + int(r.rt.Uint64()%uint64(len(targets)-i))
-		targets[i], targets[j] = targets[j], targets[i]
-	}
+	shuffle(r.rt, targets, n)
 	return targets[:n]
 }
 
-// Node sends a request to one node, once. Its error may be UNREACHABLE or INTERRUPTED.
+// shuffle puts n of list, chosen at random, at its front.
+func shuffle[T any](rt sched.Runtime, list []T, n int) {
+	for i := range n {
+		j := i + int(rt.Uint64()%uint64(len(list)-i))
+		list[i], list[j] = list[j], list[i]
+	}
+}
+
+// askAll sends n requests at once, and yields their answers as they come, until ctx ends. It does not take up their clocks.
+func (r *Router) askAll(ctx context.Context, n int, request func(i int) (address string, req *pb.Request)) iter.Seq2[int, *pb.Response] {
+	return func(yield func(int, *pb.Response) bool) {
+		answers, arrived := make([]atomic.Pointer[pb.Response], n), r.rt.NewSignal()
+		for i := range n {
+			address, req := request(i)
+			r.cfg.Network.Send(address, req, func(resp *pb.Response) {
+				answers[i].Store(resp)
+				arrived.Notify()
+			})
+		}
+		for left := n; left > 0 && arrived.Wait(ctx, sched.Forever); {
+			for i := range answers {
+				if resp := answers[i].Swap(nil); resp != nil {
+					if left--; !yield(i, resp) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Node sends a request to one node, once, and again only if that shows that it must go through a relay.
+// Its error may be UNREACHABLE or INTERRUPTED.
 func (r *Router) Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error) {
 	if id != r.cfg.Self && r.dir.node(id) == nil {
 		if _, _, err := r.Survey(ctx); err != nil {
@@ -157,12 +193,18 @@ func (r *Router) Address(ctx context.Context, address string, req *pb.Request) (
 func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Response, error) {
 	var c call
 	c.init(ctx, r, req)
+	defer c.end()
 	c.timeouts = maxDoublings
 	timeout := c.timeLeft()
 	if timeout == 0 {
 		return nil, c.expire(to.String())
 	}
 	resp := c.try(to, timeout)
+	if lostTouch(resp, false) && (misaddressed(resp.Error) || !c.hasEffect()) && req.GetSnapshotChunk() == nil {
+		if c.bound(); r.awaitRelay(c.ctx, to.node) {
+			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+		}
+	}
 	if resp.Error != nil {
 		return nil, resp.Error
 	}

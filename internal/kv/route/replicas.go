@@ -149,6 +149,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			continue
 		}
 		s.load.add(node, 1)
+		c.peers = route.Range.Members
 		resp := c.tryInTurn(node, timeout, s.explores(), func() bool { return c.hasNews(s, seg, route) })
 		if resp == nil {
 			s.load.add(node, -1)

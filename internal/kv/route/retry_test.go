@@ -268,7 +268,7 @@ func TestARefusedLookupIsNotRetried(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.before = func(uint32, *pb.Request) *pb.Response { return refuse(pb.Code_UNAUTHENTICATED) }
 		f.fails(f.put(f.ctx, key(0)), pb.Code_UNAUTHENTICATED)
-		f.require(len(f.delivered) == 1, "%d requests", len(f.delivered))
+		f.require(len(f.delivered) == 2, "%d requests to two endpoints", len(f.delivered))
 	})
 }
 
@@ -343,6 +343,7 @@ func TestAClientOutlivesTheNodesThatItKnew(t *testing.T) {
 func TestANodeServesItselfWithoutTheNetwork(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.r = New(Config{Runtime: f.rt, Network: f, Self: 1, Local: func(req *pb.Request, done func(*pb.Response)) { done(f.serve(1, req)) }})
+		f.r.Directory().SetCluster(clusterID)
 		f.succeeds(f.get(f.ctx, key(0)))
 		f.require(len(f.delivered) == 0, "%d requests went over the network", len(f.delivered))
 	})

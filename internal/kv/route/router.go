@@ -1,12 +1,14 @@
 // Package route takes a request to the replica that can answer it, for clients and nodes alike.
 //
-// Nodes never forward a range request. They refuse it with what they know of its keys, and the
-// router corrects its directory and tries again. All that it caches is a hint: a range's own log
+// A node never looks for the replica on a sender's behalf. It refuses a request with what it knows of its
+// keys, and the router corrects its directory and tries again. All that it caches is a hint: a range's own log
 // decides who may answer, so a wrong hint costs time and never a right answer.
 //
 // From the bottom up: directory.go and segment.go are the cache, and lookup.go fills it. call.go
 // is one request's tries, which replicas.go aims at a range and nodes.go at any node. throttle.go
 // holds tries back from a busy node. each.go divides spans among ranges, and get.go and pages.go read across them.
+// identify.go keeps a client to one cluster, and relay.go takes tries round a broken link. origin.go makes
+// a change expire, and replay.go is the receiver's guard against tries that are late or delivered twice.
 //
 // The package obeys the rules of package sched, so the simulator runs it unchanged.
 package route
@@ -61,6 +63,12 @@ type Router struct {
 	// client and sequence name each transaction, so that a range can recognize its retries.
 	client   uint64
 	sequence atomic.Uint64
+	// serial numbers the tries of changes, so that a node can recognize a copy of one.
+	serial  atomic.Uint64
+	replays replays
+
+	identifying sched.Mutex
+	detours     detours
 
 	// misses finds routes that the directory lacks, and repairs replaces those that have failed.
 	misses, repairs finder
@@ -82,6 +90,7 @@ func New(cfg Config) *Router {
 	if r.clock == nil {
 		r.clock = new(highest)
 	}
+	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r = r
 	r.repairs.r, r.repairs.repair = r, true
 	r.replies.New = func() any { return newReply(r.rt) }

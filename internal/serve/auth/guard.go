@@ -174,14 +174,36 @@ func (s Session) User() (*User, error) {
 	return nil, ErrBadToken
 }
 
+// Login returns what stands for the caller in a request that a node sends on its behalf, or nil if it may do anything.
+func (s Session) Login() []byte {
+	if s.trusted {
+		return nil
+	}
+	return slices.Clone(s.token[:])
+}
+
 // Restrict returns a handler that passes to next only what the caller may do, under the caller's
 // name, and shows it only what it may see. It modifies the requests that it is given.
+//
+// A node's request on a user's behalf is that user's own. The node may have been paused since it checked it.
 func (s Session) Restrict(next Handler) Handler {
-	if s.trusted {
+	if s.trusted && !s.guard.Secure() {
 		return next
 	}
 	return func(req *pb.Request, done func(*pb.Response)) {
-		u, err := s.User()
+		caller := s
+		if s.trusted {
+			if len(req.Login) == 0 {
+				next(req, done)
+				return
+			}
+			caller = Session{guard: s.guard}
+			copy(caller.token[:], req.Login)
+		}
+		if req.Relay {
+			req.Login = caller.Login()
+		}
+		u, err := caller.User()
 		if err == nil {
 			err = u.serve(req, next, done)
 		}

@@ -35,8 +35,8 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_ReadClock](): {check: nodesOnly},
 
 	op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
-	op[pb.Request_PutPin]():    {check: checkPin, vet: vetPinOwner},
-	op[pb.Request_DropPin]():   {check: anyUser, vet: vetPinOwner},
+	op[pb.Request_PutPin]():    {check: checkPin},
+	op[pb.Request_DropPin]():   {check: checkDropPin},
 
 	op[pb.Request_StartRewind]():  {check: checkRewind, vet: vetUndo},
 	op[pb.Request_GetRewind]():    {check: anyUser, vet: vetGetRewind},
@@ -55,6 +55,7 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_GetNodeStatus](): {check: admin},
 	op[pb.Request_ListRanges]():    {check: admin},
 	op[pb.Request_PutUser]():       {check: checkPutUser},
+	op[pb.Request_ChangeUser]():    {check: checkChangeUser},
 	op[pb.Request_DropUser]():      {check: admin},
 	op[pb.Request_ListUsers]():     {check: admin},
 
@@ -221,9 +222,21 @@ func checkPin(u *User, req *pb.Request) error {
 		right = u.rightAt(put.Pin.At, req)
 	}
 	if put.GetPin() != nil {
-		put.Pin.Owner = u.Name
+		put.Pin.Owner, put.Rights = u.Name, u.pinRights()
 	}
 	return u.Need(right, put.GetPin().GetSpans()...)
+}
+
+func checkDropPin(u *User, req *pb.Request) error {
+	if drop := req.GetDropPin(); drop != nil {
+		drop.Rights = u.pinRights()
+	}
+	return nil
+}
+
+// pinRights goes with a change to a pin, whose owner is known for sure only as the change commits.
+func (u *User) pinRights() *pb.PinRights {
+	return &pb.PinRights{User: u.Name, Administers: u.spans[pb.Grant_ADMIN]}
 }
 
 func checkRewind(u *User, req *pb.Request) error {
@@ -231,7 +244,15 @@ func checkRewind(u *User, req *pb.Request) error {
 }
 
 func checkPutUser(u *User, req *pb.Request) error {
-	if err := admin(u, req); err != nil || req.GetPutUser().GetUser().GetName() != Root {
+	return u.needToChange(req.GetPutUser().GetUser().GetName())
+}
+
+func checkChangeUser(u *User, req *pb.Request) error {
+	return u.needToChange(req.GetChangeUser().GetName())
+}
+
+func (u *User) needToChange(user string) error {
+	if err := u.Need(pb.Grant_ADMIN, everything); err != nil || user != Root {
 		return err
 	}
 	return pb.Errorf(pb.Code_INVALID, "the user %q comes with the certificates; `ebb certs --new-token` replaces its token", Root)

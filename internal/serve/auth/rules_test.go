@@ -222,7 +222,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks"}
-	forAdmins := []string{"init", "configure", "set_node", "trust", "get_status", "get_node_status", "list_ranges", "put_user", "drop_user", "list_users", "step_clock"}
+	forAdmins := []string{"init", "configure", "set_node", "trust", "get_status", "get_node_status", "list_ranges", "put_user", "change_user", "drop_user", "list_users", "step_clock"}
 	onKeys := map[reflect.Type]bool{}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {
@@ -264,23 +264,28 @@ func TestRequestsCarryTheRealName(t *testing.T) {
 	if c.as(record("u", "", adminOf))(request(&pb.PutUser{User: &pb.User{Name: Root}})).Error == nil {
 		t.Error("a second root was made")
 	}
+	if c.as(record("u", "", adminOf))(request(&pb.ChangeUser{Name: Root, Add: true})).Error == nil {
+		t.Error("a second root was added")
+	}
 }
 
 func TestPinsBelongToTheirOwners(t *testing.T) {
 	c := newCluster(t)
 	do := c.as(record("u", "a/", history))
-	for name, want := range map[string]bool{"mine": true, "new": true, "theirs": false} {
-		for _, req := range []*pb.Request{request(&pb.DropPin{Name: name}), request(&pb.PutPin{Pin: &pb.Pin{Name: name, Spans: prefixes("a/")}})} {
-			if err := do(req).Error; (err == nil) != want {
-				t.Errorf("%v: got %v", req, err)
-			}
+	forged := &pb.PinRights{User: "other", Administers: prefixes("")}
+	drop, put := &pb.DropPin{Name: "theirs", Rights: forged}, &pb.PutPin{Pin: &pb.Pin{Name: "theirs", Spans: prefixes("a/")}, Rights: forged}
+	do(request(drop))
+	do(request(put))
+	for _, rights := range []*pb.PinRights{drop.Rights, put.Rights} {
+		if rights.GetUser() != "u" || len(rights.Administers) > 0 {
+			t.Errorf("the node was given the rights %v", rights)
 		}
 	}
 	if pins := do(request(new(pb.GetPolicy))).GetPolicy().Pins; len(pins) != 2 || pins[0].Name != "theirs" || pins[1].Name != "mine" {
 		t.Errorf("the user sees the pins %v", pins)
 	}
-	if err := c.as(record("u", "a/", adminOf))(request(&pb.DropPin{Name: "theirs"})).Error; err != nil {
-		t.Error(err)
+	if c.as(record("u", "a/", adminOf))(request(drop)); len(drop.Rights.Administers) != 1 {
+		t.Errorf("an administrator has the rights %v", drop.Rights)
 	}
 }
 

@@ -16,6 +16,7 @@ type asker struct {
 // ask sends another request with the header of the user's.
 func (a asker) ask(req *pb.Request) (*pb.Response, error) {
 	req.Node, req.Cluster, req.Clock, req.TimeoutMs, req.User = a.req.Node, a.req.Cluster, a.req.Clock, a.req.TimeoutMs, a.req.User
+	req.Relay = a.req.Relay
 	resp := a.call(req)
 	if resp.Error != nil {
 		return nil, resp.Error
@@ -47,24 +48,6 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 		return pin.Owner != u.Name && !u.Can(pb.Grant_HISTORY, pin.Spans...)
 	})
 	return resp, nil
-}
-
-// vetPinOwner lets only a pin's owner, or an administrator of its keys, replace or drop it.
-func vetPinOwner(u *User, req *pb.Request, node asker) (*pb.Response, error) {
-	if u.Can(pb.Grant_ADMIN, everything) {
-		return node.pass()
-	}
-	resp, err := node.policy()
-	if err != nil {
-		return nil, err
-	}
-	name := cmp.Or(req.GetPutPin().GetPin().GetName(), req.GetDropPin().GetName())
-	for _, pin := range resp.GetPolicy().GetPins() {
-		if pin.Name == name && pin.Owner != u.Name && !u.Can(pb.Grant_ADMIN, pin.Spans...) {
-			return nil, pb.Errorf(pb.Code_DENIED, "the pin %q belongs to another user", name)
-		}
-	}
-	return node.pass()
 }
 
 // mayTouch reports whether u has one of rights over all the spans of a job. They never change, so

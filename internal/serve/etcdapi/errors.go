@@ -78,10 +78,10 @@ func Refusal(err error) error {
 }
 
 func loginRefusal(e *pb.Error) error {
-	switch e {
-	case auth.ErrNoToken:
+	switch e.Message { // another node may have refused it
+	case auth.ErrNoToken.Message:
 		return rpctypes.ErrGRPCUserEmpty
-	case auth.ErrBadToken:
+	case auth.ErrBadToken.Message:
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return status.Error(codes.Unauthenticated, "ebb: this cluster needs TLS")

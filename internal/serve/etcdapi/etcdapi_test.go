@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -29,13 +30,14 @@ func (s script) Send(_ string, req *pb.Request, done func(*pb.Response)) { done(
 
 func (s script) call(t *testing.T, timeout time.Duration) *call {
 	router := route.New(route.Config{Runtime: sched.Real, Network: s})
+	router.Directory().SetCluster(1)
 	router.Directory().SetNodes([]*pb.Node{{Id: 1, Address: "node"}})
 	router.Directory().Learn(&pb.Route{Range: &pb.Range{Id: 2, Span: keys.All(), Generation: 1, Members: []*pb.Member{{Node: 1}}}, Leader: 1})
 	session, _ := auth.NewGuard(nil, nil).Login(nil, "")
 	user, _ := session.User()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	c := &call{Service: new(Service), ctx: ctx, router: router, user: user}
+	c := &call{Service: new(Service), ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64}
 	c.hello.Store(new(pb.HelloResult))
 	return c
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/serve/auth"
 )
 
 // tagHeader is the request metadata that tags a call's writes.
@@ -94,7 +96,18 @@ func addBranch(t *pb.Txn, writes *[]*pb.Write, ops []op) {
 }
 
 func (c *call) commit(t *pb.Txn) (*pb.TxnResult, error) {
-	result, err := c.router.Txn(c.ctx, t)
+	session := auth.SessionOf(c.ctx)
+	origin := &route.Origin{Expires: c.expires, Login: session.Login()}
+	if origin.Login != nil {
+		origin.Allowed = func() error {
+			u, err := session.User()
+			if err != nil || u == c.user {
+				return err
+			}
+			return u.NeedTxn(t)
+		}
+	}
+	result, err := c.router.Txn(route.WithOrigin(c.ctx, origin), t)
 	// The router's other errors all say that nothing was written. A bug's does not.
 	if pb.Is(err, pb.Code_INTERNAL) && len(t.Then)+len(t.Otherwise) > 0 {
 		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "%v", err)

@@ -29,6 +29,8 @@ const (
 	// maxMargin is the most time kept back from a deadline so that the answer arrives before it. A
 	// client that times out by itself learns nothing, and the npm one then sends its write again.
 	maxMargin = 250 * time.Millisecond
+	// minLife keeps a short deadline from passing only because the node's clock moves in steps.
+	minLife = time.Second
 
 	// quietFor is how long there must have been no call for every client to have left, and
 	// finishLimit is the longest wait for that.
@@ -44,19 +46,23 @@ type Node interface {
 	Status(ctx context.Context) (*pb.NodeStatus, error)
 }
 
+// Dater returns the cluster time at which a call arrived, or an error if that cannot be known.
+type Dater func(context.Context) (int64, error)
+
 // Service is the part of etcd's API that a node offers.
 type Service struct {
 	node   Node
 	guard  *auth.Guard
 	memory *transport.Service
+	dateOf Dater
 
 	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
 	begun, ended atomic.Uint64
 }
 
 // Register adds the service to memory's server. The server must check each call's login, and put its auth.Session in its context.
-func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Service) *Service {
-	s := &Service{node: node, guard: guard, memory: memory}
+func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Service, dateOf Dater) *Service {
+	s := &Service{node: node, guard: guard, memory: memory, dateOf: dateOf}
 	for name, methods := range map[string][]grpc.MethodDesc{
 		etcd.KV_ServiceDesc.ServiceName: {
 			method(s, "Range", (*call).get),
@@ -92,6 +98,8 @@ type call struct {
 	router *route.Router
 	user   *auth.User // nil if the caller has not logged in, which only Authenticate allows
 	loan   *transport.Loan
+	// expires is the call's deadline in cluster time.
+	expires int64
 }
 
 // method wraps a handler in what every RPC needs: memory, a deadline, and etcd's words for errors.
@@ -116,8 +124,14 @@ func method[T any, Req interface {
 		if c.router == nil {
 			return nil, rpctypes.ErrGRPCNoLeader
 		}
+		date, err := s.dateOf(ctx)
+		if err != nil {
+			return nil, report(ctx, err)
+		}
+		allowed := timeAllowed(ctx)
+		c.expires = date + max(allowed, minLife).Microseconds()
 		var cancel context.CancelFunc
-		c.ctx, cancel = context.WithTimeout(ctx, timeAllowed(ctx))
+		c.ctx, cancel = context.WithTimeout(ctx, allowed)
 		defer cancel()
 		resp, err := serve(c, req)
 		if err != nil {

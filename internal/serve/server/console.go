@@ -1,25 +1,39 @@
 package server
 
 import (
+	"net"
 	"net/http"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/ui/console"
 )
 
+// formLife is how long after its arrival a form may change anything.
+const formLife = time.Minute
+
 // consoleRoutes lets any user in. What a page may then read or do is decided request by request, as for any client.
 func (f *front) consoleRoutes() []webRoute {
 	var routes []webRoute
-	for _, route := range console.Routes(f.connect) {
-		routes = append(routes, webRoute{route.Pattern, users, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	for _, page := range console.Routes(f.connect) {
+		routes = append(routes, webRoute{page.Pattern, users, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			// Even beyond loopback: a browser inside the network can reach what the site that it shows cannot.
 			if err := f.checkHost(r.Host); err != nil {
 				http.Error(w, err.Error(), http.StatusForbidden)
 				return
 			}
-			route.Handler.ServeHTTP(w, r)
+			if r.Method == http.MethodPost {
+				date, err := dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
+				if err != nil {
+					http.Error(w, err.Error(), http.StatusServiceUnavailable)
+					return
+				}
+				r = r.WithContext(route.WithOrigin(r.Context(), &route.Origin{Expires: date + formLife.Microseconds()}))
+			}
+			page.Handler.ServeHTTP(w, r)
 		})})
 	}
 	return routes

@@ -47,6 +47,7 @@ type front struct {
 	guard    *auth.Guard
 	native   *transport.Service
 	etcd     *etcdapi.Service
+	stalls   *stalls
 	port     *port
 	rpc      *grpc.Server
 	web      *http.Server
@@ -64,7 +65,9 @@ func openFront(listener net.Listener, config frontConfig) *front {
 		secure = f.certs.ServerTLS()
 		f.tasks.Go(func() { f.refresh(ctx) })
 	}
-	f.port = newPort(listener, secure, f.logger)
+	f.stalls = newStalls(f.clusterTime, f.node.Ready)
+	f.tasks.Go(func() { f.stalls.watch(ctx) })
+	f.port = newPort(listener, secure, f.stalls, f.logger)
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)
@@ -105,6 +108,14 @@ func (f *front) refresh(ctx context.Context) {
 	}
 }
 
+// clusterTime returns the node's clock, or 0 until it has joined a cluster.
+func (f *front) clusterTime() int64 {
+	if router := f.node.Router(); router != nil {
+		return router.Seen()
+	}
+	return 0
+}
+
 // ready reports whether clients should be sent here.
 func (f *front) ready() bool { return f.node.Ready() && !f.draining.Load() }
 
@@ -128,7 +139,7 @@ func (f *front) networkFor(session auth.Session) route.Network {
 	return &userNetwork{peers: f.peers, session: session}
 }
 
-// userNetwork checks each request here, and sends it on as the node, in the user's name.
+// userNetwork sends each request as the node, with the user's login, so the receiver checks it as the user's own.
 type userNetwork struct {
 	peers   route.Network
 	session auth.Session
@@ -136,8 +147,13 @@ type userNetwork struct {
 }
 
 func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {
-	send := n.session.Restrict(func(req *pb.Request, done func(*pb.Response)) { n.peers.Send(address, req, done) })
-	send(n.permits.Attach(req.CloneVT()), func(resp *pb.Response) {
+	if _, err := n.session.User(); err != nil {
+		done(pb.Failure(err))
+		return
+	}
+	req = req.CloneVT()
+	req.Login = n.session.Login()
+	n.peers.Send(address, n.permits.Attach(req), func(resp *pb.Response) {
 		n.permits.Learn(resp)
 		done(resp)
 	})

@@ -31,14 +31,15 @@ const (
 type port struct {
 	listener net.Listener
 	tls      *tls.Config // nil without certificates
+	stalls   *stalls
 	logger   *slog.Logger
 	rpc, web *queue
 	open     atomic.Int64
 	warned   atomic.Int64 // when, in Unix seconds
 }
 
-func newPort(listener net.Listener, secure *tls.Config, logger *slog.Logger) *port {
-	return &port{listener: listener, tls: secure, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
+func newPort(listener net.Listener, secure *tls.Config, stalls *stalls, logger *slog.Logger) *port {
+	return &port{listener: listener, tls: secure, stalls: stalls, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
 }
 
 // serve runs until the listener is closed.
@@ -56,7 +57,7 @@ func (p *port) serve() {
 			_ = conn.Close()
 		default:
 			p.open.Add(1)
-			go p.sort(&countedConn{transport.Accepted(conn), sync.OnceFunc(func() { p.open.Add(-1) })})
+			go p.sort(p.stalls.accept(&countedConn{transport.Accepted(conn), sync.OnceFunc(func() { p.open.Add(-1) })}))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -95,8 +96,13 @@ func (f *front) newRPCServer() *grpc.Server {
 		return caller, nil
 	})
 	server := f.native.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
-	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native)
+	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native, dateOfCall)
 	return server
+}
+
+func dateOfCall(ctx context.Context) (int64, error) {
+	from, _ := peer.FromContext(ctx)
+	return dateOf(from.LocalAddr)
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+// Every node holds every pin, so pins are bounded. The pins of scans, those of previews and those that
+// people name are counted apart, and each user has a share of each kind that nobody else can use up.
+// Rewinds pin for themselves regardless.
+const (
+	maxPinsOfAKind = 1000
+	pinShare       = 20
+)
+
+func pinKind(name string) string {
+	switch kind, _, found := strings.Cut(name, "/"); {
+	case found && (kind == "scan" || kind == "preview" || kind+"/" == meta.RewindPinPrefix):
+		return kind
+	default:
+		return "named"
+	}
+}
+
+// checkRoomForPin refuses a new pin that is past both the cluster's limit and its owner's share.
+func checkRoomForPin(pins []*pb.Pin, pin *pb.Pin) error {
+	kind, all, own := pinKind(pin.Name), 0, 0
+	for _, p := range pins {
+		if p.Name == pin.Name {
+			return nil
+		}
+		if pinKind(p.Name) == kind {
+			if all++; p.Owner == pin.Owner {
+				own++
+			}
+		}
+	}
+	if all >= maxPinsOfAKind && own >= pinShare {
+		return pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d %s pins, and %d of them are yours; release some", maxPinsOfAKind, kind, own)
+	}
+	return nil
+}
+
+func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*pb.Pin, error) {
+	pin := &pb.Pin{Name: put.Pin.Name, Spans: put.Pin.Spans, At: put.Pin.At, Owner: cmp.Or(put.Pin.Owner, req.User)}
+	if err := cmp.Or(checkPinName(pin.Name), checkRoomForPin(m.known.Load().Policy.Pins, pin)); err != nil {
+		return nil, err
+	}
+	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
+	// A reader's pin has a name that is used once, and expires, so it needs no receipt.
+	if put.NoWait {
+		return m.records.PutPin(ctx, pin, ttl, put.Rights)
+	}
+	stored, err := m.records.For(req.Call).PutPin(ctx, pin, ttl, put.Rights)
+	return stored, m.publish(ctx, err)
+}
+
+func (m *member) dropPin(ctx context.Context, req *pb.Request, drop *pb.DropPin) error {
+	if err := checkPinName(drop.GetName()); err != nil {
+		return err
+	}
+	if drop.GetNoWait() {
+		return m.records.DropPin(ctx, drop.Name, drop.Rights)
+	}
+	return m.publish(ctx, m.records.For(req.Call).DropPin(ctx, drop.GetName(), drop.GetRights()))
+}
+
+func checkPinName(name string) error {
+	if strings.HasPrefix(name, meta.RewindPinPrefix) {
+		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to rewinds, and end with them; cancel the rewind to release one", meta.RewindPinPrefix)
+	}
+	return nil
+}

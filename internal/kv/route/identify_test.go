@@ -1,0 +1,50 @@
+package route
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// stranger answers for a node of another cluster, whose clock is a day ahead.
+func stranger(cluster uint64, req *pb.Request) *pb.Response {
+	if req.Cluster != 0 && req.Cluster != cluster {
+		return refuse(pb.Code_WRONG_NODE)
+	}
+	if req.GetLookup() == nil || req.GetLookup().Span != nil {
+		panic("a request went to another cluster")
+	}
+	return &pb.Response{Clock: epoch + 24*time.Hour.Microseconds(), Result: &pb.Response_Lookup{Lookup: &pb.LookupResult{Cluster: cluster}}}
+}
+
+func (f *fake) withSeeds(seeds ...string) {
+	f.strangers = map[string]uint64{"x": 5, "y": 6}
+	f.r = New(Config{Runtime: f.rt, Network: f, Seeds: seeds, Timeout: 10 * time.Second})
+}
+
+func TestEndpointsOfAnotherClusterAreOutvoted(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, seeds := range [][]string{{"x", "n1", "n2"}, {"x", "x", "x", "n1", "n2"}, {"x", "y", "a", "b", "c", "d", "n1", "n2", "n3"}} {
+			run(t, seed, 1, func(f *fake) {
+				f.withSeeds(seeds...)
+				_, err := f.r.Instant(f.ctx, span(0, 1), false)
+				f.succeeds(err)
+				f.succeeds(f.get(f.ctx, key(0)))
+				f.require(f.r.Seen() <= f.now(), "the client took another cluster's time")
+			})
+		}
+	}
+}
+
+func TestEndpointsThatDisagreeAreAnError(t *testing.T) {
+	for _, seeds := range [][]string{{"x", "n1"}, {"x", "n1", "nobody"}, {"x", "y", "n1", "n2"}} {
+		run(t, 1, 1, func(f *fake) {
+			f.withSeeds(seeds...)
+			err := f.get(f.ctx, key(0))
+			f.fails(err, pb.Code_INVALID)
+			f.require(strings.Contains(err.Error(), "cluster 0000000000000005 has x"), "%v", err)
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package route
+
+import (
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Origin describes the caller for whom a node makes a change.
+//
+// A context's deadline cannot end such a change, because it runs on a clock that stops with the machine.
+// So the change has an expiry in cluster time. No try is dated after it, and no node accepts a try more than
+// TryLife after its date. A node that wakes from a pause dates its try by the time at which it stopped. The
+// refusal tells it the time, and it then finds that the change has expired.
+type Origin struct {
+	// Expires is the latest date of a try.
+	Expires int64
+	// Login, if set, has the node that serves each try check the caller's rights again. See pb.Request.
+	Login []byte
+	// Allowed, if set, is asked before each try, and its error ends the call.
+	Allowed func() error
+}
+
+type originKey struct{}
+
+// WithOrigin returns a context whose changes are made for o.
+func WithOrigin(ctx context.Context, o *Origin) context.Context {
+	return context.WithValue(ctx, originKey{}, o)
+}
+
+func originOf(ctx context.Context) *Origin {
+	o, _ := ctx.Value(originKey{}).(*Origin)
+	return o
+}
+
+var errExpired = pb.Errorf(pb.Code_UNAVAILABLE, "the request expired while the node that carried it was held up")
+
+// vouch completes a try for its origin, or returns why it must not be sent. A nil origin allows any.
+func (o *Origin) vouch(req *pb.Request) *pb.Error {
+	switch {
+	case o == nil:
+		return nil
+	case req.Clock > o.Expires:
+		return errExpired
+	case o.Allowed != nil:
+		if err := o.Allowed(); err != nil {
+			return pb.AsError(err)
+		}
+	}
+	req.Login = o.Login
+	return nil
+}

@@ -1,0 +1,217 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A node that one sender cannot reach may be serving all the others. So a router that loses touch with a
+// node looks for a relay: another node, which can reach it. Tries then go through the relay, until the
+// direct path works again.
+//
+// A relay passes each try on once, with the date, the serial number and the login that it came with, and
+// returns whatever comes back. It decides nothing, so a relayed try expires, applies once and is authorized
+// just as a direct one is. It never uses a relay itself, so no request can go round in a circle.
+
+const (
+	// The pause after a search that found no path doubles between these.
+	firstSearchPause, longestSearchPause = 100 * time.Millisecond, 3 * time.Second
+	// recheckEvery is how often the direct path is tried while a relay is in use.
+	recheckEvery = 5 * time.Second
+	// pathTimeout bounds the test of one path.
+	pathTimeout = 2 * time.Second
+	// relayTime is what a relay's answer needs to reach the sender.
+	relayTime = 25 * time.Millisecond
+)
+
+// detours knows the nodes that a router cannot reach directly.
+type detours struct {
+	// count is the length of byNode, so that a sound network costs no lock.
+	count  atomic.Int64
+	mu     sync.Mutex
+	byNode map[uint32]*detour
+	// latest is the relay that was last found. One that reaches a node often reaches the others.
+	latest target
+}
+
+type detour struct {
+	via target // zero if there is no relay
+	// No search starts before nextSearch, on the monotonic clock. failures counts those in a row that found no path.
+	nextSearch time.Duration
+	failures   int
+	searching  bool
+	waiters    []sched.Signal
+}
+
+// relayTo returns the relay through which a node is reached, or zero.
+func (r *Router) relayTo(node uint32) target {
+	ds := &r.detours
+	if ds.count.Load() == 0 {
+		return target{}
+	}
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	d := ds.byNode[node]
+	if d == nil {
+		return target{}
+	}
+	if r.rt.Mono() >= d.nextSearch+recheckEvery {
+		r.startSearch(node, d, nil)
+	}
+	return d.via
+}
+
+// lostTouch reports whether a try may have failed for want of a path. A node's own answers carry its clock.
+func lostTouch(resp *pb.Response, relayed bool) bool {
+	return resp.Error != nil && (resp.Clock == 0 || relayed) && (misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED)
+}
+
+// seekPath looks for a path to a node, in the background. It reports whether the last search found none.
+// peers are the other replicas of a range that the node may lead, for then it is in touch with one of them.
+func (r *Router) seekPath(node uint32, peers []*pb.Member) (foundNone bool) {
+	ds := &r.detours
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	d := ds.byNode[node]
+	if d == nil {
+		if d = new(detour); ds.byNode == nil {
+			ds.byNode = map[uint32]*detour{}
+		}
+		ds.byNode[node] = d
+		ds.count.Add(1)
+	}
+	if r.rt.Mono() >= d.nextSearch {
+		r.startSearch(node, d, peers)
+	}
+	return d.failures > 0
+}
+
+// startSearch needs detours.mu.
+func (r *Router) startSearch(node uint32, d *detour, peers []*pb.Member) {
+	if d.searching {
+		return
+	}
+	d.searching = true
+	known := []target{d.via, r.detours.latest}
+	r.rt.Go(func() {
+		via, found := r.firstPath(node, []target{{}})
+		if !found {
+			via, found = r.firstPath(node, r.relays(node, known, peers))
+		}
+		r.endSearch(node, d, via, found)
+	})
+}
+
+func (r *Router) endSearch(node uint32, d *detour, via target, found bool) {
+	ds := &r.detours
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for _, w := range d.waiters {
+		w.Notify()
+	}
+	pause, failures := min(firstSearchPause<<min(d.failures, 16), longestSearchPause), d.failures+1
+	switch {
+	case found && via == target{}:
+		delete(ds.byNode, node)
+		ds.count.Add(-1)
+	case found:
+		ds.latest, pause, failures = via, firstSearchPause, 0
+	}
+	*d = detour{via: via, nextSearch: r.rt.Mono() + pause, failures: failures}
+}
+
+// awaitRelay waits for the search for a node that has only just gone out of reach, and reports whether it has a relay.
+func (r *Router) awaitRelay(ctx context.Context, node uint32) bool {
+	ds, ended := &r.detours, r.rt.NewSignal()
+	ds.mu.Lock()
+	d := ds.byNode[node]
+	worthWaiting := d != nil && d.searching && d.failures == 0
+	if worthWaiting {
+		d.waiters = append(d.waiters, ended)
+	}
+	ds.mu.Unlock()
+	return worthWaiting && ended.Wait(ctx, sched.Forever) && r.relayTo(node) != target{}
+}
+
+// relays returns the few that are worth asking about a node. Beside the likely ones, they are the same two
+// nodes and the same seed every time, so that a node's death does not make a router connect to all the others.
+func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays []target) {
+	add := func(via target) bool {
+		address := r.addressOf(via)
+		useless := address == "" || via.node == node || via.node != 0 && via.node == r.cfg.Self || r.dir.node(via.node).Gone() ||
+			slices.ContainsFunc(relays, func(other target) bool { return r.addressOf(other) == address })
+		if !useless {
+			relays = append(relays, via)
+		}
+		return !useless
+	}
+	if favourite := r.favourite.Load(); favourite != nil {
+		known = append(known, *favourite)
+	}
+	for _, via := range known {
+		add(via)
+	}
+	for _, m := range peers {
+		add(target{node: m.GetNode()})
+	}
+	nodes, offset := r.dir.Nodes(), int(r.client>>40)
+	for i := 0; i < len(nodes) && len(relays) < 2; i++ {
+		add(target{node: nodes[(offset+i)%len(nodes)].Id})
+	}
+	// A client's endpoint may be a forwarded port, and the only way in.
+	for i, seeds := 0, r.cfg.Seeds; r.cfg.Self == 0 && i < len(seeds); i++ {
+		if seed := seeds[(offset+i)%len(seeds)]; seed != r.dir.Address(node) && add(target{address: seed}) {
+			break
+		}
+	}
+	return relays
+}
+
+func (r *Router) addressOf(to target) string {
+	if to.node != 0 {
+		return r.dir.Address(to.node)
+	}
+	return to.address
+}
+
+// firstPath greets a node through all of relays at once, and returns the first to bring its answer. Zero is the direct path.
+func (r *Router) firstPath(node uint32, relays []target) (_ target, found bool) {
+	answers := r.askAll(context.Background(), len(relays), func(i int) (string, *pb.Request) {
+		req := &pb.Request{Node: node, Cluster: r.dir.Cluster(), TimeoutMs: uint32(pathTimeout.Milliseconds()), Op: &pb.Request_Hello{Hello: &pb.Hello{}}}
+		if req.Relay = relays[i] != (target{}); req.Relay {
+			return r.addressOf(relays[i]), req
+		}
+		return r.dir.Address(node), req
+	})
+	for i, resp := range answers {
+		if resp.Error == nil {
+			return relays[i], true
+		}
+	}
+	return target{}, false
+}
+
+// Relay passes a request on to the node that it is meant for, and calls done with the answer. It modifies req.
+func (r *Router) Relay(req *pb.Request, done func(*pb.Response)) {
+	id, address := req.Id, r.dir.Address(req.Node)
+	answer := func(resp *pb.Response) {
+		if e := resp.Error; lostTouch(resp, false) {
+			resp = pb.Failure(pb.Errorf(e.Code, "through node %d: %s", r.cfg.Self, e.Message))
+		}
+		resp.Id = id
+		done(resp)
+	}
+	if address == "" {
+		answer(pb.Failure(errNoAddress))
+		return
+	}
+	req.Id, req.Relay = 0, false
+	req.TimeoutMs -= min(req.TimeoutMs/10, uint32(relayTime.Milliseconds()))
+	r.cfg.Network.Send(address, req, answer)
+}

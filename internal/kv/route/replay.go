@@ -1,0 +1,78 @@
+package route
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// TryLife is how long after its date, which is its sender's clock, a try of a change can be accepted.
+const TryLife = 10 * time.Second
+
+const (
+	tryLife = int64(TryLife / time.Microsecond)
+	// replayMemory is how long a try is remembered, in microseconds. Its sender may still be waiting after
+	// TryLife, and must not take the refusal of a copy for the answer.
+	replayMemory = tryLife + int64(tryTimeout<<maxDoublings/time.Microsecond)
+)
+
+// replays lets a node serve each try of a change at most once, however often the network delivers it.
+//
+// Looking for the copy's effect would not do. That takes a read before every write, and a try that was
+// refused has no effect to find, yet its sender has been told that nothing was written. So the node keeps
+// a bit for each try, until the try is too old to be accepted.
+type replays struct {
+	mu sync.Mutex
+	// floor is above the date of every try that an earlier life of the node can have served.
+	floor int64
+	// periods holds the tries by their dates, so that a period's are forgotten at no cost.
+	periods map[int64]map[serialBlock]uint64
+}
+
+// serialBlock names 64 consecutive serial numbers of one sender.
+type serialBlock struct{ sender, block uint64 }
+
+var (
+	// The first copy may be under way, so the sender must ask again to learn its outcome.
+	errReplayed = pb.Errorf(pb.Code_INTERRUPTED, "the request was delivered twice")
+	errTooLate  = pb.Errorf(pb.Code_STALE, "the request was sent too long ago")
+)
+
+// Admit returns nil if the router's node may serve a request that has just arrived.
+func (r *Router) Admit(req *pb.Request) error {
+	if req.Serial == 0 {
+		return nil
+	}
+	return r.replays.admit(req, r.clock.Now())
+}
+
+func (r *replays) admit(req *pb.Request, now int64) error {
+	period := req.Clock / tryLife
+	block, bit := serialBlock{cmp.Or(req.GetTxn().GetClient(), req.Call.GetClient()), req.Serial / 64}, uint64(1)<<(req.Serial%64)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = cmp.Or(r.floor, now)
+	seen := r.periods[period][block]
+	switch {
+	case seen&bit != 0:
+		return errReplayed
+	// A transaction needs no floor, since a leader refuses those that were sent before it began to lead.
+	case req.Clock < now-tryLife, req.Clock < r.floor && req.GetTxn() == nil:
+		return errTooLate
+	case r.periods[period] == nil:
+		r.open(period, now)
+	}
+	r.periods[period][block] = seen | bit
+	return nil
+}
+
+func (r *replays) open(period, now int64) {
+	if r.periods == nil {
+		r.periods = map[int64]map[serialBlock]uint64{}
+	}
+	maps.DeleteFunc(r.periods, func(old int64, _ map[serialBlock]uint64) bool { return (old+1)*tryLife < now-replayMemory })
+	r.periods[period] = map[serialBlock]uint64{}
+}

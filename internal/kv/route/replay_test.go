@@ -1,0 +1,68 @@
+package route
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func tryOf(sender, serial uint64, date int64) *pb.Request {
+	return &pb.Request{Serial: serial, Clock: date, Op: &pb.Request_Txn{Txn: &pb.Txn{Client: sender}}}
+}
+
+func TestEachTryIsAdmittedOnce(t *testing.T) {
+	var r replays
+	change := func(serial uint64, date int64) *pb.Request {
+		return &pb.Request{Serial: serial, Clock: date, Call: &pb.Call{Client: 1}}
+	}
+	for i, step := range []struct {
+		req  *pb.Request
+		now  int64
+		want error
+	}{
+		{tryOf(1, 70, epoch), epoch, nil},
+		{tryOf(1, 6, epoch), epoch, nil},
+		{tryOf(2, 70, epoch), epoch, nil},
+		{tryOf(1, 70, epoch), epoch, errReplayed},
+		{change(7, epoch-1), epoch, errTooLate}, // an earlier life may have served it
+		{change(7, epoch), epoch, nil},
+		{change(7, epoch), epoch, errReplayed},
+		{tryOf(1, 8, epoch), epoch + tryLife + 1, errTooLate},
+		{tryOf(1, 9, epoch+replayMemory), epoch + replayMemory, nil},
+		{tryOf(1, 6, epoch), epoch + replayMemory, errReplayed},
+		{tryOf(1, 10, epoch+3*replayMemory), epoch + 3*replayMemory, nil},
+		{tryOf(1, 6, epoch), epoch + 3*replayMemory, errTooLate},
+	} {
+		if err := r.admit(step.req, step.now); !errors.Is(err, step.want) {
+			t.Fatalf("step %d: got %v, want %v", i, err, step.want)
+		}
+	}
+	if len(r.periods) != 1 {
+		t.Fatalf("%d periods are remembered", len(r.periods))
+	}
+}
+
+func TestAChangeIsNotSentAfterItsExpiry(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.succeeds(f.get(f.ctx, key(0)))
+		ctx := WithOrigin(f.ctx, &Origin{Expires: f.r.Seen() + time.Second.Microseconds()})
+		f.last += time.Minute.Microseconds() // only the cluster's clocks have run
+		_, err := f.r.Txn(ctx, &pb.Txn{Then: []*pb.Write{{Key: key(0)}}})
+		f.fails(err, pb.Code_UNAVAILABLE)
+		f.require(len(f.applied) == 0 && count(f, (*pb.Request).GetTxn) == 1, "the write was sent again")
+	})
+}
+
+// BenchmarkAdmit is a node that takes 250,000 writes a second from 100 senders.
+func BenchmarkAdmit(b *testing.B) {
+	var r replays
+	req := tryOf(0, 0, 0)
+	for i := uint64(0); b.Loop(); i++ {
+		req.GetTxn().Client, req.Serial, req.Clock = 1+i%100, 1+3*(i/100), epoch+4*int64(i)
+		if err := r.admit(req, req.Clock); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A request from etcd's clients or a browser does not say when it was sent, so the node dates it as it reads it.
+// That is wrong if the node has been paused, for the bytes may have waited minutes for it. So a stall
+// ends an epoch: the node refuses whatever comes on the connections of that epoch, and then closes them.
+//
+// A stall shows as a leap of cluster time, which unlike the machine's own clocks runs on during any pause.
+// Until the node hears of the leap, it gives out dates so old that the requests expire.
+
+const (
+	stallGap  = 5 * time.Second
+	lookEvery = 250 * time.Millisecond
+	// backlogTime is how long after a stall the connections being accepted may have waited through it.
+	backlogTime = 250 * time.Millisecond
+	// answerTime lets the calls that the stall interrupted give their own answers, before their connection closes.
+	answerTime = time.Second
+)
+
+var errStalled = pb.Errorf(pb.Code_UNAVAILABLE, "the node was paused and cannot tell how old the request is, so it changed nothing")
+
+// epoch is a stretch of time without a stall.
+type epoch struct {
+	began time.Time
+	// closing ends once the epoch's connections should close.
+	closing context.Context
+	close   context.CancelFunc
+}
+
+func newEpoch(began time.Time) *epoch {
+	e := &epoch{began: began}
+	e.closing, e.close = context.WithCancel(context.Background())
+	return e
+}
+
+// stalls watches cluster time for leaps.
+type stalls struct {
+	// clock reads cluster time, and ready says whether the node knows it yet.
+	clock func() int64
+	ready func() bool
+
+	mu sync.Mutex
+	// last is the latest reading, or 0 until the node is ready. It changes after the epochs do.
+	last              atomic.Int64
+	current, previous atomic.Pointer[epoch]
+}
+
+func newStalls(clock func() int64, ready func() bool) *stalls {
+	s := &stalls{clock: clock, ready: ready}
+	s.current.Store(newEpoch(time.Time{}))
+	return s
+}
+
+func (s *stalls) watch(ctx context.Context) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.look()
+		}
+	}
+}
+
+// look reads cluster time, after ending the epoch if there was a stall before that reading.
+func (s *stalls) look() int64 {
+	if now := s.clock(); now-s.last.Load() < lookEvery.Microseconds() {
+		return now
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.last.Load()
+	if last == 0 && !s.ready() {
+		return s.clock()
+	}
+	now := s.clock()
+	if last != 0 && now-last > stallGap.Microseconds() {
+		ended := s.current.Load()
+		s.previous.Store(ended)
+		s.current.Store(newEpoch(time.Now()))
+		time.AfterFunc(answerTime, ended.close)
+	}
+	s.last.Store(now)
+	return now
+}
+
+// accept ties a new connection to its epoch.
+func (s *stalls) accept(conn net.Conn) net.Conn {
+	s.look()
+	e := s.current.Load()
+	if time.Since(e.began) < backlogTime {
+		e = s.previous.Load()
+	}
+	return &datedConn{Conn: conn, stalls: s, epoch: e}
+}
+
+// datedConn is a connection whose requests can be dated.
+type datedConn struct {
+	net.Conn
+	stalls *stalls
+	epoch  *epoch
+
+	// Only a connection that has asked for a date closes with its epoch.
+	enrol    sync.Once
+	withdraw func() bool
+}
+
+// datedAddr is how a request finds its connection, of which the servers show it only the addresses.
+type datedAddr struct {
+	net.Addr
+	conn *datedConn
+}
+
+func (c *datedConn) LocalAddr() net.Addr { return datedAddr{c.Conn.LocalAddr(), c} }
+
+func (c *datedConn) Close() error {
+	if c.enrol.Do(func() {}); c.withdraw != nil {
+		c.withdraw()
+	}
+	return c.Conn.Close()
+}
+
+// dateOf returns the cluster time at which a request arrived on the connection with a local address, to within stallGap.
+func dateOf(local net.Addr) (int64, error) {
+	c := local.(datedAddr).conn
+	c.enrol.Do(func() { c.withdraw = context.AfterFunc(c.epoch.closing, func() { _ = c.Conn.Close() }) })
+	if now := c.stalls.look(); c.epoch == c.stalls.current.Load() {
+		return now, nil
+	}
+	return 0, errStalled
+}
