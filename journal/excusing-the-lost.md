@@ -1,5 +1,7 @@
 # Doing without a lost voter
 
+*Superseded by [the restart rule](restart-rule.md), which excuses nobody.*
+
 **Problem.** A restarted replica [needs the word](old-disks.md) of both other voters. If one is lost, it has to be excused, or the range would wait for ever.
 That is safe if the lost node still belongs to the range, since the range has then used up its one lost disk and the restarted one must be sound.
 It is not safe if the range has already replaced that node. An old disk still names it, and the one witness left may be as far behind. The two then elect a leader that lacks writes.

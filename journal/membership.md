@@ -1,5 +1,7 @@
 # Founding, joining and leaving
 
+*"Lost disks" below is superseded by [addresses](addresses.md) and [the restart rule](restart-rule.md).*
+
 **Problem.** `ebb init` touches up to a thousand disks and can die after any of them. Running it again must finish the
 job. It must never hand a wiped node its first replicas a second time, and never start a second cluster beside the first.
 

@@ -1,5 +1,7 @@
 # Old disks: recall in place of a counter
 
+*[The restart rule](restart-rule.md) supersedes this in part: a replica now asks every other voter, and a clean stop leaves a token.*
+
 **Problem.** A node may come back with a copy of its disk from a minute ago. It has then forgotten entries that it
 acknowledged and votes that it cast, and it cannot tell.
 

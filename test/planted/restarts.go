@@ -93,6 +93,9 @@ func init() {
 			{"cluster/node/peers.go", "\tr.save()", ""},
 			{"cluster/node/peers.go", "news[i].Revision++", ""},
 		}},
+		{name: "restart: carrying on after a copy has run", scenario: "TestCopyRunsWhileTheOriginalIsPaused", edits: []edit{
+			{"cluster/node/peers.go", "if self.Revision != r.revision {", "if false {"},
+		}},
 		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
 			{"cluster/control/addresses.go", `n.Zone == "" || n.Zone != first.Zone`, "false"},
 		}},

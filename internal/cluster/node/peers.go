@@ -147,16 +147,22 @@ func (m *member) checkJoinList() bool {
 func (r *reporter) claimAddress() bool {
 	self, cfg := r.self(), r.node.cfg
 	if self.Address == cfg.Address && self.Zone == cfg.Zone {
+		r.revision = self.Revision
 		return true
 	}
 	if h, _ := r.node.greet(r.ctx, self.Address); h.GetNode().GetToken() == self.Token && h.Node.Address != cfg.Address {
 		r.fail("node %d is already running at %s, so the data folder %s is a copy; empty it to join as a new node", r.id, h.Node.Address, cfg.Dir)
 		return false
 	}
+	if self.Revision != r.revision {
+		// That process may have voted and acknowledged, so this one's disk is now an old one.
+		r.store.Reverted(fmt.Sprintf("a copy of this node has been running at %s", self.Address))
+	}
 	moved := self.CloneVT()
 	// An old disk has forgotten the moves since, so counting alone would use their revisions again.
 	moved.Address, moved.Zone, moved.Revision = cfg.Address, cfg.Zone, max(self.Revision+1, uint32(r.rt.Wall().Unix()))
 	r.learn(func(k *pb.Known) *pb.Known { return told(k, []*pb.Node{moved}) })
+	r.revision = moved.Revision
 	r.save()
 	r.log.Info("the node has moved", "from", self.Address, "to", cfg.Address, "zone", cfg.Zone)
 	r.findPeers()

@@ -44,10 +44,12 @@ type reporter struct {
 	failingSince            time.Duration // 0 if the last report arrived
 	saved                   *pb.Known
 	saveFailed              bool
+	// revision is that of the last address that this process has started with or claimed.
+	revision uint32
 }
 
 func newReporter(m *member) *reporter {
-	return &reporter{member: m, saved: m.known.Load(), reported: map[uint64]*pb.Route{}}
+	return &reporter{member: m, saved: m.known.Load(), revision: m.self().Revision, reported: map[uint64]*pb.Route{}}
 }
 
 func (r *reporter) run() {

@@ -63,3 +63,22 @@ func (c *cluster) missSplit(m *machine) (mend func()) {
 	c.write("d")
 	return mend
 }
+
+// A copy of a machine's disk is started elsewhere while the machine is paused, and helps to commit a write.
+// When the original wakes, it is an old disk that has never restarted.
+func TestCopyRunsWhileTheOriginalIsPaused(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		wake, clone := c.pause(r[1]), c.addMachine()
+		clone.disk, clone.id = r[1].disk.Synced(), r[1].id
+		c.forgot, c.restored = true, r[1]
+		c.start(clone)
+		c.driver.Sleep(10 * time.Second)
+		c.forgetBeside(r[2], r[0], func() {
+			c.crash(clone)
+			c.machines = c.machines[:3]
+			wake()
+		})
+		c.refuses("a")
+	})
+}

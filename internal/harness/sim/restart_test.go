@@ -81,8 +81,11 @@ func TestStopWaitsForAMissingHalf(t *testing.T) {
 		c.driver.Sleep(5 * time.Second)
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			asked = asked || req.GetSnapshotChunk().GetRange().GetId() == right
-			return 0, false
+			if req.GetSnapshotChunk().GetRange().GetId() != right {
+				return 0, false
+			}
+			asked = true
+			return 700 * time.Millisecond, false
 		}
 		for !asked {
 			c.driver.Sleep(time.Millisecond)

@@ -34,7 +34,7 @@ func (c *cluster) stopCleanly(m *machine) (start func()) {
 	closed, n := c.driver.NewSignal(), l.node
 	l.booting.Go(func() { // so that a crash meanwhile waits for it
 		defer closed.Notify()
-		ctx, cancel := l.process.WithTimeout(context.Background(), time.Second)
+		ctx, cancel := l.process.WithTimeout(context.Background(), 3*time.Second)
 		defer cancel()
 		_ = n.Drain(ctx)                        // it stops either way
 		l.process.Sleep(300 * time.Millisecond) // as the server does, for the requests in progress

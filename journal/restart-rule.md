@@ -1,0 +1,71 @@
+# The restart rule: birth, recall, token and trust
+
+This supersedes [excusing the lost](excusing-the-lost.md), and the parts of [old disks](old-disks.md) about a majority and about splits.
+
+**Problem.** A node cannot tell its disk from an old copy, so a restarted replica must find out what it may have forgotten. The first
+release asked a majority besides itself, and excused a voter that was lost. That rule gave at least six wrong answers, and the last two came after
+100,000 seeds had passed, because no simulated node ever changed its address or lost its clock.
+
+- An old disk, and two other nodes that swapped addresses: the stranger at a voter's address was taken for proof that its disk was gone.
+  An acknowledged write was lost in 6 runs of 6, and status said "Healthy".
+- With five voters, the one that was not asked could be a candidate holding the forgotten vote. It was meant to drop that vote after 1.3 s, but not if its clock stood still.
+
+The same rule was too slow to forgive. With one node down, a clean restart of a second stopped a third of the ranges until an operator came: 370 s and
+90,410 failed requests on five machines. A follower that had missed a split counted as restarted though nothing had. And the only remedy, `nodes lost`, destroyed a node that was merely down.
+
+Every wrong answer came from inferring one replica's health from another's loss. So the new rule infers nothing.
+
+## Options
+
+Each was searched in a model, which is now `test/models/restarts`. The counts are the states visited before the first wrong one, and vary from run to run.
+
+| Option | Outcome |
+|---|---|
+| Excuse a voter whose address is taken | Two leaders in a term, in 1,000 states. |
+| Excuse a lost voter | The same, in 75,000, once the range has moved. Asking every node patched that at the price of an assumption nobody could check. |
+| A majority besides itself | Wrong with five voters and a frozen candidate, in 75,000 to 520,000. It holds if clocks run. |
+| Ask every voter, and otherwise an operator | Right, and a trial removed 124 lines for 21. But every rolling upgrade beside a dead node would need a person. |
+| A clean stop leaves a token with every neighbour | Wrong in 13,000 to 84,000: one neighbour admits the node, and another later vouches for its copy. |
+| A token for any replica that stops cleanly | Wrong in 1,300 to 13,000: an old disk stops before it has caught up, and is then vouched for. |
+| A vouched replica is plain Raft | Wrong in 25,000 to 67,000: it votes twice in one term. |
+| Any change in the holder's log voids the token | Right, but stalls during every repair and split, which is just when a node is dead. |
+| **Birth, recall of every voter, one holder, or trust** | Chosen. `consensus/recall.go` states it. |
+
+What each part gains by itself is shown by taking it out (`go run ./test/planted restart:`). Without birth, a missed split beside a dead node stalls for ever; without
+tokens, so does a clean restart; without trust, so does a crash.
+
+## What building it added
+
+The model had left out added members, unsynced writes, and splits together with moves. It now has them, and found nothing wrong with the rule. It does show why three details are there.
+
+- *The stop record must follow the last sync* (wrong in 7,000 states otherwise). An old disk may reach its floor in memory only.
+- *A demoted member is never promoted* (wrong in 108,000). The node recalls without it while it is a learner, and it then vouches for the copy. Demotion clears the member's
+  `born`, and a learner without one is removed and added again. That needs no second field, and covers learners from format 1, whose past is unknown.
+- *Answers must be renewed* (stalls in 2,600). A floor can name an entry that its only holder then loses in a crash.
+
+Other things came from the code, not the model.
+
+- **A record can outlive its files.** Copying a backup over a folder leaves the newer `stopped` file beside older data, and the holder would vouch for that. So the record
+  lists each replica's term and log end, and counts only if all are still there. Putting it in the Raft log would not have been enough, since the engine alone may be old.
+- **A record names the member, not only the range.** A replica that is removed and added again is admitted by birth, without meeting the holder.
+- **Trust names a life and the stopped nodes.** The node refuses it in any other life, or if a neighbour that was not named is out of reach. A request that
+  is held up therefore cannot admit a disk that was restored meanwhile.
+- **A learner that restarts beside a dead voter** can never be admitted. It says in its questions that it is stuck, and the leader removes it and adds it again. Nobody is called.
+- **I first chose the leader as holder,** since a node that is about to stop hands its leaderships over. A scenario that stopped a node just after the leader had died then stalled.
+  The holder is now whoever was heard last, and the leader only has a head start of 150 ms.
+
+## The price
+
+A crash beside a dead node waits for an operator, and `nodes lost` alone no longer ends that. So does a crash of all five voters of the meta range when four return, which a majority used to survive.
+A range with one lost disk and one old one has no truthful way back; the old rule served it, sometimes wrongly. One scenario had such a range by accident, and its operator now takes the risk in the open.
+
+## After a crash of every node
+
+Three nodes with 60 ranges, killed after 150 s of writes and restarted under 1,000 requests a second, took 26 s to serve, against 2 s when idle. Each refused request worded its
+error by listing the nodes awaited, which read the whole unapplied log for changes of members. Caching that list for a tick confirmed the cause. But every question from a peer, and every
+check of whether the replica may stand, read the log in the same way. So `LoggedChanges` reads each entry once, for all of them.
+
+A node also waited up to 2.3 s for the clock ceiling that its last life had logged. Skipping the wait had failed one write in eight. A clean stop now lowers the
+ceiling to the highest bound that it really asked for or promised, which is at most 600 ms ahead. That wait then overlaps the 880 ms for which any starting node does not vote.
+
+MEASURED
