@@ -115,8 +115,8 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 	return refusal
 }
 
-// missingFor is how long after a leader's last message a range counts as missing here.
-const missingFor = 300 * time.Millisecond
+// missingFor is how long after its last message a range counts as missing here. One without a leader speaks once a second.
+const missingFor = 1500 * time.Millisecond
 
 // awaitsHalves reports whether some range counts on a replica that has yet to arrive here, as the right half of a
 // missed split does. A stop waits for those, since it can leave tokens only for the keys that the node holds.
