@@ -59,7 +59,7 @@ type Options struct {
 	// Endpoints are the host:port addresses of some of its nodes. The client learns the rest.
 	// It uses the cluster that most of them belong to. If they disagree without a majority, calls fail with ErrInvalid.
 	Endpoints []string
-	// Cluster, if set, is the id of the only cluster to use, as Hello gives it. Without it, a client
+	// Cluster, if set, is the id of the only cluster to use, as ClusterID gives it. Without it, a client
 	// cannot tell if every endpoint that answers has passed to one other cluster.
 	Cluster uint64
 	// Timeout bounds each call whose context has no deadline. In a listing it bounds each page, so

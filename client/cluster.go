@@ -108,6 +108,12 @@ func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	return each(result.GetNodes(), nodeOf), failure(ctx, err)
 }
 
+// ClusterID returns the id of the cluster that the client uses.
+func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
+	result, _, err := c.router.Survey(ctx)
+	return result.GetCluster(), failure(ctx, err)
+}
+
 // SetNodeState drains a node, decommissions it, declares it lost, or makes it active again.
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state NodeState) error {
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: id, State: pb.Node_State(state)}}})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,12 @@ func (a *app) clientOptions() (client.Options, error) {
 	}
 	if len(opts.Endpoints) == 0 {
 		return opts, usagef("--endpoints names no node; type addresses such as %s", defaultEndpoint)
+	}
+	if id := os.Getenv("EBB_CLUSTER"); id != "" {
+		var err error
+		if opts.Cluster, err = strconv.ParseUint(id, 16, 64); err != nil || opts.Cluster == 0 {
+			return opts, usagef("EBB_CLUSTER is %q, which is not a cluster's id; ebb settings shows it", id)
+		}
 	}
 	if path := cmp.Or(a.caFile, os.Getenv("EBB_CA")); path != "" {
 		var err error

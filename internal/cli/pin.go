@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,14 +53,17 @@ func pinAddCommand(a *app) *cobra.Command {
 		Use:   "add NAME [SPANS]",
 		Short: "Keep history readable from a time onward",
 		Long: `Keep the history of some spans, by default all, readable from time T onward, until the pin expires
-or is released. Adding the same name again replaces the pin. Pinned history takes disk space.
+or is released. Pinned history takes disk space.
+
+Adding the same name again extends the pin, by default over the spans that it has. It never starts later,
+ends sooner or loses a key. To hold less, add a pin under another name and release this one.
 
 ` + spansHelp + "\n" + timeHelp,
 		Example: `  ebb pin add INC-88
   ebb pin add INC-88 --prefix invoice/ --at 14:00 --for 3d`,
 		Args: arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			spans, err := a.spansOrAll(&selected)
+			spans, err := a.spansToPin(ctx, args[0], &selected)
 			if err != nil {
 				return err
 			}
@@ -75,7 +79,11 @@ or is released. Adding the same name again replaces the pin. Pinned history take
 			if a.json {
 				return a.printJSON(pinJSON(pin))
 			}
-			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(spans, len(spans)), a.describe(pin.At), a.describe(pin.Expires))
+			until := "it is released"
+			if pin.Expires != 0 {
+				until = a.describe(pin.Expires)
+			}
+			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(pin.Spans, len(pin.Spans)), a.describe(pin.At), until)
 			a.printf("To release it: %s", a.commandOn(pin.Name, "pin", "release"))
 			return nil
 		}),
@@ -84,6 +92,20 @@ or is released. Adding the same name again replaces the pin. Pinned history take
 	from.add(cmd, "at", "the earliest time `T` to keep (default the earliest that is readable)")
 	cmd.Flags().Var(&ttl, "for", "how long the pin lasts")
 	return cmd
+}
+
+// spansToPin returns the spans selected, or else those of the pin that is being renewed, or else all.
+func (a *app) spansToPin(ctx context.Context, name string, selected *spanFlags) ([]client.Span, error) {
+	if !selected.all && !selected.some() {
+		policy, err := a.client.Policy(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(policy.Pins, func(p client.Pin) bool { return p.Name == name }); i >= 0 {
+			return policy.Pins[i].Spans, nil
+		}
+	}
+	return a.spansOrAll(selected)
 }
 
 func pinJSON(p client.Pin) object {

@@ -34,11 +34,12 @@ func (f *settingsFlags) settings() client.Settings {
 }
 
 func retentionCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var yes bool
+	cmd := &cobra.Command{
 		Use:   "retention [DURATION]",
 		Short: "Show or change how long history stays readable",
 		Long: `Show or change how long history stays readable. A shorter window lets older history be collected
-for good, so on a terminal it asks first. A longer one fills as time passes.`,
+for good, so it asks first, or needs --yes. A longer one fills as time passes.`,
 		Example: `  ebb retention
   ebb retention 3d`,
 		Args: arguments(0, 1),
@@ -49,35 +50,63 @@ for good, so on a terminal it asks first. A longer one fills as time passes.`,
 					return usagef("retention: %w", err)
 				}
 			}
-			return a.configure(ctx, f.settings(), false)
+			return a.configure(ctx, f.settings(), yes, false)
 		}),
 	}
+	addShorten(cmd, &yes)
+	return cmd
+}
+
+func addShorten(cmd *cobra.Command, yes *bool) {
+	cmd.Flags().BoolVarP(yes, "yes", "y", false, "do not ask before shortening the retention")
 }
 
 func settingsCommand(a *app) *cobra.Command {
 	var f settingsFlags
+	var yes bool
 	cmd := &cobra.Command{
 		Use:   "settings",
 		Short: "Show or change the cluster's settings",
 		Example: `  ebb settings
   ebb settings --repair-after 30m`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), true) }),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), yes, true) }),
 	}
+	addShorten(cmd, &yes)
 	f.add(cmd)
 	return cmd
 }
 
-func (a *app) configure(ctx context.Context, changes client.Settings, showAll bool) error {
-	policy, err := a.client.Policy(ctx)
-	if err == nil && changes.Retention != 0 && changes.Retention < policy.Retention && isTerminal(a.stdin) {
-		err = a.confirm(ctx, fmt.Sprintf("Retention is %s. Discard history older than %s for good?", when.Duration(policy.Retention), when.Duration(changes.Retention)))
-	}
-	if err == nil && changes != (client.Settings{}) {
-		if policy, err = a.client.Configure(ctx, changes); err == nil {
-			a.done()
+// changeSettings applies changes, and gives up no history that the person has not agreed to, even if another changes the retention meanwhile.
+func (a *app) changeSettings(ctx context.Context, changes client.Settings, present time.Duration, yes bool) (client.Policy, error) {
+	agreed := max(changes.Retention, present)
+	switch {
+	case yes || changes.Retention == 0:
+		agreed = 0
+	case changes.Retention >= present:
+	case !isTerminal(a.stdin):
+		return client.Policy{}, usagef("the retention is %s, so this would discard history for good, and there is no terminal to ask on: add --yes to go ahead", when.Duration(present))
+	default:
+		if err := a.confirm(ctx, fmt.Sprintf("Retention is %s. Discard history older than %s for good?", when.Duration(present), when.Duration(changes.Retention))); err != nil {
+			return client.Policy{}, err
 		}
 	}
+	policy, err := a.client.ConfigureIf(ctx, changes, agreed)
+	if err == nil {
+		a.done()
+	}
+	return policy, err
+}
+
+func (a *app) configure(ctx context.Context, changes client.Settings, yes, showAll bool) error {
+	policy, err := a.client.Policy(ctx)
+	if err == nil && changes != (client.Settings{}) {
+		policy, err = a.changeSettings(ctx, changes, policy.Retention, yes)
+	}
+	if err != nil {
+		return err
+	}
+	cluster, err := a.client.ClusterID(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,7 +116,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, showAll bo
 	}
 	earliest := policy.Earliest(now)
 	if a.json {
-		return a.printJSON(addSettings(object{"earliest": earliest}, policy.Settings))
+		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster)}, policy.Settings))
 	}
 	t := a.table()
 	t.row("Retention", when.Duration(policy.Retention))
@@ -95,6 +124,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, showAll bo
 	if showAll {
 		t.row("Range size", text.Bytes(policy.RangeBytes))
 		t.row("Repair after", when.Duration(policy.RepairAfter))
+		t.row("Cluster", fmt.Sprintf("%016x", cluster))
 	}
 	t.flush()
 	return nil

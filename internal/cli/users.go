@@ -57,52 +57,49 @@ func usersCommand(a *app) *cobra.Command {
 			Use: "remove NAME", Short: "Remove a user",
 			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.connected(a.removeUser),
 		},
-		a.rightsCommand("grant", "Give a user rights over prefixes", grant),
-		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", revoke),
+		a.rightsCommand("grant", "Give a user rights over prefixes", (*client.Client).Grant),
+		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", (*client.Client).Revoke),
 	)
 	return cmd
 }
 
-func (a *app) findUser(ctx context.Context, name string) (client.User, error) {
+// findUser only saves printing a token that would be refused. The change itself checks again.
+func (a *app) findUser(ctx context.Context, name string) error {
 	users, err := a.client.Users(ctx)
-	if err != nil {
-		return client.User{}, err
+	if err != nil || slices.ContainsFunc(users, func(u client.User) bool { return u.Name == name }) {
+		return err
 	}
-	if i := slices.IndexFunc(users, func(u client.User) bool { return u.Name == name }); i >= 0 {
-		return users[i], nil
-	}
-	return client.User{}, exitf(exitNotFound, "there is no user %q; ebb users lists them", name)
+	return exitf(exitNotFound, "there is no user %q; ebb users lists them", name)
 }
 
 func (a *app) addUser(ctx context.Context, args []string) error {
-	if _, err := a.findUser(ctx, args[0]); err == nil {
+	if err := a.findUser(ctx, args[0]); err == nil {
 		return usagef("the user %q exists; for a new token, type %s", args[0], a.commandOn(args[0], "users", "token"))
 	} else if exitCode(err) != exitNotFound {
 		return err
 	}
-	return a.issueToken(ctx, client.User{Name: args[0]})
+	return a.issueToken(args[0], func(token string) error { return a.client.AddUser(ctx, client.User{Name: args[0]}, token) })
 }
 
 func (a *app) replaceToken(ctx context.Context, args []string) error {
-	user, err := a.findUser(ctx, args[0])
-	if err != nil {
+	if err := a.findUser(ctx, args[0]); err != nil {
 		return err
 	}
-	return a.issueToken(ctx, user)
+	return a.issueToken(args[0], func(token string) error { return a.client.SetToken(ctx, args[0], token) })
 }
 
 // issueToken prints a token before it puts it in force, so that a token in force is never lost.
-func (a *app) issueToken(ctx context.Context, user client.User) error {
+func (a *app) issueToken(name string, enforce func(token string) error) error {
 	token := client.NewToken()
 	if a.json {
-		_ = a.printJSON(map[string]string{"name": user.Name, "token": token}) // the error sticks
+		_ = a.printJSON(map[string]string{"name": name, "token": token}) // the error sticks
 	} else {
 		a.printf("%s", token)
 	}
 	if err := a.deliver(); err != nil {
 		return exitf(exitFailure, "the new token could not be printed, so nothing was changed: %w", err)
 	}
-	if err := a.client.PutUser(ctx, user, token); errors.Is(err, client.ErrUnknownOutcome) {
+	if err := enforce(token); errors.Is(err, client.ErrUnknownOutcome) {
 		return fmt.Errorf("%w\nKeep the token that was printed, which may be in force", err)
 	} else if err != nil {
 		return fmt.Errorf("%w\nThe token that was printed is not in force", err)
@@ -127,17 +124,8 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 	return nil
 }
 
-// rightsChange returns the rights that a user holds over one prefix after a grant or a revocation of one.
-type rightsChange func(held []client.Right, right client.Right) (_ []client.Right, ok bool)
-
-func grant(held []client.Right, right client.Right) ([]client.Right, bool) {
-	return slices.Compact(slices.Sorted(slices.Values(append(held, right)))), true
-}
-
-func revoke(held []client.Right, right client.Right) ([]client.Right, bool) {
-	found := slices.Contains(held, right)
-	return slices.DeleteFunc(held, func(r client.Right) bool { return r == right }), found
-}
+// rightsChange is a client's Grant or Revoke.
+type rightsChange func(c *client.Client, ctx context.Context, name string, grants ...client.Grant) (client.User, error)
 
 func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Command {
 	var prefixes []string
@@ -163,29 +151,22 @@ func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Comm
 }
 
 func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []string, change rightsChange) error {
-	user, err := a.findUser(ctx, name)
-	if err != nil {
-		return err
+	var parsed []client.Right
+	for word := range strings.SplitSeq(rights, ",") {
+		right, err := client.ParseRight(word)
+		if err != nil {
+			return usagef("%w", err)
+		}
+		parsed = append(parsed, right)
 	}
+	var grants []client.Grant
 	for _, prefix := range prefixes {
-		i := slices.IndexFunc(user.Grants, func(g client.Grant) bool { return string(g.Prefix) == prefix })
-		if i < 0 {
-			i, user.Grants = len(user.Grants), append(user.Grants, client.Grant{Prefix: []byte(prefix)})
-		}
-		for word := range strings.SplitSeq(rights, ",") {
-			right, err := client.ParseRight(word)
-			if err != nil {
-				return usagef("%w", err)
-			}
-			var ok bool
-			// A revocation that quietly did nothing would leave a right that is thought to be gone.
-			if user.Grants[i].Rights, ok = change(user.Grants[i].Rights, right); !ok {
-				return usagef("%q was not granted %s over exactly %s, so nothing was changed; ebb users lists the grants", name, right, prefixName([]byte(prefix)))
-			}
-		}
+		grants = append(grants, client.Grant{Prefix: []byte(prefix), Rights: parsed})
 	}
-	user.Grants = slices.DeleteFunc(user.Grants, func(g client.Grant) bool { return len(g.Rights) == 0 })
-	if err := a.client.PutUser(ctx, user, ""); err != nil {
+	user, err := change(a.client, ctx, name, grants...)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
+		return fmt.Errorf("%w; ebb users lists the users and their grants", err)
+	} else if err != nil {
 		return err
 	}
 	a.done()

@@ -8,4 +8,7 @@ func (n *Node) Reverted(evidence string) {
 }
 
 // newLife gives up the ids that the node had in memory, since it may have used them before it went back.
-func (m *member) newLife() { m.reverted.Store(true) }
+func (m *member) newLife() {
+	m.router.NewLife()
+	m.reverted.Store(true)
+}

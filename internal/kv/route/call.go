@@ -69,9 +69,9 @@ type call struct {
 	// extra is the time that a try needs for its size.
 	extra time.Duration
 
-	// sequence and start identify a transaction, or a change to the cluster's records, across its tries.
-	sequence uint64
-	start    int64
+	// client, sequence and start identify a transaction, or a change to the cluster's records, across its tries.
+	client, sequence uint64
+	start            int64
 	// doubts counts the tries that may have had an effect, and doubt is the latest.
 	doubts uint32
 	doubt  cause
@@ -99,7 +99,7 @@ func (c *call) begin() {
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
 	changes := c.hasEffect()
 	if changes || c.txn != nil {
-		c.sequence = c.r.sequence.Add(1)
+		c.client, c.sequence = c.r.client.Load(), c.r.sequence.Add(1)
 	}
 	if changes {
 		c.origin = originOf(c.ctx)
@@ -175,7 +175,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 			op  pb.Request_Txn
 			txn pb.Txn
 		}{txn: pb.Txn{
-			Client: c.r.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now,
+			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now,
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
 			User: t.User, Alone: t.Alone, Anchor: t.Anchor,
 		}}
@@ -183,7 +183,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	} else {
 		req = &pb.Request{Op: c.req.Op}
 		if c.sequence != 0 {
-			req.Call = &pb.Call{Client: c.r.client, Sequence: c.sequence, Start: c.start}
+			req.Call = &pb.Call{Client: c.client, Sequence: c.sequence, Start: c.start}
 		}
 	}
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
@@ -318,7 +318,7 @@ func (c *call) hasEffect() bool {
 	switch op := c.req.Op.(type) {
 	case *pb.Request_StartRewind:
 		return op.StartRewind.GetTicket() != 0
-	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_Configure, *pb.Request_Init,
+	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_StepClock, *pb.Request_Configure, *pb.Request_Init,
 		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}

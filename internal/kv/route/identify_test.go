@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -47,4 +48,17 @@ func TestEndpointsThatDisagreeAreAnError(t *testing.T) {
 			f.require(strings.Contains(err.Error(), "cluster 0000000000000005 has x"), "%v", err)
 		})
 	}
+}
+
+func TestAClientFollowsNodesThatHaveAllSwappedAddresses(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.withSeeds("n1", "n2", "n3")
+		f.succeeds(f.get(f.ctx, key(0)))
+		for i, n := range f.nodes {
+			f.nodes[i] = &pb.Node{Id: n.Id, Address: fmt.Sprint("n", n.Id%6+1), Revision: 1}
+		}
+		f.succeeds(f.get(f.within(time.Second), key(0)))
+		f.rt.Sleep(time.Second)
+		f.require(f.r.dir.Address(1) == "n2", "node 1 is thought to be at %s", f.r.dir.Address(1))
+	})
 }

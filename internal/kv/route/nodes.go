@@ -54,6 +54,11 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			break
 		}
 		resp := c.try(to, timeout)
+		// Whichever node of the cluster has that address now can say where the others have gone.
+		if to.node != 0 && c.req.GetLookup() != nil && resp.Error.GetCode() == pb.Code_WRONG_NODE {
+			to = target{address: c.r.dir.Address(to.node)}
+			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+		}
 		if resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
 				c.r.favourite.Store(&to)

@@ -160,7 +160,7 @@ func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays
 	for _, m := range peers {
 		add(target{node: m.GetNode()})
 	}
-	nodes, offset := r.dir.Nodes(), int(r.client>>40)
+	nodes, offset := r.dir.Nodes(), int(r.client.Load()>>40)
 	for i := 0; i < len(nodes) && len(relays) < 2; i++ {
 		add(target{node: nodes[(offset+i)%len(nodes)].Id})
 	}

@@ -61,7 +61,7 @@ type Router struct {
 	dir   *Directory
 
 	// client and sequence name each transaction, so that a range can recognize its retries.
-	client   uint64
+	client   atomic.Uint64
 	sequence atomic.Uint64
 	// serial numbers the tries of changes, so that a node can recognize a copy of one.
 	serial  atomic.Uint64
@@ -86,7 +86,8 @@ type Router struct {
 
 // New returns a router with an empty directory. It sends nothing until it is used.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, rt: cfg.Runtime, clock: cfg.Clock, dir: newDirectory(), client: cfg.Runtime.Uint64() | 1}
+	r := &Router{cfg: cfg, rt: cfg.Runtime, clock: cfg.Clock, dir: newDirectory()}
+	r.client.Store(r.rt.Uint64() | 1)
 	if r.clock == nil {
 		r.clock = new(highest)
 	}
@@ -96,6 +97,10 @@ func New(cfg Config) *Router {
 	r.replies.New = func() any { return newReply(r.rt) }
 	return r
 }
+
+// NewLife gives the router's later calls another name. A machine that has gone back to a snapshot of its memory
+// would otherwise use those of calls that it has forgotten. Its random numbers have gone back too, but not the time.
+func (r *Router) NewLife() { r.client.Store((r.rt.Uint64() ^ uint64(r.clock.Now())<<1) | 1) }
 
 // Directory returns the router's cache.
 func (r *Router) Directory() *Directory { return r.dir }

@@ -45,7 +45,7 @@ func (stubNode) Handle(req *pb.Request, done func(*pb.Response)) {
 	resp := &pb.Response{Id: req.Id, Clock: 2, Result: &pb.Response_Job{Job: &pb.Job{User: req.User}}}
 	switch req.Op.(type) {
 	case *pb.Request_Lookup:
-		resp.Result = &pb.Response_Lookup{Lookup: &pb.LookupResult{Meta: &pb.Route{Leader: 1}, Retention: 1}}
+		resp.Result = &pb.Response_Lookup{Lookup: &pb.LookupResult{Cluster: 1, Meta: &pb.Route{Leader: 1}, Retention: 1}}
 	case *pb.Request_GetStatus:
 		resp.Result = &pb.Response_Status{Status: new(pb.Status)}
 	}
