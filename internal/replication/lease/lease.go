@@ -61,8 +61,10 @@ type Table struct {
 	ceiling int64
 	// promised is the highest bound that this process has asked for or promised.
 	promised int64
-	byNode   map[uint32]*Peer
-	peers    []*Peer
+	// owed is the highest bound promised before NewLife, which the clock must pass before Quiet ends, or 0.
+	owed   int64
+	byNode map[uint32]*Peer
+	peers  []*Peer
 }
 
 // NewTable returns the table of a process that started at now and calls itself boot.
@@ -110,6 +112,10 @@ func (t *Table) Advance(now time.Duration) {
 	}
 	t.now = now
 	t.turn++
+	if t.owed != 0 && t.Uptime() >= Longest {
+		t.clock.Forward(t.owed)
+		t.owed = 0
+	}
 	for _, p := range t.peers {
 		lapsed := p.given.epoch != 0 && now >= p.given.until
 		if lapsed {
@@ -219,6 +225,10 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		// A life that has heard something sent since the last one was adopted is a later life.
 		// Counters cannot tell that, since a disk may come back old.
 		if time.Duration(h.Echo) < p.adopted || time.Duration(h.Echo) == p.adopted && p.boot != 0 {
+			return answer
+		}
+		// Ending the promise to the last life any sooner would throw the clock ahead of the true time.
+		if p.given.bound > t.clock.Now() && p.given.epoch != 0 {
 			return answer
 		}
 		t.lapse(p)

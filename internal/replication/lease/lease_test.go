@@ -146,11 +146,16 @@ func TestLateHeartbeatOfAnEarlierLifeIsIgnored(t *testing.T) {
 	}
 }
 
-func TestARestartEndsThePromiseAtOnce(t *testing.T) {
+func TestARestartEndsThePromiseWithoutMovingTheClock(t *testing.T) {
 	a, _ := connected(t)
 	ended := false
 	a.table.changed = func(p *Peer) { ended = ended || !p.Holds() }
-	exchange(a, newSide(3), 4*Interval, true, true)
+	b := newSide(3)
+	for range Duration/Interval + 4 {
+		if exchange(a, b, Interval, true, true); a.clock.Now() > a.clock.Physical() {
+			t.Fatalf("the clock is %d µs ahead", a.clock.Now()-a.clock.Physical())
+		}
+	}
 	if !ended || !a.peer.Holds() {
 		t.Fatalf("told of the old life's end: %v; the new life has promised: %v", ended, a.peer.Holds())
 	}

@@ -13,7 +13,7 @@ func (t *Table) Life() uint64 { return t.boot }
 func (t *Table) NewLife(boot uint64) {
 	t.boot, t.started = boot, t.now
 	for _, p := range t.peers {
-		t.lapse(p)
+		t.owed = max(t.owed, p.given.bound)
 		*p = Peer{Node: p.Node, Shared: p.Shared, adopted: t.now, heard: t.now, needed: t.now}
 	}
 }

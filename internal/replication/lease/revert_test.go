@@ -102,3 +102,15 @@ func TestSlowerNetworkIsLateForOneRoundTrip(t *testing.T) {
 		t.Fatal("still late, though the leader has heard its follower since")
 	}
 }
+
+func TestNewLifeKeepsItsBoundsWithoutMovingTheClock(t *testing.T) {
+	a, _ := connected(t)
+	bound := a.peer.given.bound
+	if a.table.NewLife(9); a.clock.Now() >= bound {
+		t.Fatal("the clock has jumped")
+	}
+	a.table.owed += Longest.Microseconds() // as if physical time were far slower than it can be
+	if a.pass(Quiet); a.clock.Now() < bound+Longest.Microseconds() {
+		t.Fatal("the node may vote, with its clock below a bound")
+	}
+}
