@@ -25,8 +25,8 @@ type trouble struct {
 	lost    []uint32
 	leaving []*machine
 	// jumped is set if cluster time has leapt further ahead than the horizon can follow within the run.
-	jumped  bool
-	stepped []*machine
+	jumped bool
+	timekeeping
 	// ambush, if set, sees every message.
 	ambush func(from, to string, message any)
 }
@@ -62,8 +62,6 @@ var faults = []fault{
 	}},
 	{2, "old disk", (*cluster).rollBackLater},
 	{1, "empty disk", (*cluster).wipeOnce},
-	{2, "clock step", (*cluster).stepMinority},
-	{1, "clock step on every node", (*cluster).stepAll},
 	{2, "join", (*cluster).join},
 	{2, "drain", (*cluster).drain},
 	{2, "decommission", (*cluster).decommission},
@@ -277,30 +275,6 @@ func (c *cluster) wipeOnce(m *machine) (undo func()) {
 		return nil
 	}
 	return c.wipe(m)
-}
-
-func (c *cluster) step(m *machine, by time.Duration) (undo func()) {
-	m.clock.Offset += by
-	return func() { m.clock.Offset -= by }
-}
-
-func (c *cluster) stepSize() time.Duration {
-	size := pick(c.world, c.world.Between(time.Second, 10*time.Second), 24*time.Hour)
-	return pick(c.world, size, -size)
-}
-
-// stepMinority steps one wall clock, the same one for the whole run, which must not move cluster time.
-func (c *cluster) stepMinority(m *machine) (undo func()) {
-	if len(c.stepped) == 0 {
-		c.stepped = []*machine{m}
-	}
-	return c.step(c.stepped[0], c.stepSize())
-}
-
-func (c *cluster) stepAll(*machine) (undo func()) {
-	by := c.stepSize()
-	c.jumped = c.jumped || by > patience
-	return c.onAll(c.machines, func(m *machine) func() { return c.step(m, by) })
 }
 
 func (c *cluster) join(*machine) (undo func()) {

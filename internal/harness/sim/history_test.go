@@ -92,8 +92,8 @@ func TestEveryWallClockADayAheadKeepsTheWindow(t *testing.T) {
 	play(t, s, func(c *cluster) {
 		at := c.write("a")
 		c.write("a")
-		c.jumped = true
-		c.onAll(c.machines, func(m *machine) func() { return c.step(m, 24*time.Hour) })
+		c.jumped, c.misled = true, true
+		c.stepEach(c.machines, 24*time.Hour)
 		c.eventually("the operator's step", func() error { return c.stepClock(24 * time.Hour) })
 		c.driver.Sleep(1500 * time.Millisecond)
 		if after := c.write("b"); after-at < (23 * time.Hour).Microseconds() {

@@ -11,6 +11,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -112,7 +113,7 @@ func run(w *world.World, opts Options, s shape, script func(*cluster)) Result {
 	})
 	if err == nil {
 		c.witness.testify(c.txns)
-		err = c.record.Check()
+		err = cmp.Or(c.record.Check(), c.checkTimestamps())
 	}
 	c.tally()
 	return Result{Err: err, Trace: w.Trace(), Counts: c.counts}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -58,11 +59,15 @@ func findSkew(c *cluster) *skew {
 	return nil
 }
 
-// dragAhead moves the fast leader's clock 240 ms ahead. For the next 200 ms the deaf hear nothing of that.
+// dragAhead moves the fast leader's clock 240 ms ahead, as a sender's clock can. For the next 200 ms the deaf hear nothing of that.
 func (k *skew) dragAhead() {
 	k.limit = k.witness.clock + 200_000
 	k.driver.After(200*time.Millisecond, func() { k.limit = 0 })
-	k.admin.probe(k.fast, k.fastKey, k.limit+40_000)
+	k.ahead = hlc.MaxOffset * time.Microsecond
+	get := &pb.Request{Clock: k.limit + 40_000, Op: &pb.Request_Get{Get: &pb.Get{Keys: toBytes([]string{k.fastKey})}}}
+	if resp := k.admin.ask(k.fast, get); resp.Clock < get.Clock {
+		k.fail("scenario", "the clock has not moved: %v", resp)
+	}
 }
 
 // readAcross has a scan reach the fast range at once and the slow one after a wait. Just before it

@@ -53,6 +53,7 @@ func (c *cluster) watch(from, to string, message any) {
 			c.counts["txn prepares sent across ranges"]++
 		}
 	}
+	c.watchClocks(from, to, message)
 	if c.ambush != nil {
 		c.ambush(from, to, message)
 	}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/sim/disk"
+)
+
+// What a hypervisor does to a machine behind its kernel's back.
+
+func init() {
+	faults = append(faults, []fault{
+		{5, "pause with frozen clocks", (*cluster).freezeMachine},
+		{1, "pause of several with frozen clocks", func(c *cluster, _ *machine) func() {
+			running := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil })
+			return c.onAll(some(c.world, running, 2+c.world.Rand.IntN(len(c.machines))), c.freezeMachine)
+		}},
+		{2, "revert with memory", (*cluster).revertLater},
+	}...)
+}
+
+// freezeMachine pauses a machine with its clocks. Its wall clock is put right soon after it resumes.
+func (c *cluster) freezeMachine(m *machine) (undo func()) {
+	if m.life == nil {
+		return nil
+	}
+	p, began := m.life.process, c.world.Now()
+	p.Freeze()
+	c.freezes++
+	return func() {
+		p.Resume()
+		c.setWallClockSoon(m, began)
+	}
+}
+
+// setWallClockSoon is the time service of a machine whose clocks have stood still since began.
+func (c *cluster) setWallClockSoon(m *machine, began time.Duration) {
+	c.behind += c.world.Now() - began
+	c.driver.After(c.world.Spread(time.Millisecond, 2*time.Second), func() { m.clock.Missed = 0 })
+}
+
+// snapshot is a machine as it was, with its memory. A running process cannot be copied, so the original is
+// set aside, frozen, and the machine goes on by restarting from a copy of its disk. The revert then takes back
+// a restart too. What this cannot show is one process sending two different futures under one boot id.
+type snapshot struct {
+	life    *life
+	disk    *disk.Disk
+	address string
+	taken   time.Duration
+}
+
+func (c *cluster) takeSnapshot(m *machine) snapshot {
+	c.logf("sim", "a snapshot is taken of %s", m.address)
+	s := snapshot{m.life, m.disk, m.address, c.world.Now()}
+	s.life.process.Freeze()
+	s.life.endpoint.Close()
+	c.forgot, c.restored = true, m
+	m.life, m.disk = nil, m.disk.AfterPowerLoss(c.world.Rand)
+	c.start(m)
+	return s
+}
+
+// revert takes a machine back to a snapshot. With newGeneration, the hypervisor lets it know.
+func (c *cluster) revert(m *machine, s snapshot, newGeneration bool) {
+	if m.address != s.address { // the old process would listen at another's address
+		c.end(&machine{life: s.life, address: s.address}, nil)
+		m.clock.Missed = 0
+		return
+	}
+	c.crash(m)
+	c.logf("sim", "%s is reverted; new generation: %v", m.address, newGeneration)
+	m.life, m.disk = s.life, s.disk
+	if c.counts["reverts"]++; newGeneration {
+		s.life.node.Reverted("a new generation")
+	} else {
+		c.counts["reverts that only neighbours can show"]++
+	}
+	s.life.endpoint.Reopen()
+	s.life.process.Resume()
+	c.setWallClockSoon(m, s.taken)
+}
+
+// revertLater takes a snapshot, and lets the machine do more work. Its undo reverts the machine.
+// The generation id always changes unless every neighbour's clock has run on, in a process that the snapshot knows.
+func (c *cluster) revertLater(m *machine) (undo func()) {
+	if c.forgot || m.id == 0 || m.life == nil || m.life.node == nil || m.life.stopping || m.life.process.Paused() {
+		return nil
+	}
+	lives := func() (others []*life) {
+		for _, other := range c.machines {
+			if other != m {
+				others = append(others, other.life)
+			}
+		}
+		return others
+	}
+	before, freezes, acquainted := lives(), c.freezes, c.acquainted(m)
+	s := c.takeSnapshot(m)
+	c.driver.Sleep(c.world.Between(2500*time.Millisecond, 4*time.Second))
+	return func() {
+		witnessed := acquainted && freezes == c.freezes && slices.Equal(before, lives())
+		c.revert(m, s, !witnessed || c.world.OneIn(4))
+	}
+}
+
+// acquainted reports whether every other machine's process has just been promising this one's, and none is paused.
+func (c *cluster) acquainted(m *machine) bool {
+	return !slices.ContainsFunc(c.machines, func(other *machine) bool {
+		return other != m && (other.life == nil || other.life.process.Paused() || c.world.Now()-c.promised[[2]*life{m.life, other.life}] > time.Second/4)
+	})
+}

@@ -1,0 +1,63 @@
+package main
+
+// withoutEcho lets answers go on the lease alone. It is part of the faults that an echo would otherwise make harmless.
+var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.turn:", "case true:"}
+
+// blindToLostTime is likewise part of those that a long pause would give away first.
+var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
+
+func init() {
+	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
+	faults = append(faults, []fault{
+		{name: "echo: answering on the lease alone", edits: []edit{withoutEcho}, takesPeers: true},
+		{name: "echo: refusing on the lease alone", scenario: frozen, takesPeers: true, edits: []edit{
+			{"kv/replica/confirm.go", "if !c.awaited && isVerdict(response) {", "if !c.awaited && response.Error == nil {"},
+		}},
+		{name: "echo: confirming only reads", scenario: frozen, takesPeers: true, edits: []edit{
+			{"kv/replica/confirm.go", "get.GetClaim() == nil && !get.GetCountClaims()", "get != nil || q.GetPage() != nil"},
+		}},
+		{name: "echo: taking any packet for one", scenario: "TestPacketThatPredatesTheReadConfirmsNothing", edits: []edit{
+			{"replication/lease/echo.go", "e.turn, e.epoch = packet.Echo, packet.Epoch", "e.turn, e.epoch = t.turn-1, packet.Epoch"},
+		}},
+		{name: "echo: taking one under any epoch", scenario: "TestEchoFromAFollowerThatHasVotedConfirmsNothing", edits: []edit{
+			{"replication/lease/echo.go", "epoch != 0 && p.echoes.epoch == epoch", "true"}, blindToLostTime,
+		}},
+		{name: "echo: asking only one follower", scenario: "TestLoneReadTakesOneMoreRoundTrip", edits: []edit{
+			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
+		}},
+
+		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
+		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: []edit{
+			{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},
+		}},
+
+		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{
+			{"cluster/node/clock.go", "if walls.Disagree() && !disagreed {", "m.clock.Set(m.clock.Read() + walls.Median().Microseconds())\n$0"},
+		}},
+		{name: "time: slewing towards a stepped majority", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{
+			{"base/hlc/walls.go", "w.Agreeing() > 0", "false"},
+		}},
+		{name: "time: following a few wall clocks", scenario: "TestFewWrongClocksDoNotMoveTime", edits: []edit{
+			{"base/hlc/walls.go", "majority := w.Asked/2 + 1", "majority := w.Asked/4 + 1"},
+		}},
+		{name: "time: going on from the ceiling after a full stop", scenario: "TestOneRangeReturnsFromAFullStop", edits: []edit{
+			{"replication/lease/lease.go", "if t.clock.IsSet() {", "if true {"},
+			{"replication/lease/lease.go", "h.Physical); h.Bound != 0 {", "h.Physical); false {"},
+		}},
+		{name: "time: believing the first clocks that start", scenario: "TestFullStopWithAMinorityOfWrongClocks", edits: []edit{
+			{"cluster/node/clock.go", "m.rt.Mono()-accompanied >= startPatience", "true"},
+		}},
+		{name: "time: passing the ceiling by the wall clock", scenario: "TestQuickRestartWithAWrongClock", edits: []edit{
+			{"kv/store/loop.go", "clock.Read() < ceiling &&", "s.rt.Wall().UnixMicro() < ceiling &&"},
+		}},
+		{name: "time: jumping to a restarted neighbour's bound", edits: []edit{
+			{"replication/lease/lease.go", "if p.given.bound > t.clock.Now() &&", "if false &&"},
+		}},
+		{name: "time: moving the clock to a read of the future", scenario: "TestReadOfTheFutureWaits", takesPeers: true, edits: []edit{
+			{"kv/replica/read.go", "r.env.Clock.Observe(q.Clock);", "r.env.Clock.Observe(max(at, q.Clock));"},
+		}},
+		{name: "time: never slewing", scenario: "TestTimeCatchesUpAfterEveryMachineWasPaused", edits: []edit{
+			{"base/hlc/hlc.go", "if c.slew != 0 {", "if false {"},
+		}},
+	}...)
+}
