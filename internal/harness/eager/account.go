@@ -45,7 +45,7 @@ type Entry struct {
 	Keys []string
 	// InForce has those of Keys whose write is on afterwards.
 	InForce []string
-	// Outside says that it is switched, and also wrote beyond the spans and the left prefixes.
+	// Outside says that it is switched (by a plain rewind, off), and also wrote beyond the spans and the left prefixes.
 	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
@@ -58,7 +58,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 	if j.firstStaying == nil {
 		j.firstStaying = map[string]int64{}
 	}
-	for _, writes := range s.groups(0, false, concerned) {
+	for _, writes := range s.groups(j.floor, false, concerned) {
 		e, moved, stayed := Entry{Txn: writes[0].unit.Txn}, false, false
 		for _, w := range writes {
 			if w.Op == pass {
@@ -76,9 +76,10 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 		}
 		slices.Sort(e.Keys)
 		moved = moved || len(e.Keys) == 0 && slices.ContainsFunc(writes, switched)
+		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() })
 		for _, w := range writes[0].unit.writes {
 			if moved && j.Undoes == nil && w.Op != pass && j.outside(w.Key) {
-				stayed, e.Outside, outside[w.Key] = true, true, true
+				stayed, e.Outside, outside[w.Key] = true, takenBack || !j.plain(), true
 			}
 		}
 		switch {
@@ -117,12 +118,12 @@ func (s *Store) listChanges(j *Job) {
 		j.held[key] = last(s.versions[key])
 	}
 	for _, key := range keys {
-		after, _ := s.replay(key, j.leavesOn)
+		after, _ := s.replay(key, j.floor, j.leavesOn)
 		j.Changes = append(j.Changes, Change{key, last(s.versions[key]), after})
 		if n, ok := after.Number(); ok && n < 0 && !j.plain() {
 			j.Negative = append(j.Negative, key)
 		}
-		base, _ := s.replay(key, func(w *write) bool { return j.leavesOn(w) && (w.Op != Add || w.at() <= to) })
+		base, _ := s.replay(key, j.floor, func(w *write) bool { return j.leavesOn(w) && (w.Op != Add || w.at() <= to) })
 		if after.Exists && !base.Exists && !j.plain() {
 			j.OnlyAdds = append(j.OnlyAdds, key)
 		}

@@ -86,6 +86,8 @@ type Job struct {
 	// Refusal is the error that Preview returned.
 	Refusal error
 	store   *Store
+	// floor is below every write that it switches, or is asked to.
+	floor int64
 	// off and on are the writes that it switches.
 	off, on set
 }
@@ -93,7 +95,7 @@ type Job struct {
 // Preview works out a rewind that would commit next, and changes nothing. Beside a refusal it
 // returns the job that was refused.
 func (s *Store) Preview(p Plan) (*Job, error) {
-	j, found := &Job{Plan: p, store: s}, true
+	j, found := &Job{Plan: p, store: s, floor: p.To}, true
 	switch {
 	case p.Undoes != nil:
 		s.planUndo(j)

@@ -117,7 +117,7 @@ func (h *history) rewind() error {
 func (h *history) checkKeys(j *Job) error {
 	for _, key := range allKeys {
 		now, then := h.Get(key, h.now), h.Get(key, j.To)
-		if v, stuck := h.replay(key, (*write).on); stuck != nil || v.Exists != now.Exists || v.Value != now.Value {
+		if v, stuck := h.replay(key, 0, (*write).on); stuck != nil || v.Exists != now.Exists || v.Value != now.Value {
 			return fmt.Errorf("%s is not the replay of its writes", key)
 		}
 		if j.Undoes == nil && !j.Given() && j.reaches(key) && (now.Exists != then.Exists || now.Value != then.Value) {

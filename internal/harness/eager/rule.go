@@ -40,7 +40,7 @@ func (s *Store) untilReplayed(j *Job, work func(marks)) marks {
 		work(m)
 		before := len(m)
 		for _, key := range j.switchedKeys() {
-			if _, stuck := s.replay(key, j.leavesOn); stuck != nil && m[stuck] {
+			if _, stuck := s.replay(key, j.floor, j.leavesOn); stuck != nil && m[stuck] {
 				panic("the rule leaves an add with no number beneath it")
 			} else if stuck != nil {
 				m[stuck] = true
@@ -119,6 +119,9 @@ func (s *Store) planPlain(j *Job) (found bool) {
 			default:
 				j.on[w] = true
 			}
+			if j.off[w] || j.on[w] {
+				j.floor = min(j.floor, w.at()-1)
+			}
 		}
 	}
 	s.accountFor(j, func(w *write) bool { return j.off[w] || j.on[w] }, nil)
@@ -128,6 +131,7 @@ func (s *Store) planPlain(j *Job) (found bool) {
 // planUndo first applies keep to what its victim switched on. Then what that switched off returns, in commit order.
 func (s *Store) planUndo(j *Job) {
 	victim, each := j.Undoes, j.Dependents == Cut
+	j.floor = victim.floor
 	brought := func(w *write) bool { return victim.on[w] && w.on() }
 	taken := func(w *write) bool { return victim.off[w] && !w.on() }
 
@@ -136,11 +140,11 @@ func (s *Store) planUndo(j *Job) {
 		keys[w.Key] = true
 	}
 	// The other writes of a transaction that was brought back in part stay, whatever becomes of that part.
-	groups := append(s.groups(0, each, brought), s.groups(0, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) })...)
+	groups := append(s.groups(j.floor, each, brought), s.groups(j.floor, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) })...)
 	slices.SortStableFunc(groups, func(a, b []*write) int { return cmp.Compare(a[0].at(), b[0].at()) })
 	held := s.untilReplayed(j, func(m marks) { j.off = keep(groups, brought, m) })
 
-	groups = s.groups(0, each, taken)
+	groups = s.groups(j.floor, each, taken)
 	m := s.untilReplayed(j, func(m marks) {
 		j.on = set{}
 		for _, writes := range groups {

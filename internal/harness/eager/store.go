@@ -120,10 +120,15 @@ func (w *write) onAt(at int64) bool {
 	return sort.Search(len(w.flips), func(i int) bool { return w.flips[i] > at })%2 == 1
 }
 
-// New returns an empty store of the only keys that anyone may write. Spans count as overlapping only
-// where they share one of these.
+// New returns an empty store, in which spans hold only these keys. Spans must start and end at one, just after one,
+// or where its prefix ends. The store stands a key that nobody writes in each gap, so that spans may meet there too.
 func New(keys []string) *Store {
-	return &Store{keys: slices.Sorted(slices.Values(keys)), chains: map[string][]*write{}, versions: map[string][]Version{}}
+	all := []string{"\x00"}
+	for _, key := range keys {
+		all = append(all, key, key+"\x00", key[:len(key)-1]+string([]byte{max(key[len(key)-1], key[len(key)-1]+1)}))
+	}
+	slices.Sort(all)
+	return &Store{keys: slices.Compact(all), chains: map[string][]*write{}, versions: map[string][]Version{}}
 }
 
 // History returns a key's versions at or below a timestamp, oldest first.
@@ -219,8 +224,16 @@ func (w Write) apply(old Version) (next Version, ok bool) {
 }
 
 // replay returns what a key holds if just some of its writes count, or else the first add that cannot be replayed.
-func (s *Store) replay(key string, counts func(*write) bool) (v Version, stuck *write) {
-	for _, w := range s.chains[key] {
+// It starts at the last put or delete that counts at or below a timestamp.
+func (s *Store) replay(key string, from int64, counts func(*write) bool) (v Version, stuck *write) {
+	chain := s.chains[key]
+	for i, w := range slices.Backward(chain) {
+		if w.at() <= from && (w.Op == Put || w.Op == Delete) && counts(w) {
+			chain = chain[i:]
+			break
+		}
+	}
+	for _, w := range chain {
 		if counts(w) {
 			var ok bool
 			if v, ok = w.apply(v); !ok {
