@@ -5,6 +5,7 @@ package limits
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,6 +60,10 @@ func (l *ledger) refused() error {
 	if !errors.Is(err, client.ErrDiskFull) || !strings.Contains(err.Error(), "free some space") {
 		return fmt.Errorf("a write ends with: %w", err)
 	}
+	return l.reportedFull()
+}
+
+func (l *ledger) reportedFull() error {
 	status, err := l.Status(l.Context())
 	if !slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind == "disk_full" }) {
 		return fmt.Errorf("status has %v: %w", status.Problems, err)
@@ -71,16 +76,24 @@ func TestDiskFilledByAnotherProgram(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := onSmallDisks(t, 1024*mib)
 			l.load(5000, 4*kib, numbered("a"))
-			stop := l.traffic(true)
+			// One full disk may refuse nothing.
+			most, noticed := len(nodes) > 1, l.reportedFull
+			if most {
+				noticed = l.refused
+			}
+			stop := l.traffic(most)
 			stopBulk := l.repeat(1, func(_, n int) error {
-				time.Sleep(5 * time.Millisecond)
-				if err := l.write(128*kib, numbered("b")(n%100)); !errors.Is(err, client.ErrDiskFull) {
+				// The others go on taking these, and must not fill up too.
+				if time.Sleep(5 * time.Millisecond); !most && n >= 1000 {
+					return nil
+				}
+				if err := l.write(128*kib, numbered("b")(n%100)); !most || !errors.Is(err, client.ErrDiskFull) {
 					return err
 				}
 				return nil
 			})
 			leave := l.crowd(nodes...)
-			l.eventually(10*time.Second, l.refused)
+			l.eventually(10*time.Second, noticed)
 			time.Sleep(10 * time.Second)
 
 			// Stopping and starting must not need room either.
@@ -90,11 +103,15 @@ func TestDiskFilledByAnotherProgram(t *testing.T) {
 			}
 			l.must(l.Restart(0))
 			l.must(l.AwaitReady(t.Context(), 0))
-			l.eventually(10*time.Second, l.refused)
+			l.eventually(10*time.Second, noticed)
 			stopBulk()
 			took := stop()
 			t.Logf("the slowest of %d writes and reads took %v", len(took), took[len(took)-1])
-			l.audit()
+			if most {
+				l.audit()
+			} else {
+				l.must(l.compare(0))
+			}
 
 			leave()
 			t.Logf("writes resumed after %v", l.eventually(10*time.Second, func() error { return l.write(100, "probe", "a") }))
@@ -132,11 +149,64 @@ func TestDiskFilledByHistory(t *testing.T) {
 		l.must(err)
 		t.Logf("writes resumed after %v", l.eventually(time.Minute, func() error { return l.write(100, "probe", "a") }))
 		l.eventually(time.Minute, func() error {
-			if free := min(l.node(0).DiskFree, l.node(1).DiskFree, l.node(2).DiskFree); free < 900*mib {
+			if free := l.leastFree(); free < 900*mib {
 				return fmt.Errorf("only %d MiB are free", free/mib)
 			}
 			return l.healthy()
 		})
 		l.audit()
 	}
+}
+
+func (r *rig) leastFree() (free uint64) {
+	return min(r.node(0).DiskFree, r.node(1).DiskFree, r.node(2).DiskFree)
+}
+
+func TestDeletingMakesRoom(t *testing.T) {
+	l := onSmallDisks(t, 1536*mib)
+	written := 0
+	for ; l.refused() != nil; written++ {
+		if err := l.write(4*mib, numbered(string(rune('a'+written%2)))(written)); !errors.Is(err, client.ErrDiskFull) {
+			l.must(err)
+		}
+	}
+	t.Logf("full after %d MiB, with %d MiB free", 4*written, l.leastFree()/mib)
+	_, err := l.Txn(t.Context(), client.Txn{Then: []client.Write{client.DeleteSpan(client.Prefix([]byte("a")))}})
+	l.must(err)
+	maps.DeleteFunc(l.allowed, func(key string, _ []uint64) bool { return key[0] == 'a' })
+	_, err = l.Configure(t.Context(), client.Settings{Retention: 2 * time.Second})
+	l.must(err)
+	t.Logf("writes resumed after %v", l.eventually(time.Minute, func() error { return l.write(100, "probe") }))
+	l.eventually(time.Minute, l.healthy)
+	l.audit()
+}
+
+// Settling both rewinds would take more room than there is.
+func TestSettlingLeavesRoom(t *testing.T) {
+	l := onSmallDisks(t, 2400*mib)
+	ctx, spans := t.Context(), []client.Span{client.Prefix([]byte("a"))}
+	l.load(600, mib, numbered("a"))
+	good, err := l.Now(ctx)
+	l.must(err)
+	l.load(600, mib, numbered("a"))
+	t.Logf("%d MiB are free", l.leastFree()/mib)
+	stop := l.traffic(false)
+	rewind, err := l.Rewind(ctx, client.RewindPlan{Spans: spans, To: good})
+	l.must(err)
+	_, err = l.Undo(ctx, rewind.ID, "")
+	l.must(err)
+	time.Sleep(20 * time.Second)
+	stop()
+	l.must(atLeast(l.node(0).Markers, 1, "markers"))
+	l.audit()
+
+	_, err = l.Configure(ctx, client.Settings{Retention: 2 * time.Second})
+	l.must(err)
+	t.Logf("the room was back after %v", l.eventually(3*time.Minute, func() error {
+		if markers := l.node(0).Markers + l.node(1).Markers + l.node(2).Markers; markers > 0 || l.leastFree() < 1200*mib {
+			return fmt.Errorf("%d markers are left, and %d MiB are free", markers, l.leastFree()/mib)
+		}
+		return l.healthy()
+	}))
+	l.audit()
 }

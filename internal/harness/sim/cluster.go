@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -58,6 +59,9 @@ type life struct {
 	node     *node.Node
 	booting  *sched.Group
 	stopping bool
+	disk     *disk.Disk
+	// failed is set once the node has asked to end because that disk is failing.
+	failed atomic.Bool
 }
 
 func newCluster(w *world.World, opts Options, s shape) *cluster {
@@ -129,7 +133,7 @@ func (c *cluster) start(m *machine) {
 	}
 	c.logf("sim", "%s starts", m.address)
 	p := c.world.NewProcess(&m.clock)
-	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p)}
+	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk}
 	m.life = l
 	m.disk.BeforeSync = func() {
 		c.counts["log syncs"]++
@@ -139,6 +143,9 @@ func (c *cluster) start(m *machine) {
 		}
 	}
 	fatal := func(err error) {
+		if l.stopsAt(err) {
+			return
+		}
 		if m.life == l {
 			c.world.Fail(&check.Violation{Rule: "node failed", Detail: fmt.Sprintf("at %v: %s: %v", c.world.Now(), m.address, err)})
 		}
@@ -179,7 +186,7 @@ func (c *cluster) end(m *machine, left *disk.Disk) {
 	})
 	c.closing.Go(func() {
 		if l.booting.Wait(); l.node != nil {
-			if err := l.node.Close(); err != nil {
+			if err := l.node.Close(); err != nil && !l.stopsAt(err) {
 				c.fail("node failed", "closing %s: %v", m.address, err)
 			}
 		}

@@ -58,7 +58,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
-// One in 16 brings back a disk from before its ranges moved.
+// One in 16 brings back a disk from before its ranges moved. One in 32 has a bad disk and no other fault.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -70,6 +70,9 @@ func Run(opts Options) Result {
 	if opts.Seed%8 == 4 {
 		s.nodes = pick(w, 2, 2, 3, 3, 4, 5)
 		return run(w, opts, s, func(c *cluster) { c.reshuffle(length, pick(w, gap, length)) })
+	}
+	if opts.Seed%32 == 22 {
+		return run(w, opts, s, (*cluster).loneBadDisk)
 	}
 	if opts.Seed%16 == 10 {
 		s.nodes = pick(w, 6, 6, 7)

@@ -24,7 +24,7 @@ const (
 	reofferEvery = 5
 )
 
-// room is one measurement of the disk, in bytes.
+// room is one measurement of the disk, in bytes. It is zero, and never short, if the file system does not say.
 type room struct {
 	// free counts what compactions under way will give back.
 	free, reserve uint64
@@ -63,7 +63,10 @@ func (r room) settling(reclaiming bool) replica.Settling {
 // fits reports whether a snapshot may replace a replica, which is of 0 bytes if there is none, beside
 // others that are on their way. A smaller one is how a node that was left behind gets its room back.
 func (r room) fits(snapshot, replica, others uint64) bool {
-	if snapshot+others+r.reserve/2 > r.free {
+	switch {
+	case r == room{}:
+		return true
+	case snapshot+others+r.reserve/2 > r.free:
 		return false
 	}
 	return snapshot < replica-replica/8 || snapshot+others+r.reserve <= r.free+min(replica, snapshot)

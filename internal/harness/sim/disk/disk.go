@@ -6,7 +6,9 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -23,6 +25,10 @@ type Disk struct {
 	BeforeSync func()
 	// Full makes the disk say that it has no space. Writes still succeed, as they do in the reserve that a node keeps.
 	Full atomic.Bool
+	// Free, if set, is the space that it says it has otherwise.
+	Free atomic.Uint64
+	// Failing makes the log's syncs, and the making of tables, end in an I/O error.
+	Failing atomic.Bool
 	// NoRoom, if set, is asked before each file is made, from any goroutine, and makes that fail as on a full disk.
 	NoRoom func(name string) bool
 	logDir string
@@ -35,6 +41,9 @@ func New(logDir string) *Disk { return &Disk{MemFS: vfs.NewCrashableMem(), logDi
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if d.NoRoom != nil && d.NoRoom(name) {
 		return nil, syscall.ENOSPC
+	}
+	if d.Failing.Load() && strings.HasSuffix(name, ".sst") {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EIO}
 	}
 	f, err := d.MemFS.Create(name, category)
 	return d.wrap(name, f), err
@@ -51,24 +60,29 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if d.Full.Load() {
 		return vfs.DiskUsage{UsedBytes: 1 << 40, TotalBytes: 1 << 40}, nil
 	}
-	return vfs.DiskUsage{AvailBytes: 1 << 39, UsedBytes: 1 << 39, TotalBytes: 1 << 40}, nil
+	free := cmp.Or(d.Free.Load(), 1<<39)
+	return vfs.DiskUsage{AvailBytes: free, UsedBytes: 1<<40 - free, TotalBytes: 1 << 40}, nil
 }
 
 func (d *Disk) wrap(name string, f vfs.File) vfs.File {
 	if f == nil || !strings.HasPrefix(name, d.logDir+"/") {
 		return f
 	}
-	return &logFile{File: f, disk: d}
+	return &logFile{File: f, disk: d, name: name}
 }
 
 type logFile struct {
 	vfs.File
 	disk *Disk
+	name string
 }
 
 func (f *logFile) Sync() error {
 	if f.disk.BeforeSync != nil {
 		f.disk.BeforeSync()
+	}
+	if f.disk.Failing.Load() {
+		return &fs.PathError{Op: "fdatasync", Path: f.name, Err: syscall.EIO}
 	}
 	return f.File.Sync()
 }

@@ -1,0 +1,38 @@
+package main
+
+func init() {
+	const oneBadDisk = "TestFullMemberIsLeftBehindAndThenShrinks"
+	faults = append(faults, []fault{
+		{name: "a range refuses writes for one full disk", takesPeers: true, edits: []edit{
+			{"kv/replica/room.go", "if room := r.group.Room(); room == pb.Room_SPENT {",
+				"if room := r.group.Room(); room == pb.Room_SPENT || r.group.Cramped(r.group.Fullest()) {"},
+		}},
+		{name: "a leader with a full disk stays", takesPeers: true, scenario: oneBadDisk, edits: []edit{
+			{"kv/replica/room.go", "\t\tr.TransferLeadership()", ""},
+		}},
+		{name: "a full disk is sent more entries", scenario: oneBadDisk, edits: []edit{
+			{"replication/consensus/ready.go", "kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo()))", "false"},
+		}},
+		{name: "a full disk that was left behind never shrinks", scenario: oneBadDisk, edits: []edit{
+			{"kv/store/upkeep.go", "s.offerSmaller(r)", ""},
+		}},
+		{name: "a full disk keeps its replicas beside a spare node", edits: []edit{
+			{"cluster/placement/repair.go", " || n.Live && n.Full", ""},
+		}},
+		{name: "a full disk refuses deletes", takesPeers: true, scenario: "TestFullMajorityTakesDeletes", edits: []edit{
+			{"kv/replica/room.go", " && slices.ContainsFunc(branches, addsData)", ""},
+		}},
+		{name: "settling takes the last of the disk", scenario: "TestSettlingWaitsForRoom", edits: []edit{
+			{"kv/store/room.go", "case !r.short():", "case true:"},
+		}},
+		{name: "settling that waits for disk room holds history for ever", scenario: "TestSettlingWaitsForRoom", edits: []edit{
+			{"kv/store/room.go", "return replica.SettleOverdue", "return replica.SettleNone"},
+		}},
+		{name: "a node with a hung disk goes on reporting", edits: []edit{
+			{"kv/store/health.go", ">= hungAfter", ">= 1000*hungAfter"},
+		}},
+		{name: "a failed sync of the disk counts as done", edits: []edit{
+			{"storage/raftlog/writer.go", "if err := s.file.SyncData(); err != nil {", "if err := s.file.SyncData(); false {\n"},
+		}},
+	}...)
+}
