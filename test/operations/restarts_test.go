@@ -105,7 +105,7 @@ func (p *puts) finish() {
 	p.mu.Unlock()
 	p.tasks.Wait()
 	stored := map[string]bool{}
-	for item, err := range p.client.Scan(p.ctx, []client.Span{client.All()}, client.ScanOptions{}).All() {
+	for item, err := range p.client.Scan(p.ctx, []client.Span{client.All()}, client.ScanOptions{At: client.AsOfNow}).All() {
 		p.must(err)
 		stored[string(item.Key)] = true
 	}

@@ -83,6 +83,9 @@ func init() {
 		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
 		}},
+		{name: "restart: committing what the leader has not synced", scenario: "TestNothingIsCommittedBeforeTheLeaderHasSyncedIt", edits: []edit{
+			{"replication/consensus/ready.go", "g.announced(m.GetCommit())", "m.GetCommit()"},
+		}},
 		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneLife", edits: []edit{
 			{lifetimeFile, "case word.GetLife() != s.boot:", "case false:"},
 		}},

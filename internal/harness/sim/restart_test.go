@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -75,21 +76,12 @@ func isSplit(e *pb.LogEntry) bool {
 func TestStopWaitsForAMissingHalf(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r := c.replicasOf("a")
-		mend, right, asked := c.missSplit(r[2]), c.routeOf("d").Range.Id, false
+		c.drain(r[2]) // so that its stop has nothing else to wait for
+		mend, right := c.missSplit(r[2]), c.routeOf("d").Range.Id
 		c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetSnapshotChunk().GetRange().GetId() == right })
 		mend()
 		c.driver.Sleep(5 * time.Second)
-		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			if req.GetSnapshotChunk().GetRange().GetId() != right {
-				return 0, false
-			}
-			asked = true
-			return 700 * time.Millisecond, false
-		}
-		for !asked {
-			c.driver.Sleep(time.Millisecond)
-		}
+		c.driver.After(400*time.Millisecond, func() { c.network.Divert = nil })
 		c.crash(r[1])
 		c.restartCleanly(r[2])
 	})
@@ -103,6 +95,8 @@ func TestLearnerRestartsBesideADeadVoter(t *testing.T) {
 		c.driver.Sleep(5 * time.Second) // for the balancer to come to rest
 		r, id := c.replicasOf("a"), c.routeOf("a").Range.Id
 		spare, dead := c.at(c.others(r...)[0]), r[2].id
+		c.drain(spare) // a new leader of the meta range would start the repair again anyway
+		c.driver.Sleep(3 * time.Second)
 		isCopy := func(req *pb.Request) bool { return req.GetSnapshotChunk().GetRange().GetId() == id }
 		c.loseRequests(func(_ string, req *pb.Request) bool { return isCopy(req) })
 		c.crash(r[2])
@@ -304,5 +298,35 @@ func TestOldDiskOfAHalf(t *testing.T) {
 		c.write("a")
 		c.driver.Sleep(time.Second)
 		forgetful(c, c.rollBackLater)
+	})
+}
+
+// Both followers acknowledge an entry that the leader has yet to sync. If they took it for committed, then the leader's
+// crash and one old disk could leave it on the other follower alone, after that one had said that it lacked it.
+func TestNothingIsCommittedBeforeTheLeaderHasSyncedIt(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.write("a")
+		leader := c.replicasOf("a")[0]
+		var first, acks uint64
+		c.onRangeMessage(c.routeOf("a").Range.Id, func(m *pb.RangeMessage) bool {
+			switch {
+			case first == 0 && len(m.Entries) > 0:
+				first = m.Entries[0].Index
+			case first != 0 && raftpb.MessageType(m.Type) == raftpb.MsgAppResp && m.Index == first:
+				acks++
+			case first != 0 && m.Commit >= first:
+				c.world.Fail(&check.Violation{Rule: "committed too soon", Detail: m.String()})
+			}
+			return false
+		})
+		resume := c.stall(leader)
+		c.admin.timeout = 50 * time.Millisecond
+		c.admin.put("", "a")
+		c.driver.Sleep(1500 * time.Millisecond) // until the followers have asked for news
+		if acks < 2 {
+			c.fail("scenario", "%d followers acknowledged the entry", acks)
+		}
+		c.network.Divert = nil
+		resume()
 	})
 }

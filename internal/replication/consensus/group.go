@@ -75,6 +75,10 @@ type Group struct {
 	lead  uint64
 	// committed is an entry that the leader has said is committed, to act on once the log has it.
 	committed position
+	// led is the last term that this replica has led. unsynced has the first index of each batch of
+	// entries that it wrote as leader, and that is not yet durable here.
+	led      uint64
+	unsynced []uint64
 	// probing lets through the empty appends of the next Ready; see send.
 	probing bool
 

@@ -79,7 +79,7 @@ func (g *Group) other(id uint64) *follower {
 }
 
 func (g *Group) beginTenure() {
-	g.tenure = tenure{}
+	g.tenure, g.led = tenure{}, g.term
 	g.election.support, g.election.candidacies, g.election.likely = support{}, 0, 0
 	for _, f := range g.others {
 		f.epoch, f.match, f.owed = 0, 0, 0

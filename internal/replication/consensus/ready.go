@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -53,8 +54,14 @@ func (g *Group) persist(m *raftpb.Message) {
 	if len(m.Responses) == 0 {
 		return
 	}
-	raw := g.raw
+	raw, own := g.raw, len(m.Entries) > 0 && m.Entries[len(m.Entries)-1].GetTerm() == g.led
+	if own {
+		g.unsynced = append(g.unsynced, m.Entries[0].GetIndex())
+	}
 	g.env.AfterSync(func() {
+		if own {
+			g.unsynced = slices.Delete(g.unsynced, 0, 1)
+		}
 		if g.raw != raw {
 			return
 		}
@@ -145,7 +152,7 @@ func (g *Group) send(m *raftpb.Message) {
 	}
 	out := &pb.RangeMessage{
 		To: m.GetTo(), Type: uint32(kind), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+		Commit: g.announced(m.GetCommit()), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
 	}
 	switch kind {
 	case raftpb.MsgApp:
@@ -163,6 +170,16 @@ func (g *Group) send(m *raftpb.Message) {
 	default:
 	}
 	g.post(out)
+}
+
+// announced returns how much of a commit index others may be told of: only what its leader has synced. Raft would
+// commit on the followers' word alone. But a follower with an old disk learns what it has forgotten from the leader,
+// which may be trusted after a crash. No answer waits longer for this, since a leader applies only what it has synced.
+func (g *Group) announced(commit uint64) uint64 {
+	if len(g.unsynced) > 0 {
+		return min(commit, g.unsynced[0]-1)
+	}
+	return commit
 }
 
 func (g *Group) post(m *pb.RangeMessage) {

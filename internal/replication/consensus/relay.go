@@ -60,7 +60,7 @@ func (g *Group) fetch(node uint32, after position) {
 // Only a member that is leaving may have the last copy and no other way to pass it on.
 func (g *Group) hearFetch(m *pb.RangeMessage) {
 	after, last := position{m.LogTerm, m.Index}, lastOf(g.log)
-	if g.Led() || !after.before(last) {
+	if g.Led() || !after.before(last) || len(g.unsynced) > 0 { // the last, since the commit index goes too: see announced
 		return
 	}
 	previous, ok := g.latestUpTo(after)

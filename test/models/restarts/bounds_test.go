@@ -27,7 +27,7 @@ var (
 	three       = []members{{in: of(A, B, C)}}
 	five        = []members{{in: of(A, B, C, D, E)}}
 	growToThree = []members{{in: of(A, B)}, three[0]}
-	// leaveAndReturn takes C's vote away, and adds it again.
+	// leaveAndReturn takes C's vote away, and adds it again. It passes through two voters only to keep the search small.
 	leaveAndReturn = []members{three[0], {in: of(A, B)}, {in: of(A, B, C), again: of(C)}}
 )
 

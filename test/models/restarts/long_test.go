@@ -50,7 +50,7 @@ func TestLongAddedMembers(t *testing.T) {
 	needs(t, "any node", bounds(growToThree, 2, 2, 1).adding(C).limit(2).withSnapshots(), nil)
 	needs(t, "swapped in among two", bounds(smallMove, 2, 3, 1).adding(C).only(C).withSnapshots(), nil)
 	needs(t, "swapped in among three", bounds(move, 2, 3, 1).adding(D).only(D).limit(1).standing(B), map[string]rule{"it never recalls": {alwaysBorn: true}})
-	needs(t, "one that returns", bounds(leaveAndReturn, 2, 3, 1).only(B).limit(2), nil)
+	needs(t, "one that returns", bounds(leaveAndReturn, 2, 3, 1).only(B).limit(2).standing(A, C), nil)
 }
 
 func TestLongSplits(t *testing.T) {

@@ -18,6 +18,9 @@ func TestNoWrongAnswer(t *testing.T) {
 		"a token without a last sync": {tokenUnsynced: true},
 		"acknowledging before a sync": {ackUnsynced: true},
 	})
+	needs(t, "the leader's unsynced write", bounds(three, 2, 1, 1).only(A, B).limit(2).standing(B).withUnsynced(), map[string]rule{
+		"the followers commit it": {commitUnsynced: true},
+	})
 	needs(t, "an added member", bounds(growToThree, 2, 2, 1).adding(C).only(C).limit(2), map[string]rule{"it never recalls": {alwaysBorn: true}})
 	needs(t, "a member that returns", bounds(leaveAndReturn, 2, 3, 1).only(B).limit(2).standing(C), map[string]rule{
 		"promoting the demoted": {promoteDemoted: true},
@@ -26,8 +29,10 @@ func TestNoWrongAnswer(t *testing.T) {
 	needs(t, "a new voter, then a split", bounds(three, 1, 1, 1).splitting(growToThree...).only(C).limit(1), map[string]rule{"a half never recalls": {alwaysBorn: true}})
 }
 
-func TestTwoOldDisksAreBeyondTheRule(t *testing.T) {
-	fails(t, "of three", bounds(three, 2, 2, 2).limit(2).old(2), ships)
+func TestBeyondTheRule(t *testing.T) {
+	fails(t, "two old disks", bounds(three, 2, 2, 2).limit(2).old(2), ships)
+	// The voter that leaves may be the only one to know of a term. Ebb never takes a range below three voters.
+	fails(t, "shrinking to two voters", bounds(leaveAndReturn[:2], 2, 2, 1).only(B).limit(2).standing(B), ships)
 }
 
 // The first leader is A, but any node may lead by the time of a fault.
