@@ -1662,9 +1662,11 @@ type StoreState struct {
 	CollectedBytes uint64     `protobuf:"varint,25,opt,name=collected_bytes,json=collectedBytes,proto3" json:"collected_bytes,omitempty"`
 	DiskBytes      uint64     `protobuf:"varint,26,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Unset unless some replica is waiting.
-	Waiting       *Waiting `protobuf:"bytes,27,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Handovers     uint64   `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
-	Busy          uint64   `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
+	Waiting *Waiting `protobuf:"bytes,27,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The disk has so little room that settling waits, and the node should be given more replicas only for a repair.
+	ShortOfRoom   bool   `protobuf:"varint,29,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	Handovers     uint64 `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
+	Busy          uint64 `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1888,13 @@ func (x *StoreState) GetWaiting() *Waiting {
 		return x.Waiting
 	}
 	return nil
+}
+
+func (x *StoreState) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 func (x *StoreState) GetHandovers() uint64 {
@@ -2356,7 +2365,7 @@ const file_cluster_proto_rawDesc = "" +
 	"CLOSED_LAG\x10\x05\x12\x10\n" +
 	"\fCLOCK_OFFSET\x10\x06\x12\x13\n" +
 	"\x0fCOLLECTION_HELD\x10\a\x12\x10\n" +
-	"\fVERSION_HELD\x10\b\"\x8e\a\n" +
+	"\fVERSION_HELD\x10\b\"\xb2\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2392,7 +2401,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fcollected_bytes\x18\x19 \x01(\x04R\x0ecollectedBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x1a \x01(\x04R\tdiskBytes\x12)\n" +
-	"\awaiting\x18\x1b \x01(\v2\x0f.ebb.v1.WaitingR\awaiting\x12\x1c\n" +
+	"\awaiting\x18\x1b \x01(\v2\x0f.ebb.v1.WaitingR\awaiting\x12\"\n" +
+	"\rshort_of_room\x18\x1d \x01(\bR\vshortOfRoom\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
 	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\xae\x02\n" +
 	"\n" +

@@ -553,6 +553,7 @@ func (m *StoreState) CloneVT() *StoreState {
 	r.CollectedBytes = m.CollectedBytes
 	r.DiskBytes = m.DiskBytes
 	r.Waiting = m.Waiting.CloneVT()
+	r.ShortOfRoom = m.ShortOfRoom
 	r.Handovers = m.Handovers
 	r.Busy = m.Busy
 	if rhs := m.Problems; rhs != nil {
@@ -2015,6 +2016,18 @@ func (m *StoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ShortOfRoom {
+		i--
+		if m.ShortOfRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Waiting != nil {
 		size, err := m.Waiting.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3074,6 +3087,9 @@ func (m *StoreState) SizeVT() (n int) {
 	if m.Waiting != nil {
 		l = m.Waiting.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShortOfRoom {
+		n += 3
 	}
 	if m.Handovers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Handovers))
@@ -6809,6 +6825,26 @@ func (m *StoreState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortOfRoom = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
@@ -11244,6 +11280,26 @@ func (m *StoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortOfRoom = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)

@@ -133,6 +133,7 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		h := l.picture.heardFrom(now, n.Id)
 		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
 		node.Dead = !node.Live && (n.Gone() || now-h.at > grace)
+		node.Short = h.status.GetStore().GetShortOfRoom()
 		node.Full = slices.ContainsFunc(h.status.GetStore().GetProblems(), func(p *pb.Problem) bool { return p.Kind == pb.Problem_DISK_FULL })
 		// A node that is shutting down says so in its reports, and not in the registry.
 		if n.State == pb.Node_ACTIVE && h.status.GetStopping() {

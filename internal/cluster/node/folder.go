@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,6 +89,9 @@ func (f *folder) storeFailed(err error) error {
 	first, _, _ := strings.Cut(err.Error(), "\n")
 	if store.Damaged(err) {
 		return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)
+	}
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%s; check the disk, and if it must be replaced, start the node on the new one with --join", first)
 	}
 	return errors.New(first)
 }

@@ -43,7 +43,7 @@ func (n *Node) keepJoining() {
 				return
 			}
 			if stranded := n.stranded.Load(); stranded != nil {
-				err = stranded
+				err = fmt.Errorf("%w (%w)", stranded, err)
 			}
 			log.Warn("cannot join yet", "through", address, "error", err)
 		}

@@ -35,6 +35,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
 		state.Neighbours, state.Earliest = uint32(len(env.Leases.Peers())), env.Window.Earliest(clock.Now(), s.now())
+		state.ShortOfRoom = s.disk.room.short()
 		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
