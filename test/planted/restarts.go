@@ -29,7 +29,7 @@ func init() {
 		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{
 			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
 		}},
-		{name: "restart: a half that comes by snapshot recalls", scenario: "TestFollowerThatMissedASplitBesideADeadNode", edits: []edit{
+		{name: "restart: a half that comes by snapshot recalls", scenario: "TestFollowerThatMissedASplitBesideADeadNode", takesPeers: true, edits: []edit{
 			{"kv/replica/split.go", "c.Right.Members = r.bornNow()", ""},
 		}},
 		{name: "restart: a clean stop leaves no token", scenario: "TestCleanRestartsBesideADeadNode", edits: []edit{
@@ -52,10 +52,16 @@ func init() {
 		{name: "restart: voting below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
 			{"replication/consensus/election.go", " && !last.before(g.floor())", ""},
 		}},
-		{name: "restart: leaving a learner's log out of the floor", edits: []edit{
+		{name: "restart: leaving a learner's log out of the floor", unit: "TestLearnersLogCountsTowardsTheFloor", edits: []edit{
 			{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"},
 		}},
-		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", edits: []edit{
+		{name: "restart: voting in the term of admission", unit: "TestToken", edits: []edit{
+			{"replication/consensus/election.go", " || binding && m.Term <= g.recall.term", ""},
+		}},
+		{name: "restart: reading the log for every question", unit: "TestWaitingReplicaReadsItsLogOnce", edits: []edit{
+			{"replication/consensus/changes.go", "err != nil || term != c.scanned.term {", "err != nil || term >= 0 {"},
+		}},
+		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", takesPeers: true, edits: []edit{
 			{"kv/replica/move.go", ", r.group.Stuck() == m.add:", ":"},
 		}},
 
@@ -72,7 +78,16 @@ func init() {
 		{name: "restart: a token beside older files", scenario: "TestStopRecordBesideOlderFiles", edits: []edit{
 			{lifetimeFile, "r == nil || !r.Has(then)", "r == nil"},
 		}},
-		{name: "restart: a half has no token", scenario: "TestCleanRestartInTheMiddleOfASplit", edits: []edit{
+		{name: "restart: a token whatever has become of the members", unit: "TestToken", edits: []edit{
+			{recallFile, "return !votesAs(desc, token.Holder) || !quorum(desc, g.accounted)", "return false"},
+		}},
+		{name: "restart: a token after any split", unit: "TestWhichReplicasHaveTokens", takesPeers: true, edits: []edit{
+			{tokensFile, " && me.Born == t.stop.Life", ""},
+		}},
+		{name: "restart: promoting a demoted member", unit: "TestDemotedMemberIsNotPromotedEvenInAHalf", takesPeers: true, edits: []edit{
+			{"kv/replica/move.go", "case member.Born == 0, ", "case "},
+		}},
+		{name: "restart: a half has no token", scenario: "TestCleanRestartInTheMiddleOfASplit", takesPeers: true, edits: []edit{
 			{tokensFile, "stopped = whole", "_ = whole"},
 		}},
 		{name: "restart: stopping before a missing half has come", scenario: "TestStopWaitsForAMissingHalf", edits: []edit{

@@ -19,6 +19,8 @@ type trouble struct {
 	forgot bool
 	// unmounted counts the disks that are set aside, and will return.
 	unmounted int
+	// strayed is set once a node that ran in place of such a disk has been thrown away.
+	strayed bool
 	// restored is the machine that last went back to an earlier state.
 	restored *machine
 	// lost lists the nodes whose disks were wiped, and leaving the machines asked to leave.

@@ -18,7 +18,7 @@ const attendEvery = 2 * time.Second
 func (c *cluster) attend() {
 	for {
 		c.driver.Sleep(attendEvery)
-		if c.forgot && c.unmounted == 0 {
+		if c.strayed && c.unmounted == 0 {
 			c.giveUpStrays()
 		}
 		for _, m := range c.machines {

@@ -32,7 +32,7 @@ func (c *cluster) bootWithoutVolume(m *machine) (undo func()) {
 		}
 		c.leaving = slices.DeleteFunc(c.leaving, func(other *machine) bool { return other == m })
 		m.disk, m.id = volume, id
-		c.unmounted--
+		c.unmounted, c.strayed = c.unmounted-1, true
 		c.start(m)
 	}
 }

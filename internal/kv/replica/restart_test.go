@@ -39,3 +39,21 @@ func TestWhichReplicasHaveTokens(t *testing.T) {
 		}
 	}
 }
+
+func TestDemotedMemberIsNotPromotedEvenInAHalf(t *testing.T) {
+	voter, joining := &pb.Member{Node: 2, Since: 1, Born: 7}, &pb.Member{Node: 2, Since: 1, Born: 7, Learner: true}
+	for learner, stays := range map[*pb.Member]bool{joining: true, asLearner(voter, true): false} {
+		h := newTestHost(t, &pb.Member{Node: 1, Since: 1}, learner)
+		leases, r := h.env.Leases, h.replicas[0]
+		leases.Receive(leases.Peer(2), 7, &pb.Heartbeat{Sent: 1, EchoBoot: leases.Life(), Echo: int64(leases.Now())})
+		if born := r.bornNow()[1].Born; (born == 7) != stays {
+			t.Errorf("in a half, %v is born in %d", learner, born)
+		}
+		r.Order(&pb.Order{Generation: 1, Add: 2})
+		h.turn()
+		h.sync()
+		if (r.desc.Member(2) != nil) != stays {
+			t.Errorf("after an order to promote %v, the range is %v", learner, r.desc)
+		}
+	}
+}

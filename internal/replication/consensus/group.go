@@ -201,13 +201,5 @@ func (g *Group) observe() {
 	}
 }
 
-// raiseTerm makes Raft a follower of nobody in a later term, for which it has no call of its own.
-func (g *Group) raiseTerm(term uint64) {
-	if term > g.term {
-		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
-		g.observe()
-	}
-}
-
 // step ignores Raft's errors: they say that a message came from a stranger or was not needed.
 func (g *Group) step(m *raftpb.Message) { _ = g.raw.Step(m) }

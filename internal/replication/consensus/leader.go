@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -198,7 +197,7 @@ func (g *Group) SnapshotSent(to, index uint64, ok bool) {
 		g.raw.ReportSnapshot(to, raft.SnapshotFinish)
 		// Raft would go on from the index at which it asked, which may have left the log while the
 		// snapshot waited its turn. The entry is committed already, so this commits nothing.
-		g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &to, Term: new(g.term), Index: &index})
+		g.forgeAck(to, index)
 		if f := g.other(to); f != nil {
 			f.match = max(f.match, index)
 		}

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -10,12 +8,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
-
-// ownHeartbeat marks a heartbeat that the follower made up to move its commit index.
-var ownHeartbeat = []byte("commit")
-
-// nobody is the sender of such a heartbeat when there is no leader, and of relayed entries. No member is on node 0.
-const nobody = 1 << 32
 
 // Advance does one round of Raft's work: it appends to the log, sends, and applies. It reports
 // whether there may be more.
@@ -115,13 +107,7 @@ func (g *Group) catchUp() bool {
 		return false
 	}
 	g.committed = position{}
-	g.step(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(cmp.Or(g.lead, nobody)), Term: new(g.term), Commit: &c.index, Context: ownHeartbeat,
-	})
-	if g.lead == 0 {
-		_ = g.raw.ForgetLeader() // a follower never refuses
-		g.observe()
-	}
+	g.forgeCommit(c.index)
 	return true
 }
 
@@ -147,7 +133,7 @@ func (g *Group) send(m *raftpb.Message) {
 		// It only announces a commit, and would double the messages for each entry.
 		// The next append or the closed set brings the same news.
 		return
-	case kind == raftpb.MsgHeartbeatResp && bytes.Equal(m.Context, ownHeartbeat), m.GetTo() == nobody:
+	case answersForgery(m):
 		return
 	}
 	out := &pb.RangeMessage{

@@ -113,11 +113,7 @@ func (g *Group) adopt() bool {
 		g.raiseTerm(g.term + 1)
 	}
 	g.raiseTerm(m.Term)
-	msg := toRaft(m)
-	msg.From, msg.Term = new(uint64(nobody)), new(g.term)
-	g.step(msg)
-	_ = g.raw.ForgetLeader() // a follower never refuses
-	g.observe()
+	g.forgeAppend(m)
 	g.fetch(NodeOf(m.From), position{last.Term, last.Index})
 	return true
 }
