@@ -42,7 +42,9 @@ func init() {
 		}},
 		{name: "time: going on from the ceiling after a full stop", scenario: "TestOneRangeReturnsFromAFullStop", edits: []edit{
 			{"replication/lease/lease.go", "if t.clock.IsSet() {", "if true {"},
-			{"replication/lease/lease.go", "h.Physical); h.Bound != 0 {", "h.Physical); false {"},
+		}},
+		{name: "time: setting the clock by a late message", scenario: "TestLateHeartbeatDoesNotSetTheClock", edits: []edit{
+			{"replication/lease/lease.go", "t.clock.Lift(h.Physical)", "t.clock.Set(h.Physical)"},
 		}},
 		{name: "time: believing the first clocks that start", scenario: "TestFullStopWithAMinorityOfWrongClocks", edits: []edit{
 			{"cluster/node/clock.go", "m.rt.Mono()-accompanied >= startPatience", "true"},

@@ -9,7 +9,7 @@ const (
 	// Tolerance is how far a wall clock may be from cluster time and still agree with it.
 	Tolerance = 5 * time.Second
 	// precision is how closely a majority must fix the time for the other clocks not to be waited for.
-	precision = 500 * time.Millisecond
+	precision = 100 * time.Millisecond
 )
 
 // Walls is what a cluster's wall clocks say. Any minority of them may be wrong.

@@ -125,9 +125,7 @@ func (m *member) knownTime() int64 {
 
 // readClock answers another node. It needs no store, which does not serve until the time is known.
 func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
-	if ask.GetPhysical() != 0 {
-		m.clock.Set(ask.Physical)
-	}
+	m.clock.Lift(ask.GetPhysical()) // not Set, since a request may be of any age
 	if ask.GetReference() != 0 {
 		// Both of the sender's times are equally late, so their difference is not.
 		most := longestSlew.Microseconds()

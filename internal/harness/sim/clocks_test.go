@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
@@ -74,6 +75,28 @@ func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 			c.start(m)
 		}
 		c.succeed(10*time.Second, "a write", func() *check.Call { return &c.admin.put("", "a").Call })
+		c.requireJudged()
+	})
+}
+
+// Two nodes of five wait for the other clocks, and heartbeats from before the stop reach them meanwhile.
+func TestLateHeartbeatDoesNotSetTheClock(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if p, _ := message.(*pb.Packet); p.GetHeartbeat() != nil {
+				return 12500 * time.Millisecond, false
+			}
+			return 0, false
+		}
+		c.driver.Sleep(200 * time.Millisecond)
+		c.network.Divert = nil
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(10 * time.Second)
+		c.start(c.machines[0])
+		c.start(c.machines[1])
+		c.driver.Sleep(2700 * time.Millisecond)
+		c.heal()
+		c.write(keySpace...)
 		c.requireJudged()
 	})
 }

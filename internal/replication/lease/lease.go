@@ -208,9 +208,7 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 
 // Receive takes a heartbeat from one life of a peer, and reports whether to answer at once.
 func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
-	if t.clock.Lift(h.Physical); h.Bound != 0 {
-		t.clock.Set(h.Physical) // only a node that knows the time asks for a promise
-	}
+	t.clock.Lift(h.Physical)
 	if boot != p.echoBoot || h.Sent > p.echo {
 		answer = boot != p.echoBoot
 		p.echoBoot, p.echo = boot, h.Sent

@@ -213,7 +213,10 @@ func TestNodeThatDoesNotKnowTheTimeAsksForNoPromise(t *testing.T) {
 	if b.beat().Bound != 0 || b.table.Ceiling() != 0 {
 		t.Fatal("it could hold a lease")
 	}
-	if b.hear(a, a.beat()); b.beat().Bound == 0 {
-		t.Fatal("it has not learned the time from its neighbour")
+	if b.hear(a, a.beat()); b.beat().Bound != 0 {
+		t.Fatal("it takes the time from a heartbeat, which may be of any age")
+	}
+	if b.table.clock.Set(a.clock.Physical()); b.beat().Bound == 0 {
+		t.Fatal("it knows the time, and still asks for nothing")
 	}
 }
