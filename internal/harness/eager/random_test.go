@@ -124,7 +124,7 @@ func (h *history) checkKeys(j *Job) error {
 			return fmt.Errorf("a plain rewind missed T on %s", key)
 		}
 		for i, w := range h.chains[key] {
-			if w.on() && w.Op != Add && slices.ContainsFunc(h.chains[key][:i], func(x *write) bool { return x.Op != pass && x.on() != x.onAt(w.at()) }) {
+			if w.on() && w.Op != Add && slices.ContainsFunc(h.chains[key][:i], func(x *write) bool { return x.at() < w.at() && x.Op != pass && x.on() != x.onAt(w.at()) }) {
 				return fmt.Errorf("%+v at %d no longer rests on what it read", w.Write, w.at())
 			}
 		}

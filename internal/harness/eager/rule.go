@@ -166,6 +166,6 @@ func (s *Store) barred(j *Job, w *write, m marks) bool {
 		if x.at() > w.at() {
 			return w.Op != pass && j.leavesOn(x) && m.builds(x)
 		}
-		return x != w && x.Op != pass && m.builds(w) && j.leavesOn(x) != x.onAt(j.Undoes.At-1)
+		return x.at() < w.at() && x.Op != pass && m.builds(w) && j.leavesOn(x) != x.onAt(j.Undoes.At-1)
 	})
 }

@@ -44,7 +44,7 @@ const (
 	Put Op = iota
 	Delete
 	Add
-	// pass is a span delete going over a key that is already absent. It leaves no version and nothing
+	// pass is a span delete going over a key, whether or not it finds one to Delete. It leaves no version and nothing
 	// builds on it, but it builds on what lies beneath, and is switched like any write.
 	pass
 )
@@ -178,13 +178,13 @@ func (s *Store) Commit(t *Txn) error {
 func (s *Store) expand(t *Txn) []Write {
 	steps := slices.Clone(t.Writes)
 	for _, key := range s.keysIn(t.Clear) {
-		switch {
-		case slices.ContainsFunc(t.Writes, func(w Write) bool { return w.Key == key }):
-		case last(s.versions[key]).Exists:
-			steps = append(steps, Write{Op: Delete, Key: key})
-		default:
-			steps = append(steps, Write{Op: pass, Key: key})
+		if slices.ContainsFunc(t.Writes, func(w Write) bool { return w.Key == key }) {
+			continue
 		}
+		if last(s.versions[key]).Exists {
+			steps = append(steps, Write{Op: Delete, Key: key})
+		}
+		steps = append(steps, Write{Op: pass, Key: key})
 	}
 	return steps
 }
