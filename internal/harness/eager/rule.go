@@ -18,10 +18,12 @@ func (s *Store) groups(after int64, each bool, wanted func(*write) bool) (groups
 	for _, u := range s.units[sort.Search(len(s.units), func(i int) bool { return s.units[i].At > after }):] {
 		writes := slices.DeleteFunc(slices.Clone(u.writes), func(w *write) bool { return !wanted(w) })
 		if each { // what a span delete passes over is still one write
-			groups = slices.AppendSeq(groups, slices.Chunk(slices.DeleteFunc(slices.Clone(writes), (*write).passes), 1))
-			writes = slices.DeleteFunc(writes, func(w *write) bool { return !w.passes() })
-		}
-		if len(writes) > 0 {
+			found := slices.DeleteFunc(slices.Clone(writes), (*write).passes)
+			if writes = slices.DeleteFunc(writes, func(w *write) bool { return !w.passes() }); len(writes) > 0 {
+				groups = append(groups, writes) // first, so that it does not seem to build on its own deletes
+			}
+			groups = slices.AppendSeq(groups, slices.Chunk(found, 1))
+		} else if len(writes) > 0 {
 			groups = append(groups, writes)
 		}
 	}
@@ -140,7 +142,7 @@ func (s *Store) planUndo(j *Job) {
 		keys[w.Key] = true
 	}
 	// The other writes of a transaction that was brought back in part stay, whatever becomes of that part.
-	groups := append(s.groups(j.floor, each, brought), s.groups(j.floor, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) })...)
+	groups := append(s.groups(j.floor, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) }), s.groups(j.floor, each, brought)...)
 	slices.SortStableFunc(groups, func(a, b []*write) int { return cmp.Compare(a[0].at(), b[0].at()) })
 	held := s.untilReplayed(j, func(m marks) { j.off = keep(groups, brought, m) })
 
