@@ -91,10 +91,6 @@ func (s *system) normalize() {
 			m.ClusterId, m.MemberId, m.RaftTerm, m.Revision = 0, 0, 0, int64(before)
 		case *mvccpb.KeyValue:
 			m.CreateRevision, m.Version, m.ModRevision = 0, 0, int64(slices.Index(s.commits, m.ModRevision)+1)
-		case *etcd.RangeResponse:
-			if m.More {
-				m.Count = min(m.Count, int64(len(m.Kvs))+1)
-			}
 		}
 	})
 }

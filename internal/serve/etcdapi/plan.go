@@ -217,23 +217,9 @@ func compileCompare(compare *etcd.Compare) (*pb.Condition, error) {
 	case !known:
 		return nil, unsupported("the comparison " + compare.Result.String())
 	}
-	condition := &pb.Condition{Target: pb.Condition_WRITTEN_AT, Comparison: comparison, Key: compare.Key}
-	// An absent key's create_revision, version and mod_revision are all 0, and any other's are all above it.
-	switch compare.Target {
-	case etcd.Compare_VALUE:
-		condition.Target, condition.Value = pb.Condition_VALUE, compare.GetValue()
-	case etcd.Compare_MOD:
-		condition.At = compare.GetModRevision()
-	case etcd.Compare_CREATE:
-		if compare.GetCreateRevision() != 0 {
-			return nil, unsupported("comparing create_revision with anything but 0")
-		}
-	case etcd.Compare_VERSION:
-		if compare.GetVersion() != 0 {
-			return nil, unsupported("comparing version with anything but 0")
-		}
-	default:
-		return nil, unsupported("comparing " + compare.Target.String())
+	if compare.Target == etcd.Compare_VALUE {
+		return &pb.Condition{Target: pb.Condition_VALUE, Comparison: comparison, Key: compare.Key, Value: compare.GetValue()}, nil
 	}
-	return condition, nil
+	at, err := comparedRevision(compare)
+	return &pb.Condition{Target: pb.Condition_WRITTEN_AT, Comparison: comparison, Key: compare.Key, At: at}, err
 }

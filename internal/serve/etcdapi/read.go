@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -19,6 +20,10 @@ const (
 	kvOverhead = 160
 	// clockPause is how long to wait for a range whose clock is behind a revision that was given out.
 	clockPause = 20 * time.Millisecond
+	// skipCountHeader is the request metadata that spares a limited range from reading every key to count it.
+	// Its count then only exceeds the limit, which is not what etcd's clients expect, so it is off by default.
+	// Turn it on to page through millions of keys. See journal/etcd-versions.md.
+	skipCountHeader = "ebb-skip-count"
 )
 
 // query is a read, and then its answer.
@@ -32,7 +37,7 @@ type query struct {
 	reverse, keysOnly, countOnly, serializable bool
 
 	version *pb.Version // of key, if it has been fetched
-	// kvs goes past the limit if there are more keys than that, and count is then only its length.
+	// kvs goes past the limit if there are more keys than that. count is of them all.
 	kvs   []*mvccpb.KeyValue
 	count int64
 }
@@ -144,7 +149,23 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 			}
 		}
 	}
+	if q.limit > 0 && q.count > q.limit && len(metadata.ValueFromIncomingContext(c.ctx, skipCountHeader)) == 0 {
+		return at, c.countRest(q, spans, at)
+	}
 	return at, nil
+}
+
+// countRest counts the keys that lie beyond those which a limited scan has found.
+func (c *call) countRest(q *query, spans []*pb.Span, at int64) error {
+	last := q.kvs[len(q.kvs)-1].Key
+	beyond := &pb.Span{Start: keys.Next(last)}
+	if q.reverse {
+		beyond = &pb.Span{End: last}
+	}
+	rest := &query{countOnly: true}
+	_, err := c.scan(rest, keys.Clip(spans, beyond), at)
+	q.count += rest.count
+	return err
 }
 
 // layOver adds the branch's own puts to an answer.
@@ -174,6 +195,6 @@ func (c *call) found(q *query, key, value []byte, at int64) error {
 	if q.keysOnly {
 		value = nil
 	}
-	q.kvs = append(q.kvs, &mvccpb.KeyValue{Key: key, Value: value, ModRevision: at})
+	q.kvs = append(q.kvs, keyValue(key, value, at))
 	return c.loan.Grow(len(key) + len(value) + kvOverhead)
 }

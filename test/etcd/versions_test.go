@@ -1,0 +1,63 @@
+package etcd_test
+
+import (
+	"fmt"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+func TestComparingWithWhatWasRead(t *testing.T) {
+	ctx, kv := patient(t), start(t).connect(t, clientv3.Config{})
+	holds := func(what string, compare clientv3.Cmp, want bool) {
+		t.Helper()
+		if resp, err := kv.Txn(ctx).If(compare).Commit(); err != nil || resp.Succeeded != want {
+			t.Errorf("%s: got %v, %v; want %v", what, resp, err, want)
+		}
+	}
+	must(kv.Put(ctx, "k", "1"))
+	read := must(kv.Get(ctx, "k")).Kvs[0]
+	unchanged := clientv3.Compare(clientv3.Version("k"), "=", read.Version)
+	holds("untouched", unchanged, true)
+	holds("present", clientv3.Compare(clientv3.CreateRevision("k"), ">", 0), true)
+	must(kv.Put(ctx, "k", "2"))
+	holds("written again", unchanged, false)
+	holds("grown", clientv3.Compare(clientv3.Version("k"), ">", read.Version), true)
+	must(kv.Delete(ctx, "k"))
+	holds("deleted", unchanged, false)
+	holds("absent by version", clientv3.Compare(clientv3.Version("k"), "=", 0), true)
+	holds("absent by create_revision", clientv3.Compare(clientv3.CreateRevision("k"), "=", 0), true)
+
+	if read.CreateRevision == read.ModRevision {
+		t.Error("every write would be taken for a creation")
+	}
+	for what, compare := range map[string]clientv3.Cmp{
+		"the create_revision read": clientv3.Compare(clientv3.CreateRevision("k"), "=", read.CreateRevision),
+		"a version counted up":     clientv3.Compare(clientv3.Version("k"), "=", read.Version+1),
+		"a count of writes":        clientv3.Compare(clientv3.Version("k"), "<", 1000),
+	} {
+		if _, err := kv.Txn(ctx).If(compare).Commit(); status.Code(err) != codes.Unimplemented {
+			t.Errorf("%s: got %v, want a refusal", what, err)
+		}
+	}
+}
+
+func TestLimitedRangeCountsEveryKey(t *testing.T) {
+	ctx, kv := patient(t), start(t).connect(t, clientv3.Config{})
+	for i := range 9 {
+		must(kv.Put(ctx, fmt.Sprint("a/", i+1), "v"))
+	}
+	for _, order := range []clientv3.SortOrder{clientv3.SortAscend, clientv3.SortDescend} {
+		resp := must(kv.Get(ctx, "a/", clientv3.WithPrefix(), clientv3.WithLimit(2), clientv3.WithSort(clientv3.SortByKey, order)))
+		if len(resp.Kvs) != 2 || !resp.More || resp.Count != 9 {
+			t.Errorf("got %v", resp)
+		}
+	}
+	resp := must(kv.Get(metadata.AppendToOutgoingContext(ctx, "ebb-skip-count", "yes"), "a/", clientv3.WithPrefix(), clientv3.WithLimit(2)))
+	if len(resp.Kvs) != 2 || !resp.More || resp.Count != 3 {
+		t.Errorf("without the count, got %v", resp)
+	}
+}
