@@ -76,6 +76,8 @@ type Policy struct {
 	// Began is when the cluster was started. A read as of an earlier time finds no keys.
 	Began Timestamp
 	Pins  []Pin
+	// Stale is set if the node that answered could not reach the meta range, and gave what it last heard.
+	Stale bool
 }
 
 // Earliest returns the earliest time that can be read at now without a pin.
@@ -90,6 +92,7 @@ func policyOf(p *pb.Policy) Policy {
 		Horizon:  Timestamp(p.GetHorizon()),
 		Began:    Timestamp(p.GetBegan()),
 		Pins:     each(p.GetPins(), pinOf),
+		Stale:    p.GetStale(),
 	}
 }
 

@@ -79,11 +79,15 @@ ends sooner or loses a key. To hold less, add a pin under another name and relea
 			if a.json {
 				return a.printJSON(pinJSON(pin))
 			}
+			from := pin.At
+			if policy, err := a.client.Policy(ctx); err == nil { // there is no history from before the cluster began
+				from = max(from, policy.Began)
+			}
 			until := "it is released"
 			if pin.Expires != 0 {
 				until = a.describe(pin.Expires)
 			}
-			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(pin.Spans, len(pin.Spans)), a.describe(pin.At), until)
+			a.printf("Pinned %s\n  from  %s\n  until %s", view.Spans(pin.Spans, len(pin.Spans)), a.describe(from), until)
 			a.printf("To release it: %s", a.commandOn(pin.Name, "pin", "release"))
 			return nil
 		}),
@@ -117,6 +121,7 @@ func (a *app) listPins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.noteIfStale(policy)
 	if len(policy.Pins) == 0 {
 		a.notef("There are no pins.")
 		return nil
@@ -126,6 +131,6 @@ func (a *app) listPins(ctx context.Context) error {
 		if p.Expires != 0 {
 			expires = a.showSecond(p.Expires)
 		}
-		return []any{text.Value(p.Name), a.showTime(p.At), expires, cmp.Or(p.Owner, "-"), view.Spans(p.Spans, len(p.Spans))}
+		return []any{text.Value(p.Name), a.showTime(max(p.At, policy.Began)), expires, cmp.Or(p.Owner, "-"), view.Spans(p.Spans, len(p.Spans))}
 	})
 }

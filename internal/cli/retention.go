@@ -106,6 +106,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	if err != nil {
 		return err
 	}
+	a.noteIfStale(policy)
 	cluster, err := a.client.ClusterID(ctx)
 	if err != nil {
 		return err
@@ -128,6 +129,12 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	}
 	t.flush()
 	return nil
+}
+
+func (a *app) noteIfStale(p client.Policy) {
+	if p.Stale {
+		a.notef("The node that answered cannot reach the meta range, so this is what it last heard, and may be out of date.")
+	}
 }
 
 func addSettings(o object, s client.Settings) object {

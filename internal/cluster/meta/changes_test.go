@@ -29,7 +29,9 @@ func TestOnlyItsOwnerOrAnAdministratorChangesAPin(t *testing.T) {
 func TestChangesToAUser(t *testing.T) {
 	db, ctx := metatest.New(t), t.Context()
 	token := func(b byte) []byte { return bytes.Repeat([]byte{b}, 32) }
-	over := func(p string, rights ...pb.Grant_Right) []*pb.Grant { return []*pb.Grant{{Prefix: []byte(p), Rights: rights}} }
+	over := func(p string, rights ...pb.Grant_Right) []*pb.Grant {
+		return []*pb.Grant{{Prefix: []byte(p), Rights: rights}}
+	}
 	for i, step := range []struct {
 		change *pb.ChangeUser
 		want   string

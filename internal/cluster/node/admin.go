@@ -80,10 +80,11 @@ func (m *member) listRanges(ctx context.Context, list *pb.ListRanges) (*pb.Respo
 func (m *member) currentPolicy(ctx context.Context) *pb.Response {
 	ctx, cancel := m.patiently(ctx, metaPatience)
 	defer cancel()
-	policy := m.known.Load().Policy
 	if records, err := m.records.Snapshot(ctx); err == nil {
-		policy = records.Policy
+		return &pb.Response{Result: &pb.Response_Policy{Policy: records.Policy}}
 	}
+	policy := m.known.Load().Policy.CloneVT()
+	policy.Stale = true
 	return &pb.Response{Result: &pb.Response_Policy{Policy: policy}}
 }
 
