@@ -6,22 +6,25 @@ const (
 	lifetimeFile = "kv/store/restart.go"
 )
 
-// excusing lets a restarted replica do without the word of the nodes that its store takes for lost.
-func excusing(more ...edit) []edit {
-	return append([]edit{
-		{"replication/consensus/group.go", "\tTrusted bool", "$0\nExcused func(uint32) bool"},
-		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: env.Lost,"},
+// excusing lets a restarted replica do without the word of each node n of which a condition holds.
+func excusing(condition string) []edit {
+	return []edit{
 		{recallFile, "&& !g.accounted(m.Node)", "$0 && !g.env.Excused(m.Node)"},
-	}, more...)
+		{"replication/consensus/group.go", "\tTrusted bool", "$0\nExcused func(uint32) bool"},
+		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
+		{"kv/store/store.go", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
+		{"cluster/node/member.go", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
+		{"cluster/node/known.go", "// sameNodes tells", "func (m *member) excused(id uint32) bool {\n" +
+			"nodes := m.known.Load().Nodes\nn := meta.FindNode(nodes, id)\nreturn n != nil && " + condition + "\n}\n$0"},
+	}
 }
 
 func init() {
 	faults = append(faults, []fault{
 		// Rules that Ebb once had.
-		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing()},
+		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing("n.Gone()")},
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
-			edit{"cluster/node/known.go", "\t\tif n.Gone() {", "if n.Gone() || slices.ContainsFunc(k.Nodes, " +
-				"func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision }) {"})},
+			"slices.ContainsFunc(nodes, func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision })")},
 		{name: "restart: a new node at an address makes the old one lost", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
 			{"cluster/meta/nodes.go", "id = nodes[len(nodes)-1].Id + 1",
 				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.putMessage(nodeKey(n.Id), n) } }\n$0"},

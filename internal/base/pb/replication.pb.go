@@ -624,8 +624,6 @@ type RangeMessage struct {
 	Descriptors []*Range `protobuf:"bytes,15,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	// In RECALL and WITNESS, ties the answer to one life of the replica.
 	Nonce uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// In WITNESS, the highest id of a node that the sender has heard of.
-	HighestNode uint32 `protobuf:"varint,17,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	// In WITNESS, the life of the asker that the sender knew just before the present one, or 0.
 	PreviousLife uint64 `protobuf:"fixed64,18,opt,name=previous_life,json=previousLife,proto3" json:"previous_life,omitempty"`
 	// In RECALL, says that the sender has been waiting to be admitted for a while.
@@ -772,13 +770,6 @@ func (x *RangeMessage) GetDescriptors() []*Range {
 func (x *RangeMessage) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
-	}
-	return 0
-}
-
-func (x *RangeMessage) GetHighestNode() uint32 {
-	if x != nil {
-		return x.HighestNode
 	}
 	return 0
 }
@@ -1357,7 +1348,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\x99\x05\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xfc\x04\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1376,8 +1367,7 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x18\n" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
-	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12!\n" +
-	"\fhighest_node\x18\x11 \x01(\rR\vhighestNode\x12#\n" +
+	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12#\n" +
 	"\rprevious_life\x18\x12 \x01(\x06R\fpreviousLife\x12\x14\n" +
 	"\x05stuck\x18\x13 \x01(\bR\x05stuck\"q\n" +
 	"\x04Kind\x12\b\n" +
@@ -1390,7 +1380,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04POKE\x10\x05\x12\f\n" +
 	"\bRESIGNED\x10\x06\x12\t\n" +
 	"\x05FETCH\x10\a\x12\t\n" +
-	"\x05RELAY\x10\b\"\\\n" +
+	"\x05RELAY\x10\bJ\x04\b\x11\x10\x12\"\\\n" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -153,7 +153,6 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.RejectHint = m.RejectHint
 	r.Support = m.Support
 	r.Nonce = m.Nonce
-	r.HighestNode = m.HighestNode
 	r.PreviousLife = m.PreviousLife
 	r.Stuck = m.Stuck
 	if rhs := m.Entries; rhs != nil {
@@ -761,13 +760,6 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x91
-	}
-	if m.HighestNode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestNode))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x88
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -1555,9 +1547,6 @@ func (m *RangeMessage) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 10
-	}
-	if m.HighestNode != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestNode))
 	}
 	if m.PreviousLife != 0 {
 		n += 10
@@ -3072,25 +3061,6 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
-			}
-			m.HighestNode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HighestNode |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 18:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLife", wireType)
@@ -5681,25 +5651,6 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 17:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
-			}
-			m.HighestNode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HighestNode |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 18:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLife", wireType)

@@ -99,20 +99,9 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 	if !sameNodes(old.Nodes, next.Nodes) {
 		m.router.Directory().SetNodes(next.Nodes)
 	}
-	if old.Policy != next.Policy || !sameNodes(old.Nodes, next.Nodes) {
+	if old.Policy != next.Policy {
 		m.store.SetPolicy(m.policy())
 	}
 }
 
-// policy returns the policy for the store: the meta range's, with the departures that this node has heard of in other ways.
-func (m *member) policy() *pb.Policy {
-	k := m.known.Load()
-	p := k.Policy
-	var lost []uint32
-	for _, n := range k.Nodes {
-		if n.Gone() {
-			lost = append(lost, n.Id)
-		}
-	}
-	return &pb.Policy{Settings: p.Settings, Horizon: p.Horizon, Began: p.Began, Pins: p.Pins, Lost: lost}
-}
+func (m *member) policy() *pb.Policy { return m.known.Load().Policy }

@@ -97,9 +97,6 @@ func (r *Replica) bornNow() []*pb.Member {
 	return members
 }
 
-// Lost reports whether a node has left the cluster for good.
-func (e *Env) Lost(node uint32) bool { return slices.Contains(e.Window.Policy.GetLost(), node) }
-
 // whyWaiting says how a restart keeps a range from electing a leader, and what an operator can do, or returns "".
 func (r *Replica) whyWaiting() string {
 	if nodes := r.group.Awaits(); len(nodes) > 0 {

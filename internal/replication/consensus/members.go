@@ -31,15 +31,6 @@ func votes(desc *pb.Range, m *pb.Member) bool {
 	return m != nil && (!m.Learner || m.Node == desc.Swap.GetOut())
 }
 
-func countVoters(desc *pb.Range) (voters int) {
-	for _, m := range desc.Members {
-		if votes(desc, m) {
-			voters++
-		}
-	}
-	return voters
-}
-
 // reached returns the highest value that a quorum of the voters has reached, given each one's by its node.
 func reached(desc *pb.Range, value func(node uint32) int64) int64 {
 	byMajorityWithout := func(node uint32) int64 {

@@ -60,8 +60,8 @@ func TestLongSplits(t *testing.T) {
 	needs(t, "a split, then a voter leaves", bounds(shrink, 1, 2, 1).splitting().only(B).limit(2), halfMistakes)
 	needs(t, "a move among two, then a split", bounds(smallMove[2:], 1, 1, 1).splitting(smallMove...).limit(2), nil)
 	needs(t, "a split, then a move among two", bounds(smallMove, 1, 3, 1).splitting().limit(2), nil)
-	needs(t, "a move, then a split", bounds(move[2:], 1, 1, 1).splitting(move...).only(B).limit(2).standing(A, B), nil)
-	needs(t, "a split, then a move", bounds(move, 1, 3, 1).splitting().only(B).limit(2).standing(A, B), nil)
+	needs(t, "a move, then a split", bounds(move[2:], 1, 1, 1).splitting(move...).only(B).limit(1).standing(B), nil)
+	needs(t, "a split, then a move", bounds(move, 1, 3, 1).splitting().only(B).limit(1).standing(B), nil)
 }
 
 func TestLongOutages(t *testing.T) {
