@@ -1,5 +1,7 @@
 # Cluster time, and what a promise is worth
 
+*[Wall clocks](wall-clocks.md) supersedes the steering and the wait for the ceiling described here.*
+
 **Problem.** A leader may close time only up to the bound that its followers promised. The bound comes from physical time,
 so that elections do not push it ever further ahead. But the hybrid clock follows the fastest neighbour. If one node's
 physical time is 3 s ahead, everyone's timestamps are beyond everyone's bounds, and nothing recent can be read.

@@ -1,0 +1,36 @@
+# Noticing a revert with memory
+
+**Problem.** A leads. Take a snapshot of C's machine, pause B, write, pause A, revert C and resume B. C has an old disk, but its process never
+restarted, so it votes at once and the write is lost. `test/hypervisor` does this in QEMU, and the first release lost the write in both of two runs.
+
+No rule can catch every revert. If B's machine was frozen for as long as C lost, B and C see only that A has died.
+
+**Evidence.** On any of these the node draws a new boot id and goes through [the restart rule](restart-rule.md), without tokens or trust.
+
+| Evidence | Catches | Misses |
+|---|---|---|
+| A neighbour echoes a turn that the node has not reached | Any revert after which that neighbour had heard from it | A neighbour that was paused, as B is above |
+| A neighbour's monotonic clock is further on than it can be | That case | A neighbour that has restarted, or lost as much time; a hypervisor that corrects the guest's clock |
+| The generation id changes | A snapshot started in a new QEMU | `loadvm` in the same one, which keeps the id |
+
+Linux 6.1 shows the id's change only as a line in the kernel's log, so that is what the node reads. It takes `CAP_SYSLOG`, which the shipped unit does not give.
+
+A heartbeat that echoes one of ours bounds the neighbour's clock from above, whatever the delays. So there is no false alarm from a slow network,
+and a property test says so. The bound loosens by 6% of the time since, for drift. A loss counts from 600 ms. With less, every live migration would
+make a node rejoin; with more, nothing is gained, since its leases have gone. A pause cannot be told from a revert, so a long one beside a dead node needs trust.
+
+I rejected cluster time as evidence. It would cover restarted neighbours, but an operator's step would make every node rejoin at once.
+
+**The sender does not know yet.** A reverted leader may append other entries at indexes that it has already used, in the same term, before any packet
+reaches it. A follower that lacks the originals would take them, and two logs would differ where Raft says they cannot. To that follower the packets look
+late by the time lost. So it passes over the appends and closed times in a packet that is 600 ms later than the sender's others, until the sender has echoed
+something newer. Dropping every late message was simpler, but would starve large entries on slow links.
+
+**Memory holds more than votes.** Unused range ids, the router's request ids and the times that a leader has closed all go back, and are given up.
+So do random numbers, so the new boot id has the clock mixed in.
+
+**What is left.** The cases in the last column, together. And until its first packet, for at most the rest of its lease, a reverted leader can answer a read as of
+the moments after the snapshot without the writes that it made then. Current reads wait for an echo, which gives the revert away.
+
+**In the simulator** a process cannot be copied. The original is frozen and set aside, the machine restarts from a copy of its disk and works on, and the revert
+brings the original back. That is a real history, but it has no process with two futures under one boot id. Unit tests and QEMU cover those.
