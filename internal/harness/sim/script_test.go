@@ -11,7 +11,6 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
@@ -126,19 +125,6 @@ func (c *cluster) collectedPast(m *machine, key string, at int64) error {
 	return nil
 }
 
-// meanwhile has a new client repeat some work, with a pause in between, until stop is called.
-func (c *cluster) meanwhile(pause time.Duration, work func(a *actor)) (stop func()) {
-	a, group, stopped := c.newActor(), sched.NewGroup(c.driver), false
-	a.timeout = time.Second
-	group.Go(func() {
-		for !stopped {
-			work(a)
-			a.process.Sleep(c.world.Between(0, 2*pause))
-		}
-	})
-	return func() { stopped = true; group.Wait() }
-}
-
 // watchers keeps asking every machine for a key, both now and as of a moment ago, while another client writes it.
 func (c *cluster) watchers(key string) (stop func()) {
 	return together(
@@ -159,10 +145,4 @@ func (c *cluster) transfers() (stop func()) {
 		c.meanwhile(30*time.Millisecond, func(a *actor) { a.put("good", a.keys(3)...) }),
 		c.meanwhile(50*time.Millisecond, func(a *actor) { a.scan(pick(c.world, 0, a.timestamp()), c.world.Rand.IntN(4)) }),
 	)
-}
-
-// during sleeps with a fault in force.
-func (c *cluster) during(undo func(), d time.Duration) {
-	c.driver.Sleep(d)
-	undo()
 }

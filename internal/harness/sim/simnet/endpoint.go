@@ -55,7 +55,7 @@ func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
 	}
 	n.carry(address, delay, arrive)
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
-		n.carry(address, delay+n.world.Spread(time.Microsecond, max(n.Weather.MaxDelay, time.Second)), arrive)
+		n.carry(address, delay+n.repeatAfter(), arrive)
 	}
 }
 
@@ -80,13 +80,30 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 		c.deadline = n.world.Now() + time.Duration(req.TimeoutMs)*time.Millisecond
 	}
 	data, delay, lost := n.launch(e.address, address, req)
+	delay += n.lag(req)
 	c.broken = lost || !n.Sturdy && delay > patience/8 && n.world.OneIn(2) // then it arrives after the caller has given up
 	c.watchAfter(n.world.Between(patience/20, patience))
 	if lost {
 		return
 	}
+	arrive := func(receiver *Endpoint) { c.serve(receiver, data) }
+	n.carry(address, delay, arrive)
+	if n.world.OneIn(n.Weather.DuplicateOdds) {
+		delay += n.repeatAfter() + n.lag(req)
+		n.carry(address, delay, arrive)
+	}
 	n.quietAt = max(n.quietAt, n.world.Now()+delay)
-	n.carry(address, delay, func(receiver *Endpoint) { c.serve(receiver, data) })
+}
+
+func (n *Network) repeatAfter() time.Duration {
+	return n.world.Spread(time.Microsecond, max(n.Weather.MaxDelay, time.Second))
+}
+
+func (n *Network) lag(req *pb.Request) time.Duration {
+	if n.Lag == nil {
+		return 0
+	}
+	return n.Lag(req)
 }
 
 // call is a request in flight.

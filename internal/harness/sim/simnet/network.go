@@ -17,7 +17,7 @@ type Weather struct {
 	Latency time.Duration // a message takes from half to twice this
 	// LossOdds loses packets, requests and replies.
 	LossOdds int
-	// DuplicateOdds repeats packets. Requests are never repeated.
+	// DuplicateOdds repeats packets and requests. The sender of a request takes whichever answer comes first.
 	DuplicateOdds int
 	// StragglerOdds delays a message by up to MaxDelay, which reorders it and outlasts its sender's patience.
 	StragglerOdds int
@@ -37,6 +37,8 @@ type Network struct {
 	Watch func(from, to string, message any)
 	// Divert, if set, is asked about each message, and may delay it further or lose it.
 	Divert func(from, to string, message any) (delay time.Duration, lose bool)
+	// Lag, if set, is asked how much longer to hold up each request, and each copy of one.
+	Lag func(*pb.Request) time.Duration
 	// Sturdy keeps slow calls from breaking, as half of them otherwise do.
 	Sturdy bool
 
@@ -70,7 +72,7 @@ func (n *Network) Slow(address string, d time.Duration) { n.slow[address] = d }
 
 // Heal mends every cut and slow link, and leaves of the weather only its latency.
 func (n *Network) Heal() {
-	n.cut, n.Divert, n.Weather = map[link]int{}, nil, Weather{Latency: n.Weather.Latency}
+	n.cut, n.Divert, n.Lag, n.Weather = map[link]int{}, nil, nil, Weather{Latency: n.Weather.Latency}
 	clear(n.slow)
 }
 

@@ -46,7 +46,7 @@ func TestCallsKeepTheirContractInAStorm(t *testing.T) {
 		p.Sleep(time.Minute)
 		seen := map[string]bool{}
 		for i := range int64(2000) {
-			if len(answers[i]) != 1 || b.requests[i] > 1 {
+			if len(answers[i]) != 1 || b.requests[i] > 2 {
 				t.Fatalf("call %d arrived %d times and was answered %d times", i, b.requests[i], len(answers[i]))
 			}
 			switch r := answers[i][0]; {
@@ -61,9 +61,12 @@ func TestCallsKeepTheirContractInAStorm(t *testing.T) {
 			default:
 				seen["reply lost"] = true
 			}
+			if b.requests[i] == 2 {
+				seen["request repeated"] = true
+			}
 			seen[[]string{"packet lost", "packet arrived", "packet repeated"}[b.packets[i]]] = true
 		}
-		if len(seen) != 7 {
+		if len(seen) != 8 {
 			t.Errorf("saw only %v", seen)
 		}
 	})

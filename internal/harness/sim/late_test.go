@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// The request that would record a rewind is held up, for less time than it takes to expire and for far more.
+func TestRewindThatIsNotOnRecordNeverRuns(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		for _, delay := range []time.Duration{4 * time.Second, 150 * time.Second} {
+			c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+				if req, _ := message.(*pb.Request); req.GetStartRewind().GetTicket() != 0 {
+					return delay, false
+				}
+				return 0, false
+			}
+			c.admin.timeout = time.Second
+			r := rewindOf(everything, c.write("a"), "")
+			c.admin.pin(everything, r.To, time.Hour)
+			c.admin.startRewind(r)
+			c.require("the start", &r.Call, check.Unknown)
+			if !c.admin.saysNotOnRecord(r) {
+				c.fail("scenario", "the rewind is on record")
+			}
+			if c.driver.Sleep(delay + time.Second); !c.admin.saysNotOnRecord(r) {
+				c.fail("scenario", "the rewind ran %v late", delay)
+			}
+		}
+	})
+}
+
+// A machine freezes just as it would commit the release of a pin. Nothing that the release read changes meanwhile.
+func TestFrozenNodeDoesNotMakeAnOldChange(t *testing.T) {
+	play(t, calm(5), func(c *cluster) {
+		p := c.admin.pin(everything, c.admin.now(), time.Hour)
+		var resume func()
+		c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			if !slices.ContainsFunc(req.GetTxn().GetThen(), func(w *pb.Write) bool { return string(w.Key) == "cluster/pin/"+p.Name }) {
+				return 0, false
+			}
+			c.network.Divert = nil
+			c.driver.After(0, func() { resume = c.freezeMachine(c.at(from)) })
+			return 0, true
+		}
+		// The meta range's leader would commit it without the network.
+		lookup := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}})
+		carrier := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.id != lookup.GetLookup().Meta.Leader })]
+		c.admin.ask(carrier, &pb.Request{
+			Clock: lookup.Clock + 1000, Serial: 1, Call: &pb.Call{Client: 1, Sequence: 1, Start: lookup.Clock}, Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: p.Name}},
+		})
+		if resume == nil {
+			c.fail("scenario", "the release was never about to commit")
+		}
+		c.during(resume, 40*time.Second)
+		c.driver.Sleep(5 * time.Second)
+		ctx, cancel := c.admin.context()
+		defer cancel()
+		if policy, err := c.admin.client.Policy(ctx); !slices.ContainsFunc(policy.Pins, func(held client.Pin) bool { return held.Name == p.Name }) {
+			c.fail("scenario", "the pin was released 40 seconds late: %v", err)
+		}
+	})
+}
+
+func TestEveryRequestIsDeliveredTwice(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.network.Weather.DuplicateOdds = 1
+		team := c.newTeam()
+		c.during(together(c.transfers(), team.work(30*time.Millisecond), c.meanwhile(10*time.Millisecond, (*actor).conditional)), 3*time.Second)
+		c.eventually("the records to be read", func() error { return team.review(c.admin) })
+		if c.counts["records changed"] < 20 {
+			c.fail("scenario", "only %d changes were made", c.counts["records changed"])
+		}
+	})
+}
+
+func TestLateRequests(t *testing.T) { play(t, calm(4), (*cluster).lateRequests) }
+
+func TestOneCutLinkStopsNothing(t *testing.T) { play(t, calm(3), (*cluster).loneCutLink) }
+
+// The two ends lead ranges that transactions span, and one of them leads the meta range.
+func TestEachLinkCutInTurn(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		stop := c.transfers()
+		for i, m := range c.machines {
+			c.driver.Sleep(time.Second)
+			mend := c.separate([]string{m.address}, []string{c.machines[(i+1)%3].address})
+			c.driver.Sleep(5 * time.Second)
+			c.demandEverything(c.newActor())
+			mend()
+		}
+		stop()
+	})
+}

@@ -1,0 +1,34 @@
+package main
+
+func init() {
+	faults = append(faults, []fault{
+		{name: "a request that is delivered twice is served twice", edits: []edit{
+			{"kv/route/replay.go", "case seen&bit != 0:", "case false:"},
+		}},
+		{name: "a request to change the records never grows too old", edits: []edit{
+			{"kv/route/replay.go", "case req.Clock < now-tryLife, req.Clock < r.floor && req.GetTxn() == nil:", "case false:"},
+			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
+		}, scenario: "TestLateRequests"},
+		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
+			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
+		}},
+		{name: "a request for a rewind outlives a listing without it", scenario: "TestRewindThatIsNotOnRecordNeverRuns", edits: []edit{
+			{"cluster/rewind/ticket.go", "tx.Delete(ticket.Key)", "_ = ticket"},
+		}},
+		{name: "a request to change a user writes back a record that it read earlier", edits: []edit{
+			{"cluster/meta/users.go", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.peek(userPrefix + name)\n\tif err != nil {"},
+		}},
+		{name: "a request to change a setting writes back the others as it read them", edits: []edit{
+			{"cluster/meta/window.go", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.window()", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.peekWindow()"},
+		}},
+		{name: "a request to renew a pin replaces it", edits: []edit{
+			{"cluster/meta/pins.go", "if old == nil {", "if old == nil || ttl >= 0 {"},
+		}},
+		{name: "no request is relayed", scenario: "TestEachLinkCutInTurn", edits: []edit{
+			{"kv/route/call.go", "mayRelay := !local &&", "mayRelay := false &&"},
+		}},
+		{name: "a client's requests go to whichever cluster answers first", unit: "TestEndpointsOfAnotherClusterAreOutvoted", edits: []edit{
+			{"kv/route/identify.go", "min(len(seeds)/2+1, enoughVotes)", "1"},
+		}},
+	}...)
+}
