@@ -1,5 +1,7 @@
 # etcd's protocol over transactions that return nothing
 
+What it says of versions, counts and resends is superseded by [etcd-versions.md](etcd-versions.md).
+
 ## The problem
 
 An etcd transaction returns reads, previous values and the number of keys deleted, and each operation sees the ones

@@ -1,5 +1,7 @@
 # A retry never applies twice
 
+Its remarks on copies of a request, and on nodes that stall with one, are superseded by [expiry.md](expiry.md).
+
 **Problem.** After a failover the client cannot tell whether its write committed, and must be able to send it again, even
 if the range has split or moved meanwhile.
 

@@ -1,0 +1,58 @@
+# Every request expires and applies once
+
+This extends [exactly-once.md](exactly-once.md), whose rule for retries stands.
+
+## The problem
+
+That rule assumed that a network never repeats a request, and that only a live caller sends one again. Both were wrong.
+
+- A node stalled as a rewind arrived. The command gave up, `ebb rewinds` was empty, and the operator ran it again. The node woke 150 s later and ran the first.
+- A node that carried etcd's puts was paused while the user's right was revoked and the damage rewound. Up to 233 revoked writes landed when it woke.
+  The leader did refuse their old tries as stale. The node's router then did what a live client should, and sent them again under a new date.
+- Without TLS, a connection's bytes that were delivered again within 10 s applied twice, since a first try looks for no earlier one.
+
+The simulator never repeated a request, never held one up for more than 5 s, and had no node that wrote on someone's behalf.
+
+## A copy of a try
+
+| Option | Outcome |
+|---|---|
+| Treat every try as a retry | A read of the disk before every put. It is also not enough: a try that was refused leaves nothing to find, its sender has been told that nothing was written, and its copy may then write. |
+| A set of request ids at each leader | It has the same hole, and 10 s at 250,000 writes a second is 2.5 million entries. |
+| A Bloom filter in front of the read | Fixed memory, and the same hole. |
+| **Number the tries, and serve each number once** | Chosen (`route/replay.go`). |
+
+A node keeps one bit for each try, in words of 64 by sender, grouped by the try's date. A try is refused 10 s after its date, so a whole group is dropped at once.
+A sender that uses every third number costs a word for 21 writes. The worst case is a word for each write, when each sender spreads over more than 64 nodes: about 180,000 words at 4,167 writes a second.
+`BenchmarkAdmit` took 151 ns a try, on a machine with three times as much work as cores.
+
+A copy is answered "interrupted", never "refused", because on one connection its answer can overtake the first one's. For the same reason the bits outlast the 10 s by the longest try.
+
+## A node that stalls with a request
+
+A deadline cannot help, since it runs on the clock that stopped. Our first plan was an expiry inside each transaction, for the leader to check. It turned out that none is needed.
+A leader already refuses a try that is 10 s old, so it is enough that the carrier never dates a try after the expiry (`route/origin.go`).
+A node that wakes with a frozen clock sends an old date, the refusal tells it the time, and it finds that the request has expired. The price is that an expiry is exact only to 10 s.
+
+Expiry does not stop a revoked write after a pause of 2 s. So the carrier sends the hash of the user's token, and the node that serves the try checks the rights again.
+We rejected sending the edition of the users that the carrier had used: any change to any user would then fail the writes of every node that was a few milliseconds behind.
+
+Requests from etcd's clients and from browsers carry no date, and may wait out a pause in the kernel's buffers. The node takes a leap of over 5 s in cluster time for a stall, refuses what comes on its old connections, and closes them a second later (`server/stalls.go`).
+Refusing only for a while after waking is not enough, since TCP may take minutes to send again to a machine that was frozen. Closing at once would make the npm client repeat the calls that were under way.
+
+## A rewind that is not on record
+
+Here a bound in time is not good enough, because an operator looks within seconds.
+
+| Option | Outcome |
+|---|---|
+| Expire the start before the client's deadline | Wrong if the client is killed, or the meta range's clocks stand still. |
+| Each listing raises a floor, below which no start is accepted | Every listing writes, and a script that polls starves every start. |
+| Record the job, and run it once the client confirms | Exact, but it adds a phase that every listing must explain. |
+| **A ticket** | Chosen (`rewind/ticket.go`). A start first stores a ticket, and then uses it up as it records the job. A listing gives the tickets that are out a second, and then voids them. |
+
+A listing usually finds no ticket, and writes nothing. A start costs one more request, two more reads and one more write in the meta range.
+
+The console is the client of its own rewinds, so a stall of its node ends the attempt. One of under 5 s goes unnoticed, while the browser still waits.
+
+A token that was used again returned its first job whatever the new plan said, which reported success for a rewind that never ran. It is now refused.
