@@ -45,7 +45,7 @@ type Entry struct {
 	Keys []string
 	// InForce has those of Keys whose write is on afterwards.
 	InForce []string
-	// Outside says that it is switched (by a plain rewind, off), and also wrote beyond the spans and the left prefixes.
+	// Outside says that it is switched (by a plain rewind: off, and it is after To), and also wrote beyond the spans and the left prefixes.
 	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
@@ -79,7 +79,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 		}
 		slices.Sort(e.Keys)
 		moved = moved || len(e.Keys) == 0 && slices.ContainsFunc(writes, switched)
-		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() })
+		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() && w.at() > j.To })
 		for _, w := range writes[0].unit.writes {
 			if moved && j.Undoes == nil && w.Op != pass && j.outside(w.Key) {
 				stayed, e.Outside, outside[w.Key] = true, takenBack || !j.plain(), true
