@@ -121,11 +121,11 @@ type Summary struct {
 	BroughtBack uint64
 }
 
-// summarize adds up a query's pages. cut reports whether the versions counted are only part of some transaction's.
-func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, cut bool, err error) {
+// summarize adds up a query's pages.
+func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 	sum := new(pb.Summary)
 	if s.At, err = total(pages, func(page *pb.PageResult) { rows.AddSummary(sum, page.Summary) }); err != nil {
-		return Summary{}, false, err
+		return Summary{}, err
 	}
 	for _, t := range sum.Tags {
 		counts := Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}
@@ -134,7 +134,7 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, cut bool, err
 	}
 	s.Samples, s.Lowered, s.BroughtBack = each(sum.Samples, changeOf), each(sum.Lowered, prefixCountOf), sum.BroughtBack
 	slices.SortStableFunc(s.Lowered, func(a, b PrefixCount) int { return cmp.Compare(b.Count, a.Count) })
-	return s, sum.Shares != 0, nil
+	return s, nil
 }
 
 // deferred returns the pages of a query that takes a request to work out.
@@ -165,8 +165,7 @@ func (c *Client) Diff(ctx context.Context, spans []Span, opts DiffOptions) *List
 
 // DiffSummary totals Diff on the nodes.
 func (c *Client) DiffSummary(ctx context.Context, spans []Span, from, to Timestamp) (Summary, error) {
-	s, _, err := summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, true))
-	return s, err
+	return summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, true))
 }
 
 func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, summary bool) iter.Seq2[*pb.PageResult, error] {

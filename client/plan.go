@@ -1,10 +1,14 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // RewindPlan says what to rewind. Everything that a rewind changes becomes visible together, at one new
@@ -55,14 +59,125 @@ func (f Filter) onlyTag() string {
 	return ""
 }
 
-func (p RewindPlan) wire() (*pb.Request, error) {
-	set, err := wireSpans(p.Spans)
+// start checks a plan that has its To, and returns the request for it.
+func (p RewindPlan) start() (*pb.StartRewind, error) {
+	start := &pb.StartRewind{
+		To: int64(p.To), Dependents: pb.Rule_Dependents(p.Dependents), MaxDiscards: p.MaxDiscards, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token),
+	}
+	if f := p.filter(); !f.Empty() {
+		start.Filter = f.message()
+	}
+	var err error
+	if start.Spans, err = wireSpans(p.Spans); err == nil {
+		start.Leave, err = wireSpans(p.Leave)
+	}
 	if err == nil {
-		err = failure(nil, keys.CheckFilter(p.filter().message())) //nolint:staticcheck // no context has ended
+		err = keys.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
 	}
-	if f := p.filter(); err == nil && (!f.Empty() && f.onlyTag() == "" || len(p.Leave) > 0 || p.Dependents == UndoDependents) {
-		err = errorf(ErrInvalid, "a rewind cannot yet take more than one tag")
+	return start, err
+}
+
+func (f Filter) namesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 }
+
+// complete checks a plan, and gives it its To if it has none.
+func (c *Client) complete(ctx context.Context, plan RewindPlan) (RewindPlan, *pb.StartRewind, error) {
+	find := plan.To == 0 && plan.Undo == 0 && plan.filter().namesTags()
+	if find {
+		plan.To = 1
 	}
-	start := &pb.StartRewind{Spans: set, To: int64(p.To), OnlyTag: p.filter().onlyTag(), Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token)}
-	return &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}, err
+	start, err := plan.start()
+	if err != nil || !find {
+		return plan, start, failure(ctx, err)
+	}
+	_, first, err := c.chosenUpTo(ctx, plan.Spans, start.Filter, AsOfNow)
+	if err == nil && first == 0 {
+		err = errorf(ErrNotFound, "the filter chooses no write in the spans within the retention window")
+	}
+	plan.To, start.To = first-1, int64(first-1)
+	return plan, start, err
+}
+
+// windowMargin is how far inside the retention window a search starts, since the window moves while it is on its way.
+const windowMargin = 50 * time.Millisecond
+
+// chosenUpTo counts the writes that a filter chooses, from as far back as history is kept, and finds the first.
+func (c *Client) chosenUpTo(ctx context.Context, spans []Span, filter *pb.Filter, upTo Timestamp) (n uint64, first Timestamp, err error) {
+	set, _ := wireSpans(spans) // they have been checked
+	policy, err := c.Policy(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	from := policy.Earliest(Timestamp(c.router.Seen()))
+	if from > policy.Began {
+		from = from.Add(windowMargin)
+	}
+	for _, pin := range policy.Pins {
+		if pinned, _ := wireSpans(pin.Spans); len(keys.Subtract(set, pinned)) == 0 {
+			from = min(from, pin.At)
+		}
+	}
+	if upTo, err = c.instant(ctx, spans, upTo, 0); err != nil {
+		return 0, 0, err
+	}
+	for margin := windowMargin; from < upTo; margin *= 2 {
+		n, first = 0, 0
+		kind := &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(max(from, 1)), Filter: filter}}}
+		_, err = total(c.pages(ctx, query{spans: spans, at: upTo, kind: kind}), func(page *pb.PageResult) {
+			n, first = n+page.Count, Timestamp(rows.Earlier(int64(first), page.FirstWrite))
+		})
+		tooOld, _ := errors.AsType[*Error](err)
+		if !errors.Is(err, ErrTooOld) {
+			return n, first, err
+		}
+		from = max(from, tooOld.Earliest).Add(margin)
+	}
+	return 0, 0, nil
+}
+
+// rewinding is what a plan or a job does, in the terms of the nodes.
+type rewinding struct {
+	// Job has all its spans.
+	*pb.Job
+	// switched are the spans without those left.
+	switched []*pb.Span
+}
+
+func rewindingOf(job *pb.Job) rewinding { return rewinding{job, keys.Subtract(job.Spans, job.Leave)} }
+
+// selective reports whether a node has to plan the rewind.
+func (r rewinding) selective() bool { return r.Rule.Selective() }
+
+// meaning returns what a plan does. For an undo, that comes from the rewind that it undoes.
+func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
+	if start.Undoes == 0 {
+		rule := &pb.Rule{Filter: start.Filter, Dependents: start.Dependents}
+		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards}), nil
+	}
+	undone, err := c.whole(ctx, start.Undoes)
+	if err != nil {
+		return rewinding{}, err
+	}
+	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.At - 1, Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
+}
+
+// whole is committed for a use that needs all of the rewind's keys.
+func (c *Client) whole(ctx context.Context, id uint64) (rewinding, error) {
+	r, err := c.committed(ctx, id)
+	if err == nil && r.Partial {
+		err = errorf(ErrDenied, "the user has rights over only some of the keys of rewind %d", id)
+	}
+	return r, err
+}
+
+// committed returns what a rewind did, provided that it has changed anything.
+func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
+	switch job := resp.GetJob(); {
+	case err != nil:
+		return rewinding{}, err
+	case job.GetAt() == 0:
+		return rewinding{}, errorf(ErrConflict, "rewind %d has not committed: it is %v", id, Phase(job.GetPhase()))
+	default:
+		return rewindingOf(job), nil
+	}
 }

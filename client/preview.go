@@ -1,23 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"iter"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/kv/route"
-)
-
-const (
-	// recentWrite is how lately a tag must have written to be taken as still writing.
-	recentWrite = 5 * time.Second
-	// namedTags bounds the tags that one warning names.
-	namedTags = 5
 )
 
 // Preview is what a rewind would do if it committed at Summary.At. It pins the history that the
@@ -35,7 +30,7 @@ type Preview struct {
 	Account Account
 	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
 	Refusal error
-	// Earlier counts the writes in the retention window that the filter chooses, but that lie at or before
+	// Earlier counts the writes in the retention window that a filter of tags chooses, but that lie at or before
 	// To and so would stay. FirstEarlier is the time of the first.
 	Earlier      uint64
 	FirstEarlier Timestamp
@@ -43,42 +38,10 @@ type Preview struct {
 	Unmatched []Span
 	Warnings  []Warning
 
-	client *Client
-	pin    *route.Pin
-}
-
-// Warning is a reason to think twice before a rewind.
-type Warning struct {
-	Kind WarningKind
-	// Message is one sentence, in which tags are quoted.
-	Message string
-}
-
-// WarningKind says what a warning is about.
-type WarningKind int
-
-const (
-	// DiscardsOtherTags is a rewind without a filter that would discard the writes of several tags.
-	DiscardsOtherTags WarningKind = iota
-	// StillWriting is a tag that would be rewound and wrote in the last few seconds.
-	StillWriting
-	// CutsTransactions is a rewind that would undo only part of some transaction.
-	CutsTransactions
-	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier.
-	EarlierWrites
-	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched.
-	UnmatchedSpans
-	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
-	BringsBack
-	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
-	LowersCounters
-	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
-	DoubtfulKeys
-)
-
-func (k WarningKind) String() string {
-	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys")
+	client     *Client
+	meant      rewinding
+	pin        *route.Pin
+	lastChosen Timestamp
 }
 
 // ChangeOptions selects among a rewind's changes.
@@ -94,131 +57,213 @@ type ChangeOptions struct {
 	Unordered bool
 }
 
-// planQuery asks what a rewind that commits just after at changes.
-func planQuery(plan RewindPlan, at Timestamp, opts ChangeOptions, summary bool) query {
+// query asks the ranges what the rewind changes if it commits just after at.
+func (r rewinding) query(at Timestamp, opts ChangeOptions, summary bool) query {
 	return query{
-		spans: plan.Spans, at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
+		spans: each(r.switched, spanOf), at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 		kind: &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
-			To: int64(plan.To), OnlyTag: plan.OnlyTag, Summary: summary, ConflictsOnly: opts.ConflictsOnly, Discarded: opts.Discarded,
+			To: r.To, OnlyTag: r.OnlyTag, Rule: r.Rule, Summary: summary,
+			ConflictsOnly: opts.ConflictsOnly, DoubtfulOnly: opts.DoubtfulOnly, Discarded: opts.Discarded,
 		}}},
 	}
 }
 
+// question asks a node the same. Only a node can work out which transactions a selective rewind keeps.
+func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
+	return &pb.PreviewRewind{Spans: r.switched, Leave: r.Leave, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards}
+}
+
+// askPreview waits for as long as the node is at work.
+func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
+	for {
+		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
+		if !resp.GetPreview().GetWorking() {
+			return resp.GetPreview(), err
+		}
+	}
+}
+
 // Preview works out, on the nodes, what a rewind would change. It changes nothing. Close the preview
-// once the rewind has started, or has been decided against.
+// once the rewind has started, or has been decided against. If the plan's spans or filter match nothing,
+// the error is ErrNotFound.
 func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
-	start, err := plan.wire()
-	if err == nil {
-		err = keys.Check(start)
-	}
-	if err != nil {
-		return nil, failure(ctx, err)
-	}
-	meant, err := c.meaning(ctx, plan)
+	foundTo := plan.To == 0
+	plan, start, err := c.complete(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
-	p := &Preview{Plan: plan, Spans: meant.Spans, To: meant.To, OnlyTag: meant.OnlyTag, client: c}
-	if err := p.compute(ctx); err != nil {
+	meant, err := c.meaning(ctx, start)
+	if err != nil {
+		return nil, err
+	}
+	record := rewindOf(meant.Job)
+	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant}
+	if err := p.compute(ctx, !foundTo && p.Filter.namesTags()); err != nil {
 		p.Close()
 		return nil, err
+	}
+	if plan.Dependents == UndoDependents && plan.MaxDiscards == nil {
+		p.Plan.MaxDiscards = new(2*p.Account.Discarded + 100)
 	}
 	return p, nil
 }
 
-// meaning returns a plan, or for an undo the spans, time and tag that it stands for.
-func (c *Client) meaning(ctx context.Context, plan RewindPlan) (RewindPlan, error) {
-	if plan.Undo == 0 {
-		plan.OnlyTag = plan.filter().onlyTag()
-		return plan, nil
+func (p *Preview) compute(ctx context.Context, countEarlier bool) (err error) {
+	c, meant := p.client, p.meant
+	// If the pin is refused, the ranges decide whether the history can be read.
+	p.pin, _ = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(meant.Spans, meant.Leave)), meant.To)
+	at, err := c.instant(ctx, p.Spans, AsOfNow, p.To)
+	if err == nil {
+		err = p.findUnmatched(ctx, at)
 	}
-	r, err := c.committedRewind(ctx, plan.Undo)
-	return RewindPlan{Spans: r.Spans, To: r.At - 1, OnlyTag: r.Tag()}, err
+	if err != nil {
+		return err
+	}
+	var uncounted bool
+	var errs [3]error
+	sched.Parallel(c.rt, len(errs), len(errs), func(i int) {
+		switch {
+		case i == 0:
+			uncounted, errs[i] = p.count(ctx, at)
+		case i == 1 && !meant.selective():
+			q := meant.query(at, ChangeOptions{}, true)
+			q.opts.Pinned = p.pin.Held()
+			p.Summary, errs[i] = summarize(c.pages(ctx, q))
+		case i == 2 && countEarlier:
+			p.Earlier, p.FirstEarlier, errs[i] = c.chosenUpTo(ctx, each(meant.switched, spanOf), meant.Rule.Filter, p.To)
+		}
+	})
+	if err = cmp.Or(errs[:]...); err == nil {
+		err = p.checkChosen(ctx)
+	}
+	if err == nil {
+		p.warn(ctx, uncounted)
+	}
+	return err
 }
 
-func (p *Preview) compute(ctx context.Context) error {
-	c := p.client
-	set, err := wireSpans(p.Spans)
-	if err != nil {
+// count asks a node for the account and, if the rewind is selective, the summary.
+func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err error) {
+	if !p.meant.selective() && len(keys.Subtract([]*pb.Span{keys.All()}, keys.Normalize(slices.Concat(p.meant.Spans, p.meant.Leave)))) == 0 {
+		return false, nil // nothing is outside
+	}
+	result, err := p.client.askPreview(ctx, p.meant.question(at))
+	if errors.Is(err, ErrLimit) && !p.meant.selective() {
+		return true, nil
+	}
+	p.lastChosen = Timestamp(result.GetAccount().GetLastChosen())
+	if p.Account = accountOf(result.GetAccount()); result.GetRefusal() != nil {
+		p.Refusal = refusal(result.Refusal.Message, p.Account)
+	}
+	if result.GetPage() != nil {
+		p.Summary, err = summarize(func(yield func(*pb.PageResult, error) bool) { yield(result.Page, nil) })
+	}
+	return false, err
+}
+
+// findUnmatched also has every range check that To is within the window.
+func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
+	// Spans that touch are merged on the wire, and are judged together.
+	var occupied [][]byte
+	q := query{spans: p.Spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
+	if _, err := total(p.client.pages(ctx, q), func(page *pb.PageResult) { occupied = append(occupied, page.Occupied...) }); err != nil || p.Plan.Undo != 0 {
 		return err
 	}
-	// If the pin is refused, the ranges decide whether the history can be read.
-	p.pin, _ = c.router.Hold(ctx, "preview", set, int64(p.To))
-	if p.At, err = c.instant(ctx, p.Spans, AsOfNow, p.To); err != nil {
-		return err
+	if len(occupied) == 0 && !p.meant.selective() {
+		return failure(ctx, keys.NothingToRewind(nil))
 	}
-	summary, cut, err := summarize(c.pages(ctx, p.query(ChangeOptions{}, true)))
-	if err != nil {
-		return err
+	slices.SortFunc(occupied, bytes.Compare)
+	for _, span := range p.Spans {
+		if i, _ := slices.BinarySearchFunc(occupied, span.Start, bytes.Compare); i == len(occupied) || !span.Contains(occupied[i]) {
+			p.Unmatched = append(p.Unmatched, span)
+		}
 	}
-	p.Summary = summary
-	p.warn(cut)
 	return nil
 }
 
-func (p *Preview) query(opts ChangeOptions, summary bool) query {
-	q := planQuery(RewindPlan{Spans: p.Spans, To: p.To, OnlyTag: p.OnlyTag}, p.At, opts, summary)
-	q.opts.Pinned = p.pin.Held()
-	return q
+func vacancies(from int64) *pb.Page {
+	return &pb.Page{Query: &pb.Page_Vacant{Vacant: &pb.VacantQuery{From: from}}}
+}
+
+// checkChosen tells a filter that matches nothing from one whose writes have all been taken back already.
+func (p *Preview) checkChosen(ctx context.Context) error {
+	if a := p.Account; p.Filter.Empty() || a.Undone+a.Kept+a.Cut > 0 {
+		return nil
+	}
+	kind := &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: p.meant.To, Filter: p.meant.Rule.Filter}}}
+	for page, err := range p.client.pages(ctx, query{spans: p.Spans, at: p.At, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}, kind: kind}) {
+		if err != nil || page.FirstWrite != 0 {
+			return err
+		}
+	}
+	err := keys.NothingToRewind(p.meant.Rule.Filter)
+	if p.Earlier > 0 {
+		return errorf(ErrNotFound, "%v, but %s came earlier: go further back", err, text.Count(p.Earlier, "such write"))
+	}
+	return failure(ctx, err)
 }
 
 // Changes lists the changes that the preview has totalled, and the conflicts.
 func (p *Preview) Changes(ctx context.Context, opts ChangeOptions) *Listing[Change] {
-	return listChanges(p.client.pages(ctx, p.query(opts, false)))
+	return listChanges(p.client.previewPages(ctx, p.meant, p.At, opts, p.pin.Held()))
 }
 
 // PlanChanges is Preview.Changes for a preview that has been closed, given its Plan and its At.
 // An at of 0 means AsOfNow.
 func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp, opts ChangeOptions) *Listing[Change] {
-	return listChanges(c.deferred(ctx, func() (query, error) {
-		meant, err := c.meaning(ctx, plan)
-		if err != nil {
-			return query{}, err
+	return listChanges(func(yield func(*pb.PageResult, error) bool) {
+		meant, at, err := c.reopen(ctx, plan, at)
+		if err == nil && meant.selective() {
+			err = c.checkWindow(ctx, meant, at)
 		}
-		readAt, err := c.instant(ctx, meant.Spans, at, meant.To)
-		return planQuery(meant, readAt, opts, false), err
-	}))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		c.previewPages(ctx, meant, at, opts, false)(yield)
+	})
+}
+
+// reopen returns what a plan does, and the timestamp to preview it at.
+func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
+	_, start, err := c.complete(ctx, plan)
+	if err == nil {
+		meant, err = c.meaning(ctx, start)
+	}
+	if err == nil {
+		at, err = c.instant(ctx, each(meant.Spans, spanOf), at, Timestamp(meant.To))
+	}
+	return meant, at, err
+}
+
+// checkWindow refuses a rewind whose To has left the window. A node that has kept its plan would not notice.
+func (c *Client) checkWindow(ctx context.Context, r rewinding, at Timestamp) error {
+	_, err := total(c.pages(ctx, query{spans: each(r.switched, spanOf), at: at, limit: 1, kind: vacancies(r.To)}), func(*pb.PageResult) {})
+	return err
+}
+
+func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp, opts ChangeOptions, pinned bool) iter.Seq2[*pb.PageResult, error] {
+	q := meant.query(at, opts, false)
+	if q.opts.Pinned = pinned; !meant.selective() {
+		return c.pages(ctx, q)
+	}
+	return func(yield func(*pb.PageResult, error) bool) {
+		if opts.Limit < 0 {
+			yield(nil, errorf(ErrInvalid, "the limit is negative"))
+			return
+		}
+		for rest, left := keys.Clip(meant.switched, &pb.Span{Start: opts.Start}), uint64(opts.Limit); len(rest) > 0; {
+			question := meant.question(at)
+			question.Listing = &pb.PreviewRewind_Changes{Changes: &pb.Page{Spans: rest, Limit: left, Query: q.kind.Query}}
+			result, err := c.askPreview(ctx, question)
+			page := result.GetPage()
+			if !yield(page, err) || !page.GetMore() || left > 0 && page.Count >= left {
+				return
+			}
+			rest, left = keys.Clip(rest, &pb.Span{Start: page.Resume}), left-min(left, page.Count)
+		}
+	}
 }
 
 // Close releases the history that the preview pins.
 func (p *Preview) Close() { p.pin.Release() }
-
-func (p *Preview) warn(cut bool) {
-	add := func(kind WarningKind, format string, args ...any) {
-		p.Warnings = append(p.Warnings, Warning{kind, fmt.Sprintf(format, args...)})
-	}
-	discarded := slices.DeleteFunc(slices.Clone(p.Tags), func(t TagCounts) bool { return t.Discarded == 0 })
-	slices.SortStableFunc(discarded, func(a, b TagCounts) int { return cmp.Compare(b.Discarded, a.Discarded) })
-	if len(discarded) > 1 {
-		add(DiscardsOtherTags, "writes under %d tags would be discarded, good ones among them unless all are bad: %s",
-			len(discarded), listTags(discarded, func(t TagCounts) string { return fmt.Sprint(t.Discarded) }))
-	}
-	writing := slices.DeleteFunc(discarded, func(t TagCounts) bool {
-		return t.LastWrite < p.At.Add(-recentWrite) || strings.HasPrefix(t.Tag, pb.RewindTagPrefix)
-	})
-	if len(writing) > 0 {
-		ago := func(t TagCounts) string {
-			return micros(int64(p.At-t.LastWrite)).Round(time.Millisecond).String() + " ago"
-		}
-		add(StillWriting, "%s may still be writing: writes before the rewind commits are discarded too, and later ones stay", listTags(writing, ago))
-	}
-	if cut {
-		add(CutsTransactions, "some transactions would be undone only in part: their other keys are outside the spans, or are conflicts")
-	}
-}
-
-// listTags names the first few tags, each with a detail.
-func listTags(tags []TagCounts, detail func(TagCounts) string) string {
-	var names []string
-	for _, t := range tags[:min(len(tags), namedTags)] {
-		label := "untagged clients"
-		if t.Tag != "" {
-			label = fmt.Sprintf("%q", t.Tag)
-		}
-		names = append(names, fmt.Sprintf("%s (%s)", label, detail(t)))
-	}
-	if more := len(tags) - namedTags; more > 0 {
-		names = append(names, fmt.Sprintf("and %d more", more))
-	}
-	return strings.Join(names, ", ")
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"strings"
 	"time"
@@ -131,8 +132,8 @@ func (c *Client) Rewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	return c.await(ctx, r, nil)
 }
 
-// Undo puts back what a rewind changed, except for keys that have been written since. It is itself
-// a rewind, whose conflicts are those keys, and it can be undone in turn.
+// Undo puts back what a rewind changed, transaction by transaction. One is left as it is if any of its keys
+// has been put or deleted since. The undo is itself a rewind, and can be undone in turn.
 func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, error) {
 	if id == 0 {
 		return Rewind{}, errorf(ErrNotFound, "there is no rewind 0")
@@ -141,12 +142,14 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 }
 
 // StartRewind has the cluster record a rewind and carry it out, whatever becomes of this client.
+// If the plan's spans or filter match nothing, the error is ErrNotFound.
 // After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
-	req, err := plan.wire()
+	plan, start, err := c.complete(ctx, plan)
 	if err != nil {
 		return Rewind{}, err
 	}
+	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
 	if plan.Token == "" {
 		req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
@@ -203,7 +206,7 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 	case last.Phase == Cancelled:
 		return last, errorf(ErrRewindCancelled, "rewind %d was cancelled, and changed nothing", last.ID)
 	case last.failure == pb.Code_REFUSED:
-		return last, errorf(ErrRefused, "rewind %d was refused, and changed nothing: %s", last.ID, last.Detail)
+		return last, refusal(fmt.Sprintf("rewind %d was refused, and changed nothing: %s", last.ID, last.Detail), last.Account)
 	case last.failure == pb.Code_NOT_FOUND:
 		return last, errorf(ErrNotFound, "rewind %d changed nothing: %s", last.ID, last.Detail)
 	}
@@ -240,15 +243,6 @@ func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
 	}
 }
 
-// committedRewind returns a rewind's record, provided that it has changed anything.
-func (c *Client) committedRewind(ctx context.Context, id uint64) (Rewind, error) {
-	r, err := c.GetRewind(ctx, id)
-	if err == nil && !r.Committed() {
-		err = errorf(ErrConflict, "rewind %d has not committed: it is %v", id, r.Phase)
-	}
-	return r, err
-}
-
 // RewindChanges lists exactly what a committed rewind changed, and the conflicts that it left. It
 // needs the history from the rewind's To onward, so it works while that is in the window or pinned.
 func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOptions) *Listing[Change] {
@@ -257,13 +251,20 @@ func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOption
 
 // RewindSummary totals RewindChanges on the nodes.
 func (c *Client) RewindSummary(ctx context.Context, id uint64) (Summary, error) {
-	s, _, err := summarize(c.rewindPages(ctx, id, ChangeOptions{}, true))
-	return s, err
+	return summarize(c.rewindPages(ctx, id, ChangeOptions{}, true))
 }
 
 func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
 	return c.deferred(ctx, func() (query, error) {
-		r, err := c.committedRewind(ctx, id)
-		return planQuery(RewindPlan{Spans: r.Spans, To: r.To, OnlyTag: r.OnlyTag}, r.At-1, opts, summary), err
+		r, err := c.committed(ctx, id)
+		if err != nil {
+			return query{}, err
+		}
+		if !r.selective() {
+			return r.query(Timestamp(r.At-1), opts, summary), nil
+		}
+		q := r.query(Timestamp(r.At), opts, summary)
+		q.kind.GetPlan().Committed = true
+		return q, nil
 	})
 }

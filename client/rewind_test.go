@@ -89,11 +89,15 @@ func TestFilteredRewindAndItsUndo(t *testing.T) {
 	s.same(s.changes(s.RewindChanges(ctx, r.ID, client.ChangeOptions{ConflictsOnly: true})), "[conflict:2:paid>c]")
 
 	s.set("app", map[int]string{0: "since"})
-	preview, err := s.Preview(ctx, client.RewindPlan{Undo: r.ID})
+	whole, err := s.Undo(ctx, r.ID, "")
+	s.ok(err)
+	s.same([]any{s.rows(client.Current), whole.Account.Kept}, []any{"[0=since 1=b 2=paid 4=e]", 1})
+	keyByKey := client.RewindPlan{Undo: r.ID, Dependents: client.CutTransactions}
+	preview, err := s.Preview(ctx, keyByKey)
 	s.ok(err)
 	defer preview.Close()
 	s.same(s.changes(preview.Changes(ctx, client.ChangeOptions{})), "[conflict:0:since>X deleted:1:b> created:3:>X]")
-	undo, err := s.Undo(ctx, r.ID, "")
+	undo, err := s.Rewind(ctx, keyByKey)
 	s.ok(err)
 	s.same(s.rows(client.Current), "[0=since 2=paid 3=X 4=e]")
 	_, err = s.Undo(ctx, undo.ID, "")
@@ -113,7 +117,7 @@ func TestPreviewWarnsAndPins(t *testing.T) {
 		}
 		return n
 	}
-	preview, err := s.Preview(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: good, OnlyTag: "bad"})
+	preview, err := s.Preview(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: good, OnlyTag: "bad", Dependents: client.CutTransactions})
 	s.ok(err)
 	want := []client.WarningKind{client.StillWriting, client.CutsTransactions}
 	if preview.At.Time().Sub(preview.Total.LastWrite.Time()) > 5*time.Second {

@@ -128,7 +128,7 @@ func mayAnswerAtLength(req *pb.Request) bool {
 		return (limit == 0 || limit > few) && !op.Page.GetRows().GetCountOnly()
 	case *pb.Request_Lookup:
 		return op.Lookup.GetLimit() > few
-	case *pb.Request_SnapshotChunk, *pb.Request_GetStatus, *pb.Request_ListRanges, *pb.Request_ListRewinds:
+	case *pb.Request_SnapshotChunk, *pb.Request_GetStatus, *pb.Request_ListRanges, *pb.Request_ListRewinds, *pb.Request_PreviewRewind:
 		return true
 	}
 	return false

@@ -162,16 +162,16 @@ var faults = []fault{
 		{"cluster/rewind/rounds.go", "lock := &pb.Lock{Id: id,", "if rg.Id == 3 { return nil }\n$0"},
 	}},
 	{name: "a split leaves markers with the left half", edits: []edit{
-		{"kv/replica/split.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
+		{"kv/replica/rewind.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
 	}},
 	{name: "a rewind leaves the cache as it was", edits: []edit{
-		{"kv/replica/apply.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
+		{"kv/replica/rewind.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
 	}},
-	{name: "a filtered rewind goes all the way back", edits: []edit{
+	{name: "a filtered rewind of format 1 goes all the way back", unit: "TestMarkersEqualTheEagerMeaning", unitIn: "storage/query", edits: []edit{
 		{"storage/mvcc/history.go", "v = h.Before(v)", "v = h.AsOf(m.To)"},
 	}},
 	{name: "a marker looks past the markers below it", edits: []edit{
-		{"storage/mvcc/history.go", "h.AsOf(m.At-1), true", "Version{At: h.find(m.At-1), source: h.find(m.At-1)}, true"},
+		{"storage/mvcc/history.go", "v = h.AsOf(m.At - 1);", "v = (Version{At: h.find(m.At-1), source: h.find(m.At-1)});"},
 	}},
 	{name: "settling skips keys that were overwritten since", edits: []edit{
 		{"storage/mvcc/settle.go", "v.marker == 1 {", "v.marker == 1 && c.AsOf(1<<62).At == v.At {"},

@@ -37,8 +37,8 @@ type fault struct {
 	edits []edit
 	// scenario names the directed test that catches it, where random seeds seldom do.
 	scenario string
-	// unit names the test that catches it, in the package of its first edit.
-	unit string
+	// unit names the test that catches it, in the package unitIn or else in that of its first edit.
+	unit, unitIn string
 	// script says that only a scripted test is sure to catch it, as when it costs time and no right answer.
 	script bool
 	// takesPeers says that it shows only between nodes, so that no script can catch it.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"path"
 	"strings"
 )
@@ -11,7 +12,7 @@ func (f fault) runUnit(root, scratch string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	args := []string{"-vet=off", "-run=^" + f.unit + "$", "./internal/" + path.Dir(f.edits[0].file)}
+	args := []string{"-vet=off", "-run=^" + f.unit + "$", "./internal/" + cmp.Or(f.unitIn, path.Dir(f.edits[0].file))}
 	if _, err := goCommand(root, append([]string{"test"}, args...)...); err != nil {
 		return "", err
 	}

@@ -53,6 +53,8 @@ func Check(req *pb.Request) error {
 		return CheckKey(op.Split.GetKey())
 	case *pb.Request_StartRewind:
 		return checkRewind(op.StartRewind)
+	case *pb.Request_PreviewRewind:
+		return checkPreview(op.PreviewRewind)
 	case *pb.Request_PutPin:
 		return checkPin(op.PutPin)
 	}
@@ -286,7 +288,13 @@ func checkPage(p *pb.Page) error {
 	case p.GetDiff() != nil:
 		return checkPast(p.GetDiff().From, p.At)
 	case p.GetPlan() != nil:
-		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag))
+		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag), checkRule(p.GetPlan().Rule))
+	case p.GetChosen() != nil:
+		return cmp.Or(checkPast(p.GetChosen().From, p.At), CheckFilter(p.GetChosen().Filter))
+	case p.GetVacant() != nil:
+		return checkPast(p.GetVacant().From, p.At)
+	case p.GetChains() != nil:
+		return cmp.Or(checkPast(p.GetChains().To, p.At), checkTime(p.GetChains().Since), checkRule(p.GetChains().Rule))
 	case p.GetActivity() != nil:
 		q := p.GetActivity()
 		if q.Width <= 0 {
@@ -295,20 +303,6 @@ func checkPage(p *pb.Page) error {
 		return cmp.Or(checkPast(q.From, p.At), within("the chart", int((p.At-q.From)/q.Width), "buckets", MaxBuckets))
 	}
 	return invalid("the page has no query")
-}
-
-func checkRewind(r *pb.StartRewind) error {
-	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
-	if err != nil {
-		return err
-	}
-	if r.GetUndoes() == 0 {
-		return cmp.Or(CheckSpans(r.GetSpans()), checkPast(r.GetTo(), 0), checkText("the tag", r.GetOnlyTag(), MaxTag))
-	}
-	if len(r.Spans) > 0 || r.To != 0 || r.OnlyTag != "" {
-		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
-	}
-	return nil
 }
 
 func checkPin(p *pb.PutPin) error {

@@ -2761,8 +2761,6 @@ type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
 	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
-	// The sum of Write.share over the discarded versions: not zero if a transaction is cut.
-	Shares uint32 `protobuf:"fixed32,3,opt,name=shares,proto3" json:"shares,omitempty"`
 	// The keys whose number only ever rose, and that a rewind lowers, by prefix.
 	Lowered []*PrefixCount `protobuf:"bytes,4,rep,name=lowered,proto3" json:"lowered,omitempty"`
 	// How many writes it brings back that an earlier rewind took back.
@@ -2813,13 +2811,6 @@ func (x *Summary) GetSamples() []*Change {
 		return x.Samples
 	}
 	return nil
-}
-
-func (x *Summary) GetShares() uint32 {
-	if x != nil {
-		return x.Shares
-	}
-	return 0
 }
 
 func (x *Summary) GetLowered() []*PrefixCount {
@@ -3245,13 +3236,12 @@ const file_data_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc5\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb3\x01\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
-	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12\x16\n" +
-	"\x06shares\x18\x03 \x01(\aR\x06shares\x12-\n" +
+	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12-\n" +
 	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12!\n" +
-	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBack\"\xe8\x01\n" +
+	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\xe8\x01\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +

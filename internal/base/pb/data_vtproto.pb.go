@@ -923,7 +923,6 @@ func (m *Summary) CloneVT() *Summary {
 		return (*Summary)(nil)
 	}
 	r := new(Summary)
-	r.Shares = m.Shares
 	r.BroughtBack = m.BroughtBack
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*TagSummary, len(rhs))
@@ -3331,12 +3330,6 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Shares != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Shares))
-		i--
-		dAtA[i] = 0x1d
-	}
 	if len(m.Samples) > 0 {
 		for iNdEx := len(m.Samples) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Samples[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4448,9 +4441,6 @@ func (m *Summary) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Shares != 0 {
-		n += 5
 	}
 	if len(m.Lowered) > 0 {
 		for _, e := range m.Lowered {
@@ -10102,16 +10092,6 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shares", wireType)
-			}
-			m.Shares = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Shares = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lowered", wireType)
@@ -16130,16 +16110,6 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shares", wireType)
-			}
-			m.Shares = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Shares = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lowered", wireType)

@@ -87,10 +87,12 @@ type Account struct {
 	// The prefixes through which most transactions are kept or discarded.
 	Holding []*PrefixCount `protobuf:"bytes,7,rep,name=holding,proto3" json:"holding,omitempty"`
 	// The changed keys that adds leave below zero, and those that only adds keep in existence. The first few are named.
-	Negative      uint64   `protobuf:"varint,8,opt,name=negative,proto3" json:"negative,omitempty"`
-	NegativeKeys  [][]byte `protobuf:"bytes,9,rep,name=negative_keys,json=negativeKeys,proto3" json:"negative_keys,omitempty"`
-	AddsOnly      uint64   `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
-	AddsOnlyKeys  [][]byte `protobuf:"bytes,11,rep,name=adds_only_keys,json=addsOnlyKeys,proto3" json:"adds_only_keys,omitempty"`
+	Negative     uint64   `protobuf:"varint,8,opt,name=negative,proto3" json:"negative,omitempty"`
+	NegativeKeys [][]byte `protobuf:"bytes,9,rep,name=negative_keys,json=negativeKeys,proto3" json:"negative_keys,omitempty"`
+	AddsOnly     uint64   `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
+	AddsOnlyKeys [][]byte `protobuf:"bytes,11,rep,name=adds_only_keys,json=addsOnlyKeys,proto3" json:"adds_only_keys,omitempty"`
+	// When the last of the chosen transactions committed.
+	LastChosen    int64 `protobuf:"varint,12,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,16 +204,24 @@ func (x *Account) GetAddsOnlyKeys() [][]byte {
 	return nil
 }
 
+func (x *Account) GetLastChosen() int64 {
+	if x != nil {
+		return x.LastChosen
+	}
+	return 0
+}
+
 // PreviewRewind asks about a rewind that would commit just after at. Any node serves it, and keeps
 // what it has worked out for a while.
 type PreviewRewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The spans are without the left prefixes.
-	Spans []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	Leave []*Span `protobuf:"bytes,2,rep,name=leave,proto3" json:"leave,omitempty"`
-	To    int64   `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Rule  *Rule   `protobuf:"bytes,4,opt,name=rule,proto3" json:"rule,omitempty"`
-	At    int64   `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	Spans       []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Leave       []*Span `protobuf:"bytes,2,rep,name=leave,proto3" json:"leave,omitempty"`
+	To          int64   `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Rule        *Rule   `protobuf:"bytes,4,opt,name=rule,proto3" json:"rule,omitempty"`
+	At          int64   `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	MaxDiscards *uint64 `protobuf:"varint,8,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
 	// Without either, the answer has the account and, unless the rewind is plain, the summary.
 	//
 	// Types that are valid to be assigned to Listing:
@@ -284,6 +294,13 @@ func (x *PreviewRewind) GetRule() *Rule {
 func (x *PreviewRewind) GetAt() int64 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *PreviewRewind) GetMaxDiscards() uint64 {
+	if x != nil && x.MaxDiscards != nil {
+		return *x.MaxDiscards
 	}
 	return 0
 }
@@ -764,7 +781,7 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\n" +
-	"rule.proto\"\xf2\x02\n" +
+	"rule.proto\"\x93\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
@@ -777,16 +794,20 @@ const file_repair_proto_rawDesc = "" +
 	"\rnegative_keys\x18\t \x03(\fR\fnegativeKeys\x12\x1b\n" +
 	"\tadds_only\x18\n" +
 	" \x01(\x04R\baddsOnly\x12$\n" +
-	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\"\x8f\x02\n" +
+	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
+	"\vlast_chosen\x18\f \x01(\x03R\n" +
+	"lastChosen\"\xc8\x02\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x04 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\x12(\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\x12&\n" +
+	"\fmax_discards\x18\b \x01(\x04H\x01R\vmaxDiscards\x88\x01\x01\x12(\n" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactionsB\t\n" +
-	"\alisting\"=\n" +
+	"\alistingB\x0f\n" +
+	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf2\x01\n" +

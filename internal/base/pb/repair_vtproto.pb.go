@@ -33,6 +33,7 @@ func (m *Account) CloneVT() *Account {
 	r.Outside = m.Outside
 	r.Negative = m.Negative
 	r.AddsOnly = m.AddsOnly
+	r.LastChosen = m.LastChosen
 	if rhs := m.OutsidePrefixes; rhs != nil {
 		tmpContainer := make([]*PrefixCount, len(rhs))
 		for k, v := range rhs {
@@ -97,6 +98,10 @@ func (m *PreviewRewind) CloneVT() *PreviewRewind {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Leave = tmpContainer
+	}
+	if rhs := m.MaxDiscards; rhs != nil {
+		tmpVal := *rhs
+		r.MaxDiscards = &tmpVal
 	}
 	if m.Listing != nil {
 		r.Listing = m.Listing.(interface {
@@ -317,6 +322,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastChosen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChosen))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.AddsOnlyKeys) > 0 {
 		for iNdEx := len(m.AddsOnlyKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AddsOnlyKeys[iNdEx])
@@ -435,6 +445,11 @@ func (m *PreviewRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxDiscards != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxDiscards))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.At != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.At))
@@ -981,6 +996,9 @@ func (m *Account) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastChosen != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastChosen))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1015,6 +1033,9 @@ func (m *PreviewRewind) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Listing.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.MaxDiscards != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxDiscards))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1498,6 +1519,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			m.AddsOnlyKeys = append(m.AddsOnlyKeys, make([]byte, postIndex-iNdEx))
 			copy(m.AddsOnlyKeys[len(m.AddsOnlyKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChosen", wireType)
+			}
+			m.LastChosen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastChosen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1773,6 +1813,26 @@ func (m *PreviewRewind) UnmarshalVT(dAtA []byte) error {
 				m.Listing = &PreviewRewind_Transactions{Transactions: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDiscards", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxDiscards = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3087,6 +3147,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AddsOnlyKeys = append(m.AddsOnlyKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChosen", wireType)
+			}
+			m.LastChosen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastChosen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3362,6 +3441,26 @@ func (m *PreviewRewind) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Listing = &PreviewRewind_Transactions{Transactions: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDiscards", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxDiscards = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

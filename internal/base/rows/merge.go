@@ -11,10 +11,22 @@ import (
 // MaxSamples is how many changes a summary keeps as samples.
 const MaxSamples = 10
 
+// MaxPrefixes bounds a summary's list of prefixes.
+const MaxPrefixes = 256
+
+// AddPrefixes returns the sum of two lists that are sorted by prefix, or as much of it as MaxPrefixes allows.
+func AddPrefixes(into, from []*pb.PrefixCount) []*pb.PrefixCount {
+	sum := merge(into, from, func(a, b *pb.PrefixCount) int { return bytes.Compare(a.Prefix, b.Prefix) }, func(a, b *pb.PrefixCount) *pb.PrefixCount {
+		return &pb.PrefixCount{Prefix: a.Prefix, Count: a.Count + b.Count}
+	})
+	return sum[:min(len(sum), MaxPrefixes)]
+}
+
 // AddSummary adds from, a summary of other keys, to into. Tags stay sorted by name and the
 // samples are those with the lowest keys, so the order of additions does not matter.
 func AddSummary(into, from *pb.Summary) {
-	into.Shares += from.GetShares()
+	into.BroughtBack += from.GetBroughtBack()
+	into.Lowered = AddPrefixes(into.Lowered, from.GetLowered())
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{
 			Tag: a.Tag, Changed: a.Changed + b.Changed, Created: a.Created + b.Created, Deleted: a.Deleted + b.Deleted,

@@ -29,6 +29,8 @@ func check(req *pb.Request) error {
 		complete = op.Forget.GetId() != nil
 	case *pb.Request_Probe:
 		complete = isSet(op.Probe.GetSpans())
+	case *pb.Request_Stage:
+		complete = isSet(op.Stage.GetSpans()) && op.Stage.Exceptions != nil
 	case *pb.Request_Freeze:
 		complete = isSet(op.Freeze.GetSpans())
 	case *pb.Request_Hold:

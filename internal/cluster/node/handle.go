@@ -53,7 +53,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Commit, *pb.Request_Resolve,
 		*pb.Request_Decide, *pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
-		*pb.Request_SnapshotChunk, *pb.Request_Instant, *pb.Request_Freeze:
+		*pb.Request_SnapshotChunk, *pb.Request_Instant, *pb.Request_Stage, *pb.Request_Freeze:
 		m.store.Submit(req, reply)
 	case *pb.Request_Hello:
 		if m != nil {
@@ -177,7 +177,7 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 	case *pb.Request_Control:
 		result, err := m.answerPeer(ctx, op.Control)
 		return &pb.Response{Result: &pb.Response_Control{Control: result}}, err
-	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds:
+	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds, *pb.Request_PreviewRewind:
 		return m.jobs.Handle(ctx, req)
 	case *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze, *pb.Request_ListFreezes:
 		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock}.Handle(ctx, req)

@@ -90,7 +90,9 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return nil
 	}
 	m.records = meta.New(m.rt, m.router)
-	m.jobs = rewind.New(rewind.Config{Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log})
+	m.jobs = rewind.New(rewind.Config{
+		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
+	})
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,

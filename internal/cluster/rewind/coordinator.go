@@ -3,11 +3,14 @@ package rewind
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
 const (
@@ -20,13 +23,22 @@ const (
 // coordinator drives one job for as long as its record names this node.
 type coordinator struct {
 	*Jobs
-	log      *slog.Logger
-	job      *pb.Job // the record as last seen; replaced, never changed
-	spans    []*pb.Span
-	orphaned uint64 // an attempt whose fences an earlier coordinator may have left
+	log *slog.Logger
+	job *pb.Job // the record as last seen; replaced, never changed
+	// asked are the job's spans, or nil until they are read. spans are those without the keys that it leaves.
+	asked, spans []*pb.Span
+	orphaned     uint64 // an attempt whose fences an earlier coordinator may have left
 
 	// What the last sweep of each kind missed.
 	unarmed, unresolved []*pb.Span
+
+	// matched says that the job is known to find something.
+	matched bool
+	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
+	plan   *repair.Plan
+	staged *pb.Stage
+	// interrupt ends the planning under way.
+	interrupt atomic.Pointer[context.CancelFunc]
 
 	ranges   int // as of the last round that reached them all
 	setbacks int
@@ -36,6 +48,7 @@ type coordinator struct {
 func (c *coordinator) run() {
 	beating, stop := c.rt.WithCancel(c.ctx)
 	defer stop()
+	defer c.dropPlan()
 	id := c.job.Id
 	c.tasks.Go(func() { c.beat(beating, id) })
 
@@ -50,25 +63,30 @@ func (c *coordinator) run() {
 		case pb.Job_RESOLVING:
 			c.finish()
 		case pb.Job_ARMING:
-			if c.arm() {
+			if c.arm() && c.prepare() {
 				c.attempt()
 			}
 		default: // the record says FENCING, though no attempt is under way here
 			c.withdraw(c.job.Attempt, "the attempt was interrupted")
 		}
 	}
+	if c.job.At == 0 && c.staged != nil && c.ctx.Err() == nil && ended(c.job) {
+		c.unfence(c.staged.Attempt)
+	}
 }
 
 func (j *Jobs) owns(job *pb.Job) bool { return !ended(job) && job.Coordinator == j.cfg.Node }
 
 // beat shows that a job's coordinator is alive. It writes a record of its own, so it never delays a decision.
-func (j *Jobs) beat(ctx context.Context, id uint64) {
-	for sched.Sleep(ctx, j.rt, beatEvery) {
-		ctx, cancel := j.rt.WithTimeout(ctx, orphanAfter)
-		_ = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { // a beat that fails is a beat missed
+func (c *coordinator) beat(ctx context.Context, id uint64) {
+	for sched.Sleep(ctx, c.rt, beatEvery) {
+		ctx, cancel := c.rt.WithTimeout(ctx, orphanAfter)
+		_ = c.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { // a beat that fails is a beat missed
 			job, err := getJob(tx, id)
-			if err == nil && j.owns(job) {
+			if err == nil && c.owns(job) {
 				putBeat(tx, id)
+			} else if interrupt := c.interrupt.Load(); err == nil && interrupt != nil {
+				(*interrupt)()
 			}
 			return err
 		})
@@ -77,9 +95,10 @@ func (j *Jobs) beat(ctx context.Context, id uint64) {
 }
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
-	if c.spans == nil {
-		c.spans, err = c.allSpans(ctx, c.job)
+	if c.asked == nil {
+		c.asked, err = c.allSpans(ctx, c.job)
 	}
+	c.spans = keys.Subtract(c.asked, c.job.Leave)
 	return err
 }
 
@@ -107,13 +126,16 @@ func (c *coordinator) attempt() {
 	}
 	began := c.rt.Mono()
 	r := c.fence(attempt)
+	if r.err == nil {
+		r.err = c.decide(r.fenced)
+	}
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
 		held := c.rt.Mono() - began
 		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.ranges, "cause", r.detail())
 		c.unfence(attempt)
 		c.withdraw(attempt, r.detail())
-		c.setback(r.trouble)
+		c.setback(c.explained(r.trouble))
 		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time
 			sched.Sleep(c.ctx, c.rt, held)
 		}
@@ -122,8 +144,10 @@ func (c *coordinator) attempt() {
 	at := c.cfg.Clock.Stamp() // above every fence's stamp
 	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, at, uint64(r.ranges), 0, ""
+		job.Account = c.account()
 	})
 	if committed {
+		c.dropPlan()
 		c.finish()
 		c.log.Info("rewind committed", "at", at, "ranges", r.ranges, "attempt", attempt, "took", c.rt.Mono()-began)
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
@@ -171,7 +195,7 @@ func (c *coordinator) setback(t trouble) {
 		}
 		job.WaitingForRange, job.Detail = t.rangeID, t.detail()
 		if undecided(job) && t.final() {
-			job.Phase, job.WaitingForRange = pb.Job_FAILED, 0
+			job.Phase, job.WaitingForRange, job.Failure, job.Account = pb.Job_FAILED, 0, pb.AsError(t.err).Code, t.account
 		}
 	})
 	if c.setbacks == 0 || t.final() {

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -110,13 +112,15 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 	if c.before != nil {
 		c.before(req)
 	}
-	spans := slices.Concat(req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(), req.GetResolve().GetSpans())
+	spans := slices.Concat(req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(), req.GetResolve().GetSpans(), req.GetPage().GetSpans())
 	r := c.rangeOf(spans[0].Start)
 	switch {
 	case !keys.Encloses(r.Span, keys.Hull(spans)):
 		return nil, pb.Errorf(pb.Code_WRONG_RANGE, "split")
 	case r.refusal != nil:
 		return nil, r.refusal
+	case req.GetPage() != nil: // it has a key, and no writes
+		return &pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{Occupied: [][]byte{spans[0].Start}}}}, nil
 	case req.GetResolve() != nil:
 		c.resolve(r, req.GetResolve().Id, req.GetResolve().Outcome)
 	case req.GetPrepare() != nil:
@@ -143,7 +147,7 @@ func (c *cluster) resolve(r *fakeRange, id *pb.LockID, outcome *pb.Outcome) {
 		return
 	}
 	if f := r.fence; outcome.At > f.Stamp {
-		r.markers = append(r.markers, &pb.Marker{Spans: f.Spans, At: outcome.At, To: f.Fence.To, OnlyTag: f.Fence.OnlyTag, Job: f.Fence.Job})
+		r.markers = append(r.markers, &pb.Marker{Spans: f.Spans, At: outcome.At, To: f.Fence.To, Rule: f.Fence.Rule, Job: f.Fence.Job})
 		r.ahead = max(r.ahead, outcome.At-c.now())
 	}
 	r.fence = nil
@@ -182,7 +186,7 @@ func (c *cluster) restart(i int) {
 	n := &node{Process: c.world.NewProcess(&world.Clock{}), c: c}
 	n.clock = hlc.New(n)
 	n.clock.Lift(c.now())
-	n.jobs = New(Config{Runtime: n, Router: n, Meta: meta.New(n, n), Clock: n.clock, Node: uint32(i + 1)})
+	n.jobs = New(Config{Runtime: n, Router: n, Meta: meta.New(n, n), Clock: n.clock, Node: uint32(i + 1), Policy: func() *pb.Policy { return nil }})
 	c.nodes[i] = n
 	n.Go(func() {
 		for ; i == 0; n.Sleep(500 * time.Millisecond) {
@@ -301,7 +305,7 @@ func (c *cluster) wantEnd(id uint64, phases ...pb.Job_Phase) *pb.Job {
 	for _, r := range c.ranges {
 		for _, m := range r.markers {
 			if m.Job == id {
-				c.check(m.At == job.At && m.To == job.To && m.OnlyTag == job.OnlyTag, "job %v left %v", job, m)
+				c.check(m.At == job.At && m.To == job.To && proto.Equal(m.Rule, job.Rule), "job %v left %v", job, m)
 				c.check(!keys.Meet(marked, m.Spans), "job %v marked %v twice", job, m.Spans)
 				marked = keys.Normalize(append(marked, m.Spans...))
 			}

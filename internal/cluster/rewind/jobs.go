@@ -12,6 +12,7 @@
 // An attempt commits only if the record still names it when its fences are all in place. Whoever wants it gone
 // (its coordinator, a successor, or a range whose fence is overdue) moves the record on to the next attempt.
 // Traffic in the spans waits only while they are fenced, and arming makes sure that this will be brief.
+// A selective rewind is also planned while it arms: see planning.go.
 package rewind
 
 import (
@@ -26,6 +27,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
 const (
@@ -35,22 +37,22 @@ const (
 	orphanAfter = 1400 * time.Millisecond
 	// stuckAfter is the age at which a job that has met trouble is named in the cluster's status.
 	stuckAfter = 3 * time.Second
+	// leastMemory is what plans may use on the smallest node.
+	leastMemory = 16 << 20
 )
-
-// Router reaches the ranges. *route.Router is one.
-type Router interface {
-	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
-	Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error
-}
 
 // Config is what Jobs needs from its node.
 type Config struct {
 	Runtime sched.Runtime
-	Router  Router
+	Router  repair.Router
 	Meta    *meta.DB
 	Clock   *hlc.Clock
 	Node    uint32
 	Logger  *slog.Logger
+	// Policy returns the latest that the node has heard, or nil.
+	Policy func() *pb.Policy
+	// Memory bounds the plans of selective rewinds and of previews, in bytes.
+	Memory int64
 }
 
 // Jobs is one node's part in rewinds. It is safe for concurrent use.
@@ -60,6 +62,9 @@ type Jobs struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  *sched.Group
+
+	plans    *repair.Env
+	previews *previews
 
 	mu      sync.Mutex
 	running map[uint64]bool // the jobs that have a coordinator here
@@ -73,7 +78,20 @@ func New(cfg Config) *Jobs {
 	}
 	j := &Jobs{cfg: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}}
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
+	j.previews = &previews{Jobs: j}
+	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim}
 	return j
+}
+
+// spawn starts a task, unless the node is closing.
+func (j *Jobs) spawn(task func()) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.ctx.Err() != nil {
+		return false
+	}
+	j.tasks.Go(task)
+	return true
 }
 
 // Close stops this node's coordinators. Their jobs are left for others to adopt.
@@ -84,9 +102,10 @@ func (j *Jobs) Close() {
 	j.tasks.Wait()
 }
 
-// launch coordinates a job whose record names this node. spans may be nil, to have them read.
-// orphaned is an attempt that an earlier coordinator was fencing, or 0.
-func (j *Jobs) launch(job *pb.Job, spans []*pb.Span, orphaned uint64) {
+// launch coordinates a job whose record names this node. c has the record, and whatever else is known of it.
+func (j *Jobs) launch(c *coordinator) {
+	job := c.job
+	c.Jobs, c.log = j, j.cfg.Logger.With("rewind", job.Id)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.running[job.Id] || j.ctx.Err() != nil {
@@ -94,7 +113,6 @@ func (j *Jobs) launch(job *pb.Job, spans []*pb.Span, orphaned uint64) {
 	}
 	j.running[job.Id] = true
 	j.tasks.Go(func() {
-		c := coordinator{Jobs: j, job: job, spans: spans, orphaned: orphaned, log: j.cfg.Logger.With("rewind", job.Id)}
 		c.run()
 		j.mu.Lock()
 		defer j.mu.Unlock()
@@ -191,7 +209,7 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 	})
 	if err == nil && !ended(job) {
 		j.cfg.Logger.Info("taking over a rewind", "rewind", id, "phase", job.Phase.String())
-		j.launch(job, nil, orphaned)
+		j.launch(&coordinator{job: job, orphaned: orphaned})
 	}
 	return job, err
 }

@@ -29,7 +29,7 @@ func TestRewindAndUndo(t *testing.T) {
 		_, err := c.try(0, &pb.StartRewind{Undoes: 1})
 		c.check(err == nil, "undoing: %v", err)
 		undo := c.wantEnd(2, pb.Job_DONE)
-		c.check(undo.To == first.At-1 && undo.OnlyTag == "rewind:1" && len(undo.Spans) == len(spans), "the undo is %v", undo)
+		c.check(undo.To == first.At-1 && undo.Rule.GetUndoes() == first.At && len(undo.Spans) == len(spans), "the undo is %v", undo)
 
 		for before, want := range map[uint64]uint64{0: 2, 2: 1} {
 			resp, err := c.call(0, &pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: 1}}})

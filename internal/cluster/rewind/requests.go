@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
@@ -22,9 +23,11 @@ const (
 	shortestPoll = 5 * time.Millisecond
 	longestPoll  = 100 * time.Millisecond
 	longestWait  = time.Minute
+	// longestMatch is how long a start looks for something to rewind. After that the job is recorded, and goes on looking.
+	longestMatch = 750 * time.Millisecond
 )
 
-// Handle serves StartRewind, GetRewind, CancelRewind and ListRewinds. The request has passed keys.Check.
+// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds and PreviewRewind. The request has passed keys.Check.
 func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var job *pb.Job
 	var err error
@@ -37,6 +40,8 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 		job, err = j.get(ctx, op.GetRewind, time.Duration(req.TimeoutMs)*time.Millisecond)
 	case *pb.Request_CancelRewind:
 		job, err = j.cancelJob(ctx, req.User, op.CancelRewind.GetId())
+	case *pb.Request_PreviewRewind:
+		return j.previews.ask(ctx, op.PreviewRewind)
 	case *pb.Request_ListRewinds:
 		return j.list(ctx, op.ListRewinds)
 	default:
@@ -61,6 +66,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool
+	matched, unmatched := j.match(ctx, plan)
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		token, err := tx.Get(tokenKey)
 		if err != nil {
@@ -74,7 +80,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		if job, err = j.record(ctx, tx, plan); err == nil && len(req.Token) > 0 {
+		if job, err = j.record(ctx, tx, plan); err == nil && unmatched != nil {
+			return unmatched
+		} else if err == nil && len(req.Token) > 0 {
 			tx.Put(tokenKey, encodeID(job.Id))
 		}
 		return err
@@ -85,8 +93,25 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if !isNew {
 		return job, j.checkSamePlan(ctx, job, plan)
 	}
-	j.launch(job, plan.Spans, 0)
+	j.launch(&coordinator{job: job, asked: plan.Spans, matched: matched})
 	return job, nil
+}
+
+// match looks briefly for something that a plan would rewind. It returns NOT_FOUND if there is surely nothing, and no other error.
+func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched error) {
+	if plan.Undoes != 0 || plan.Rule.Selective() && j.previews.finds(specOf(plan, plan.Spans)) {
+		return true, nil
+	}
+	if !j.cfg.Clock.Observe(plan.To) {
+		return false, nil
+	}
+	ctx, cancel := j.rt.WithTimeout(ctx, min(longestMatch, j.rt.Remaining(ctx)/2))
+	defer cancel()
+	matched, err := j.plans.Matches(ctx, plan.Spans, plan.To, plan.Rule.GetFilter())
+	if err == nil && !matched {
+		return false, keys.NothingToRewind(plan.Rule.GetFilter())
+	}
+	return matched, nil
 }
 
 // checkSamePlan refuses a plan whose token has started a job that does something else. The reason may differ.
@@ -95,18 +120,41 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
 	if err != nil {
 		return err
 	}
-	if job.To != plan.To || job.OnlyTag != plan.OnlyTag || job.Undoes != plan.Undoes || !slices.EqualFunc(spans, plan.Spans, sameSpan) {
+	if !bytes.Equal(meaning(job, spans), meaning(plan, plan.Spans)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the token has already started rewind %d, which has another plan; nothing was started", job.Id)
 	}
 	return nil
 }
 
-func sameSpan(a, b *pb.Span) bool { return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End) }
+// meaning encodes what a job does, in whichever disk format it was recorded.
+func meaning(job *pb.Job, spans []*pb.Span) []byte {
+	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: job.Leave, MaxDiscards: job.MaxDiscards}
+	meant.Rule = &pb.Rule{Filter: filterWith(job.Rule.GetFilter(), job.OnlyTag), Dependents: job.Rule.GetDependents()}
+	return encode(meant)
+}
+
+// filterWith adds a tag to a filter, unless it is empty.
+func filterWith(f *pb.Filter, tag string) *pb.Filter {
+	if tag != "" {
+		f = cmp.Or(f.CloneVT(), new(pb.Filter))
+		f.Tags = append(f.Tags, tag)
+	}
+	if f.Empty() {
+		return nil
+	}
+	return f
+}
 
 // plan returns what a request asks for, as a job with all its spans and no id.
 func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if req.Undoes == 0 {
-		return &pb.Job{Spans: req.Spans, To: req.To, OnlyTag: req.OnlyTag, Reason: req.Reason}, nil
+		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason}
+		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents}
+		// A node that has yet to be upgraded must not hold up a plain rewind, which format 1 can express.
+		if policy := j.cfg.Policy(); job.Rule.Filter == nil && policy.GetSettings() != nil && policy.ClusterVersion() < pb.Version2 {
+			job.Rule = nil
+		}
+		return job, nil
 	}
 	undone, err := j.read(ctx, req.Undoes)
 	if err != nil {
@@ -117,7 +165,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	}
 	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
-	return &pb.Job{Spans: spans, To: undone.At - 1, OnlyTag: pb.RewindTag(undone.Id), Undoes: undone.Id, Reason: req.Reason}, err
+	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
 }
 
 // record stores a new job. Its pin has no expiry: the job is never without an owner for long, and drops it as it ends.
@@ -139,7 +187,8 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job) (*pb.Job, 
 		return nil, err
 	}
 	job := &pb.Job{
-		Id: decodeID(last.Value) + 1, To: plan.To, OnlyTag: plan.OnlyTag, Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
+		Id: decodeID(last.Value) + 1, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, MaxDiscards: plan.MaxDiscards,
+		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
 	if err := putSpans(tx, job, plan.Spans); err != nil {
@@ -147,7 +196,11 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job) (*pb.Job, 
 	}
 	tx.Put(lastIDKey, encodeID(job.Id))
 	putJob(tx, job)
-	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: plan.Spans, At: job.To, Owner: job.User})
+	pinned := plan.Spans
+	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
+		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
+	}
+	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User})
 }
 
 func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {

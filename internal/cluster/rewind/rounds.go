@@ -3,11 +3,13 @@ package rewind
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
 const (
@@ -22,11 +24,7 @@ const (
 	decisionTime = 500 * time.Millisecond
 	// sweepTimeout bounds a whole sweep, finding the ranges included.
 	sweepTimeout = 30 * time.Second
-	// lockSalt sets rewinds' lock ids apart from the random ones of transactions.
-	lockSalt = 0xebb0_4e71_0000_0000
 )
-
-func lockID(job, attempt uint64) *pb.LockID { return &pb.LockID{High: lockSalt ^ job, Low: attempt} }
 
 func (c *coordinator) patience() time.Duration {
 	return (basePatience + time.Duration(c.ranges)*patiencePerRange) * time.Duration(min(1+c.timeouts/2, maxStretch))
@@ -35,12 +33,13 @@ func (c *coordinator) patience() time.Duration {
 // trouble is why a round did not reach every range.
 type trouble struct {
 	err     error
-	rangeID uint64 // 0 if the ranges could not be found
+	rangeID uint64      // 0 if the ranges could not be found
+	account *pb.Account // of a refusal
 }
 
 // final reports whether the same request would always be refused.
 func (t trouble) final() bool {
-	return pb.Is(t.err, pb.Code_TOO_OLD) || pb.Is(t.err, pb.Code_INVALID) || pb.Is(t.err, pb.Code_LIMIT)
+	return slices.Contains([]pb.Code{pb.Code_TOO_OLD, pb.Code_INVALID, pb.Code_LIMIT, pb.Code_REFUSED, pb.Code_NOT_FOUND}, pb.AsError(t.err).Code)
 }
 
 func (t trouble) detail() string {
@@ -56,6 +55,8 @@ type round struct {
 	trouble
 	ranges int
 	missed []*pb.Span
+	// fenced has the part and the stamp of each fence.
+	fenced []repair.Reading
 }
 
 // note records one range's answer, unless that only asks for the part to be divided.
@@ -71,7 +72,7 @@ func (r *round) note(rg *pb.Range, part []*pb.Span, err error) {
 	}
 	r.missed = append(r.missed, part...)
 	// Of several, name the same one each time.
-	if t := (trouble{err, rg.GetId()}); r.err == nil || !r.final() && (t.final() || t.rangeID < r.rangeID) {
+	if t := (trouble{err: err, rangeID: rg.GetId()}); r.err == nil || !r.final() && (t.final() || t.rangeID < r.rangeID) {
 		r.trouble = t
 	}
 }
@@ -80,8 +81,11 @@ func (r *round) note(rg *pb.Range, part []*pb.Span, err error) {
 func (c *coordinator) fence(attempt uint64) *round {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
-	id, deadline := lockID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
-	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag}
+	id, deadline := pb.FenceID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
+	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
+	if c.plan != nil { // its last round comes before the decision
+		deadline += c.patience().Microseconds()
+	}
 	c.cfg.Clock.Forward(fence.To)
 	r := new(round)
 	err := c.cfg.Router.Each(ctx, c.spans, width, func(ctx context.Context, rg *pb.Range, part []*pb.Span) error {
@@ -89,6 +93,9 @@ func (c *coordinator) fence(attempt uint64) *round {
 		resp, err := c.cfg.Router.Do(ctx, &pb.Request{Pinned: true, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: true}}})
 		if stamp := resp.GetPrepare().GetStamp(); stamp > 0 {
 			c.cfg.Clock.Forward(stamp)
+			r.mu.Lock()
+			r.fenced = append(r.fenced, repair.Reading{Spans: part, At: stamp})
+			r.mu.Unlock()
 		} else if err == nil {
 			err = pb.Errorf(pb.Code_INTERNAL, "the range answered without logging a fence")
 		}
@@ -110,7 +117,7 @@ func (c *coordinator) unfence(attempt uint64) {
 }
 
 func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Span) *pb.Request {
-	id := lockID(c.job.Id, attempt)
+	id := pb.FenceID(c.job.Id, attempt)
 	return func(part []*pb.Span) *pb.Request {
 		return &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id, Spans: part, Outcome: outcome}}}
 	}

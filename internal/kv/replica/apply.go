@@ -61,6 +61,7 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	r.env.Clock.Forward(c.Stamp)
 	b := r.env.Batch
 
+	r.expireStaged()
 	r.write(writeSetOf(c))
 	switch {
 	case c.Decision != nil:
@@ -74,6 +75,8 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.applyResolve(c.Resolve)
 	case len(c.Forget) > 0:
 		r.dropDecisions(b, c.Forget)
+	case c.Stage != nil:
+		r.addStaged(b, c.Stage.CloneVT()) // it points into its entry
 	case c.Freeze != nil:
 		r.applyFreeze(c.Freeze)
 	case c.Threshold != 0:
@@ -89,6 +92,9 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.Stamp }
 
 func (r *Replica) applyResolve(res *pb.Resolve) {
+	if r.abandons(res) {
+		r.dropStaged(r.env.Batch, stagedBy(res.Id))
+	}
 	l := r.lock(res.Id)
 	if l == nil {
 		return
@@ -97,16 +103,8 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	if !l.commitsBy(res.Outcome) {
 		return
 	}
-	at := res.Outcome.At
-	if f := l.Fence; f != nil {
-		marker := &pb.Marker{Spans: l.Spans, At: at, To: f.To, OnlyTag: f.OnlyTag, Job: f.Job}
-		r.addMarker(r.env.Batch, marker.CloneVT())
-		r.noteWrite(at)
-		if r.lead != nil {
-			r.lead.cacheEpoch = r.env.newEpoch()
-		}
-		r.env.Host.Rewinding()
-		r.checkMaintenance()
+	if l.Fence != nil {
+		r.commitFence(l, res.Outcome.At)
 		return
 	}
 	r.write(l.writeSet(res.Outcome))

@@ -30,8 +30,8 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 
 	var err error
 	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
-	if l.Fence != nil {
-		err = r.checkThreshold(l.Fence.To, r.lead.threshold)
+	if l.Stamp = r.env.Clock.Stamp(); l.Fence != nil {
+		err = r.checkFence(l.Fence, l.Stamp)
 	} else {
 		t := asked.Txn
 		err = r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise)
@@ -45,7 +45,6 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if err != nil {
 		return q.fail(err)
 	}
-	l.Stamp = r.env.Clock.Stamp()
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, r.prepared(q, l))
 	return true
 }
@@ -79,7 +78,7 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 }
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
-	if r.lock(res.Id) == nil && !r.locking(res.Id) {
+	if r.lock(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
 		// A prepare that is still queued would only leave a lock to push.
 		for i, w := range r.waiters {
 			if l := w.GetPrepare().GetLock(); l != nil && idOf(l.Id) == idOf(res.Id) {

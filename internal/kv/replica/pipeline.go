@@ -172,7 +172,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.lock(c.Resolve.Id)
 		return len(r.waiters) > 0 || l != nil && l.Fence != nil
 	}
-	return q.hasTurn() || q.isFence() || q.Meta
+	return q.hasTurn() || q.isFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.

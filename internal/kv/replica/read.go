@@ -127,7 +127,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	if p.GetHistory() != nil {
 		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, r.earliest(q.keys()))}}
 	}
-	return r.offload(q, p.Limit == 0 || p.Limit > smallPage, func(reader *mvcc.Reader) (*pb.Response, error) {
+	return r.offload(q, p.Limit == 0 || p.Limit > smallPage || p.GetChosen() != nil, func(reader *mvcc.Reader) (*pb.Response, error) {
 		result, err := query.Run(reader, page, r.env.PageLimits)
 		return &pb.Response{Result: &pb.Response_Page{Page: result}}, err
 	})

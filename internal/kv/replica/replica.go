@@ -211,7 +211,8 @@ func Space(rangeID uint64) mvcc.Space {
 // Reader opens the replica's data as of everything it has applied.
 func (r *Replica) Reader() (*mvcc.Reader, error) {
 	return r.env.Host.Reader(mvcc.View{
-		Space: Space(r.desc.Id), Span: r.desc.Span, Markers: r.markers, Threshold: r.applied.Threshold,
+		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span,
+		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Rewound: r.applied.Rewound,
 	})
 }
 

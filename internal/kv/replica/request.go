@@ -121,6 +121,8 @@ func spansOf(req *pb.Request) []*pb.Span {
 		return op.Release.Spans
 	case *pb.Request_Freeze:
 		return op.Freeze.Spans
+	case *pb.Request_Stage:
+		return op.Stage.Spans
 	case *pb.Request_Decide:
 		return []*pb.Span{keys.Point(op.Decide.Anchor)}
 	case *pb.Request_Forget:
@@ -335,6 +337,8 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 		return r.hold(q, op.Hold)
 	case *pb.Request_Freeze:
 		return r.freeze(q, op.Freeze)
+	case *pb.Request_Stage:
+		return r.stage(q, op.Stage)
 	case *pb.Request_Split:
 		return r.split(q, op.Split.Key)
 	default:

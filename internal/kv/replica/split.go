@@ -79,14 +79,7 @@ func (r *Replica) divide(right *state) {
 			}
 		}
 	}
-	for _, m := range r.markers {
-		r.dropMarker(b, m)
-		for _, half := range halves {
-			if spans := keys.Clip(m.Spans, half.desc.Span); len(spans) > 0 {
-				half.addMarker(b, &pb.Marker{Spans: spans, At: m.At, To: m.To, OnlyTag: m.OnlyTag, Job: m.Job})
-			}
-		}
-	}
+	r.divideRewinds(right)
 	r.divideFreezes(halves)
 	var moved []*pb.LockID
 	for _, d := range r.decisions {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// The keys of a range's records. The last four are followed by an id.
+// The keys of a range's records. The last five are followed by an id.
 const (
 	appliedKey   = "a"
 	rangeKey     = "r"
@@ -19,6 +18,7 @@ const (
 	freezeKey    = "f"
 	lockKey      = "l"
 	markerKey    = "m"
+	stagedKey    = "s"
 )
 
 // state is everything but versions that a replica stores. All of it is also kept in memory.
@@ -27,7 +27,9 @@ type state struct {
 	applied *pb.Applied
 	locks   []*lock
 	// markers is oldest first. Readers share it, so it is replaced and never changed.
-	markers   []*pb.Marker
+	markers []*pb.Marker
+	// staged has the pieces of rewinds' exceptions, and is shared likewise.
+	staged    []*pb.Stage
 	decisions []*decision
 	decided   map[lockID]*decision
 	freezes   []*pb.Freeze
@@ -68,7 +70,6 @@ func keyOf(kind string, high, low uint64) string {
 
 func keyOfLock(l *pb.Lock) string         { return keyOf(lockKey, l.Id.GetHigh(), l.Id.GetLow()) }
 func keyOfDecision(d *pb.Decision) string { return keyOf(decisionKey, d.Id.GetHigh(), d.Id.GetLow()) }
-func keyOfMarker(m *pb.Marker) string     { return keyOf(markerKey, uint64(m.At), m.Job) }
 
 // newState returns the state of a range before its first entry. The log starts after a position
 // that no entry has, so that a member without the state cannot be caught up from the log.
@@ -124,6 +125,11 @@ func decodeState(records []mvcc.Record) (state, error) {
 			m := &pb.Marker{}
 			err = pb.DecodeStored(m, rec.Value)
 			s.markers = append(s.markers, m)
+		case stagedKey:
+			piece := &pb.Stage{}
+			err = pb.DecodeStored(piece, rec.Value)
+			s.staged = append(s.staged, piece)
+		case mvcc.SpanDeleteRecord:
 		default:
 			err = fmt.Errorf("its kind is unknown: %w", pb.ErrUnknown)
 		}
@@ -162,17 +168,6 @@ func (s *state) dropLock(b *mvcc.Batch, l *lock) {
 	l.dropped = true
 	s.locks = slices.DeleteFunc(s.locks, func(other *lock) bool { return other == l })
 	b.DeleteRecord(s.desc.Id, keyOfLock(l.Lock))
-}
-
-func (s *state) addMarker(b *mvcc.Batch, m *pb.Marker) {
-	s.markers = append(slices.Clip(s.markers), m)
-	slices.SortFunc(s.markers, func(a, b *pb.Marker) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Job, b.Job)) })
-	b.SetRecord(s.desc.Id, keyOfMarker(m), encode(m))
-}
-
-func (s *state) dropMarker(b *mvcc.Batch, m *pb.Marker) {
-	s.markers = slices.DeleteFunc(slices.Clone(s.markers), func(other *pb.Marker) bool { return other == m })
-	b.DeleteRecord(s.desc.Id, keyOfMarker(m))
 }
 
 func (s *state) remember(d *pb.Decision) {

@@ -85,13 +85,8 @@ func pinnedFrom(pins []*pb.Pin, spans []*pb.Span, edge int64) int64 {
 // keeps answers right. The window is checked too so that a refusal does not depend on how far
 // collection happens to have got.
 func (r *Replica) checkHistory(q *Request, at int64) error {
-	switch query := q.GetPage().GetQuery().(type) {
-	case *pb.Page_Diff:
-		at = min(at, query.Diff.From)
-	case *pb.Page_Plan:
-		at = min(at, query.Plan.To)
-	case *pb.Page_Activity:
-		at = min(at, query.Activity.From)
+	if from := keys.Oldest(q.GetPage()); from > 0 {
+		at = min(at, from)
 	}
 	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
 		return r.checkThreshold(at, r.applied.Threshold)

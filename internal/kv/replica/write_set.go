@@ -51,7 +51,7 @@ func (r *Replica) write(s writeSet) {
 	r.env.Batch.Grow(bytes)
 	for _, w := range s.writes {
 		if keys.DeletesSpan(w) {
-			r.env.Batch.NoteSpanDelete(r.desc.Id, space, keys.OfWrite(w), s.at, s.by)
+			r.env.Batch.NoteSpanDelete(r.desc.Id, keys.OfWrite(w), s.at, s.by)
 			continue
 		}
 		stored := s.stored(w)

@@ -2,6 +2,7 @@ package route
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 
@@ -45,16 +46,12 @@ func (s *scan) reverse() bool { return s.query.GetRows().GetReverse() }
 // totals reports whether the query's pages are added up, and hold no list of items.
 func (s *scan) totals() bool {
 	q := s.query
-	return q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil
+	return q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil || q.GetChosen() != nil && q.Limit == 0
 }
 
 // oldest returns the earliest timestamp that the query reads, or 0 if that is the one yet to be picked.
 func (s *scan) oldest() int64 {
-	q := s.query
-	if past := max(q.GetDiff().GetFrom(), q.GetPlan().GetTo(), q.GetActivity().GetFrom()); past > 0 {
-		return past
-	}
-	return s.at
+	return cmp.Or(keys.Oldest(s.query), s.at)
 }
 
 func (s *scan) run(ctx context.Context) error {

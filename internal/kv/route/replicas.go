@@ -365,6 +365,8 @@ func (c *call) extent() (extent, error) {
 		return extentOf(op.Resolve.GetSpans())
 	case *pb.Request_Probe:
 		return extentOf(op.Probe.GetSpans())
+	case *pb.Request_Stage:
+		return extentOf(op.Stage.GetSpans())
 	case *pb.Request_Freeze:
 		return extentOf(op.Freeze.GetSpans())
 	case *pb.Request_Hold:

@@ -38,10 +38,11 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_PutPin]():    {check: checkPin},
 	op[pb.Request_DropPin]():   {check: checkDropPin},
 
-	op[pb.Request_StartRewind]():  {check: checkRewind, vet: vetUndo},
-	op[pb.Request_GetRewind]():    {check: anyUser, vet: vetGetRewind},
-	op[pb.Request_CancelRewind](): {check: anyUser, vet: vetCancel},
-	op[pb.Request_ListRewinds]():  {check: anyUser, vet: vetRewinds},
+	op[pb.Request_StartRewind]():   {check: checkRewind, vet: vetStart},
+	op[pb.Request_GetRewind]():     {check: anyUser, vet: vetGetRewind},
+	op[pb.Request_CancelRewind]():  {check: anyUser, vet: vetCancel},
+	op[pb.Request_PreviewRewind](): {check: checkPreview, vet: vetPreview},
+	op[pb.Request_ListRewinds]():   {check: anyUser, vet: vetRewinds},
 
 	op[pb.Request_AddFreeze]():     {check: checkAddFreeze},
 	op[pb.Request_ReleaseFreeze](): {check: anyUser, vet: vetReleaseFreeze},
@@ -64,6 +65,7 @@ var rules = map[reflect.Type]rule{
 	op[pb.Request_Resolve]():       {check: nodesOnly},
 	op[pb.Request_Decide]():        {check: nodesOnly},
 	op[pb.Request_Forget]():        {check: nodesOnly},
+	op[pb.Request_Stage]():         {check: nodesOnly},
 	op[pb.Request_Probe]():         {check: nodesOnly},
 	op[pb.Request_Hold]():          {check: nodesOnly},
 	op[pb.Request_Release]():       {check: nodesOnly},
@@ -237,10 +239,6 @@ func checkDropPin(u *User, req *pb.Request) error {
 // pinRights goes with a change to a pin, whose owner is known for sure only as the change commits.
 func (u *User) pinRights() *pb.PinRights {
 	return &pb.PinRights{User: u.Name, Administers: u.spans[pb.Grant_ADMIN]}
-}
-
-func checkRewind(u *User, req *pb.Request) error {
-	return u.Need(pb.Grant_REWIND, req.GetStartRewind().GetSpans()...)
 }
 
 func checkPutUser(u *User, req *pb.Request) error {

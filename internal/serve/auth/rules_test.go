@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/sha256"
 	"crypto/tls"
+	"fmt"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -81,7 +82,9 @@ func (c *cluster) handle(req *pb.Request, done func(*pb.Response)) {
 			{Name: "mine", Owner: "u", Spans: prefixes("a/")},
 		}}}
 	case *pb.Request_GetRewind:
-		resp.Result = &pb.Response_Job{Job: &pb.Job{Spans: jobs[op.GetRewind.GetId()]}}
+		resp.Result = &pb.Response_Job{Job: &pb.Job{Spans: jobs[op.GetRewind.GetId()], Account: &pb.Account{
+			OutsidePrefixes: []*pb.PrefixCount{{Prefix: []byte("a/9")}, {Prefix: []byte("b/")}},
+		}}}
 	case *pb.Request_ListRewinds:
 		list := new(pb.JobList)
 		for id, spans := range slices.Backward(jobs) {
@@ -160,6 +163,8 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_Plan)}):                              historians,
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_Activity)}):                          historians,
 		request(&pb.PutPin{Pin: &pb.Pin{Name: "new", Spans: spans}}):                           historians,
+		request(&pb.PreviewRewind{Spans: spans}):                                               historians,
+		request(&pb.PreviewRewind{Spans: spans[:1], Leave: spans[len(spans)-1:]}):              historians,
 		request(&pb.StartRewind{Spans: spans}):                                                 {rewind},
 		request(&pb.AddFreeze{Spans: spans}):                                                   {rewind},
 		request(&pb.Split{Key: key}):                                                           nil,
@@ -178,7 +183,6 @@ func ofJob(id uint64) map[*pb.Request][]pb.Grant_Right {
 	return map[*pb.Request][]pb.Grant_Right{
 		request(&pb.StartRewind{Undoes: id}): {rewind},
 		request(&pb.CancelRewind{Id: id}):    {rewind},
-		request(&pb.GetRewind{Id: id}):       {rewind, history},
 	}
 }
 
@@ -223,7 +227,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks"}
 	forAdmins := []string{"init", "configure", "set_node", "trust", "get_status", "get_node_status", "list_ranges", "put_user", "change_user", "drop_user", "list_users", "step_clock"}
-	onKeys := map[reflect.Type]bool{}
+	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {
 			onKeys[reflect.TypeOf(req.Op)] = true
@@ -291,8 +295,33 @@ func TestPinsBelongToTheirOwners(t *testing.T) {
 
 func TestListingReadsPastHiddenJobs(t *testing.T) {
 	seen := newCluster(t).as(record("u", "a/", rewind))(request(&pb.ListRewinds{Limit: 2})).GetJobs().GetJobs()
-	if len(seen) != 1 || seen[0].Id != 1 {
-		t.Errorf("the user sees %v, want only job 1", seen)
+	if len(seen) != 2 || seen[0].Id != 3 || !seen[0].Partial || seen[0].SpanCount != 1 || seen[1].Id != 1 || seen[1].Partial {
+		t.Errorf("the user sees %v, want part of job 3 and all of job 1", seen)
+	}
+}
+
+func TestAJobIsShownAsFarAsTheRightsGo(t *testing.T) {
+	for right := range adminOf + 1 {
+		for id, want := range map[uint64]string{1: `[a/1] partial=false outside=[a/9]`, 2: "DENIED", 3: `[a/1] partial=true outside=[]`} {
+			if right == read || right == write {
+				want = "DENIED"
+			}
+			resp := newCluster(t).as(record("u", "a/", right))(request(&pb.GetRewind{Id: id}))
+			var starts, outside []string
+			for _, span := range resp.GetJob().GetSpans() {
+				starts = append(starts, string(span.Start))
+			}
+			for _, p := range resp.GetJob().GetAccount().GetOutsidePrefixes() {
+				outside = append(outside, string(p.Prefix))
+			}
+			got := fmt.Sprintf("%v partial=%t outside=%v", starts, resp.GetJob().GetPartial(), outside)
+			if resp.Error != nil && resp.GetJob() == nil {
+				got = resp.Error.Code.String()
+			}
+			if got != want {
+				t.Errorf("with %v over a/, job %d is %s, want %s", right, id, got, want)
+			}
+		}
 	}
 }
 

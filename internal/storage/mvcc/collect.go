@@ -1,10 +1,10 @@
 package mvcc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -13,7 +13,8 @@ import (
 // deletions. Readers skip the first with a seek, but must step over each of the others.
 const longRun = 128
 
-// Collect takes one step towards deleting the versions that no read at or above upTo can see.
+// Collect takes one step towards deleting the versions that no read at or above upTo can see, and that no
+// rewind after upTo holds.
 // A pass starts with from nil and goes on from resume, with the same since and upTo, until resume
 // is nil. A step reads about budget stored versions. A pass may be abandoned after any step.
 //
@@ -32,43 +33,60 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 	edits.lower, edits.upper = r.view.Space.bounds(r.view.Span)
 	k := collector{edits: edits}
 	var stopped place
-	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget}
-	stopped.key, err = r.Each(walk, func(c *Cursor) bool {
-		below := int64(math.MaxInt64)
-		if start.below != 0 && string(start.key) == string(c.Key()) {
-			below = start.below
+	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, SeesLater: r.view.Rewound > upTo, Budget: budget}
+	resume, err = r.Each(walk, func(c *Cursor) bool {
+		stopped = start
+		if start.below == 0 || string(start.key) != string(c.Key()) {
+			stopped = place{cover: c.AsOf(c.floor(upTo)).At}
+			stopped.below = stopped.cover
 		}
-		stopped.below = k.collectKey(c, below)
+		stopped.below = k.collectKey(c, stopped)
 		return stopped.below == 0
 	})
+	if err == nil && resume == nil {
+		err = r.collectSpanDeletes(edits, upTo)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
+	stopped.key = resume
 	return edits, stopped.encode(), nil
 }
 
+// floor returns the timestamp from which the present key's history is needed, if reads start at upTo.
+// A rewind can be undone, or built on, for as long as it can be read. That takes the chain beneath it.
+func (h *History) floor(upTo int64) int64 {
+	if h.view.Rewound > upTo {
+		for at := h.find(h.view.Rewound); at > upTo && h.decode(); at = h.find(at - 1) {
+			upTo = min(upTo, cmp.Or(h.decoded.RewoundTo, upTo))
+		}
+	}
+	return upTo
+}
+
 // place is where a pass resumes: at key, and if below is set, at its versions below that.
+// cover is then the oldest version that is still needed.
 type place struct {
-	key   []byte
-	below int64
+	key          []byte
+	cover, below int64
 }
 
 func (p place) encode() []byte {
 	if p.key == nil {
 		return nil
 	}
-	return binary.BigEndian.AppendUint64(p.key, uint64(p.below))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(p.key, uint64(p.cover)), uint64(p.below))
 }
 
 func decodePlace(buf []byte) (place, error) {
 	if len(buf) == 0 {
 		return place{}, nil
 	}
-	n := len(buf) - 8
-	if n < 0 || int64(binary.BigEndian.Uint64(buf[n:])) < 0 {
+	n := len(buf) - 16
+	if n < 0 || int64(binary.BigEndian.Uint64(buf[n+8:])) < 0 {
 		return place{}, errors.New("malformed place to resume collection")
 	}
-	return place{buf[:n], int64(binary.BigEndian.Uint64(buf[n:]))}, nil
+	return place{buf[:n], int64(binary.BigEndian.Uint64(buf[n:])), int64(binary.BigEndian.Uint64(buf[n+8:]))}, nil
 }
 
 type collector struct {
@@ -83,20 +101,18 @@ type garbage struct {
 	valueSize int
 }
 
-// collectKey deletes the present key's garbage that is older than below. It returns 0 if it has
+// collectKey deletes the present key's garbage that is older than from.below. It returns 0 if it has
 // finished, or else where to go on.
 //
-// The newest version at or below upTo hides all the others. If it is a deletion it is garbage too,
-// but it goes last, so that stopping never uncovers an older version.
-func (k *collector) collectKey(c *Cursor, below int64) int64 {
-	newest := c.Newest()
-	exists := c.Load(newest).Exists
-	if c.err != nil {
+// The cover hides all older versions. If it is a deletion it is garbage too, but it goes last, so that
+// stopping never uncovers an older version.
+func (k *collector) collectKey(c *Cursor, from place) int64 {
+	if from.cover == 0 || c.find(from.cover) != from.cover || !c.decode() {
 		return 0
 	}
-	cover := garbage{newest.At, valueSize(c.it)}
+	cover, exists := garbage{from.cover, valueSize(c.it)}, c.decoded.Exists
 	k.run = k.run[:0]
-	for at := c.find(min(below, newest.At) - 1); at != 0; at = c.find(at - 1) {
+	for at := c.find(from.below - 1); at != 0; at = c.find(at - 1) {
 		if len(k.run) > 0 && c.work >= c.walk.Budget {
 			k.deleteRun(c)
 			return k.run[len(k.run)-1].at

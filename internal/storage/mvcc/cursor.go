@@ -16,8 +16,10 @@ type Walk struct {
 	Spans []*pb.Span // a set
 	// From leaves out the keys below it.
 	From []byte
-	// The pass visits the keys that have a logical version in (After, UpTo]. It may not see later ones.
+	// The pass visits the keys that have a logical version in (After, UpTo]. It may not see later ones,
+	// unless SeesLater is set.
 	After, UpTo int64
+	SeesLater   bool
 	Reverse     bool
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
@@ -165,7 +167,7 @@ func (c *Cursor) advance() bool {
 		}
 		c.work += seekWork
 		return c.it.SeekLT(c.prefix)
-	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks):
+	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks && !c.walk.SeesLater):
 		return c.switchSieve()
 	case c.misses >= scoutAfter:
 		c.misses = scoutAfter - 2
@@ -229,8 +231,9 @@ func (c *Cursor) climb(at int64) {
 			if c.at = at; !c.decode() {
 				return
 			}
-			c.held = append(c.held[:0], c.decoded.Value...)
-			c.decoded.Value = c.held
+			n := len(c.decoded.Value)
+			c.held = append(append(c.held[:0], c.decoded.Value...), c.decoded.Switched...)
+			c.decoded.Value, c.decoded.Switched = c.held[:n:n], c.held[n:]
 		}
 		c.work++
 		var prefix []byte
@@ -241,12 +244,11 @@ func (c *Cursor) climb(at int64) {
 	}
 }
 
-// storedAfter returns a timestamp such that each key of the pass has a stored version between it
-// and UpTo. A marker's versions come from keys written after its To.
-func (c *Cursor) storedAfter() int64 {
-	after := c.walk.After
-	for _, m := range slices.Backward(c.view.Markers) {
-		if after < m.At && m.At <= c.walk.UpTo {
+// storedAfter returns a timestamp such that each key with a logical version in (after, upTo] has a stored
+// version between it and upTo. A marker's versions come from keys written after its To.
+func (v *View) storedAfter(after, upTo int64) int64 {
+	for _, m := range slices.Backward(v.Markers) {
+		if after < m.At && m.At <= upTo {
 			after = min(after, m.To)
 		}
 	}
@@ -257,7 +259,7 @@ func (c *Cursor) storedAfter() int64 {
 // as the budget allows. What the filtered iterator sees outside the window may be out of date, since the
 // deletions there are skipped too, so it is used only to choose where to look.
 func (c *Cursor) followScout() bool {
-	after, upTo := c.storedAfter(), c.walk.UpTo
+	after, upTo := c.view.storedAfter(c.walk.After, c.walk.UpTo), c.walk.UpTo
 	if c.timeFilteredIter == nil {
 		var err error
 		c.timeFilteredIter, err = c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{PointKeyFilters: timeFilter(after, upTo)}})

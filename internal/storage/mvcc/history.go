@@ -2,11 +2,13 @@ package mvcc
 
 import (
 	"math"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // Version names one logical version of a History's key. The zero Version is "never written".
@@ -16,6 +18,9 @@ type Version struct {
 	source int64
 	// marker is one more than the index of the marker that makes it, or 0 if it is stored.
 	marker int
+	// summed says that its value is number, which no stored version need have.
+	summed bool
+	number int64
 }
 
 // History reads the logical versions of one key at a time. After a failure it finds no versions,
@@ -31,6 +36,9 @@ type History struct {
 	// The versionCache is kept only for a key that has met one of several markers. This is its serial.
 	trailing     uint64
 	versionCache versionCache
+	// replayer is made when a chain is first needed.
+	replayer *replayer
+	digits   []byte
 }
 
 // memo is what is known of one marker and one key.
@@ -39,7 +47,13 @@ type memo struct {
 	covers   bool
 	resolved bool
 	version  Version // the key's logical version as of the marker's timestamp
-	tag      string  // the marker's, whatever the key
+	// judged says that it is known whether a selective marker switches any write, and what value that gives.
+	judged, switched bool
+	value            chain.Value
+
+	// These are the marker's, whatever the key.
+	tag        string
+	exceptions chain.Exceptions
 }
 
 func (h *History) init(it *pebble.Iterator, view *View) {
@@ -60,7 +74,7 @@ func (h *History) AsOf(ts int64) Version {
 		// Markers that cover one key are listed in timestamp order.
 		for i := len(h.memos) - 1; i >= 0; i-- {
 			if m := h.view.Markers[i]; at < m.At && m.At <= ts && h.covered(i) {
-				return h.asOfMarker(i)
+				return h.asOfMarker(i, ts)
 			}
 		}
 	}
@@ -85,29 +99,47 @@ func (h *History) Before(v Version) Version { return h.AsOf(v.At - 1) }
 func (h *History) covered(i int) bool {
 	memo := &h.memos[i]
 	if memo.serial != h.serial {
-		memo.serial, memo.resolved = h.serial, false
+		memo.serial, memo.resolved, memo.judged = h.serial, false, false
 		memo.covers = keys.Has(h.view.Markers[i].Spans, h.Key())
 	}
 	return memo.covers
 }
 
-// asOfMarker returns the logical version as of marker i, which covers the key and is not stored for it.
-// Without the memo, a stack of undos would take exponential time.
-func (h *History) asOfMarker(i int) Version {
+// asOfMarker returns the logical version as of marker i, which covers the key. The key has no stored version
+// from the marker's timestamp to upTo. Without the memo, a stack of undos would take exponential time.
+func (h *History) asOfMarker(i int, upTo int64) Version {
 	memo, m := &h.memos[i], h.view.Markers[i]
-	if !memo.resolved {
-		if h.trailing != h.serial && len(h.memos) > 1 {
-			h.trailing, h.versionCache = h.serial, h.versionCache[:0]
-		}
-		memo.version, memo.resolved = h.AsOf(m.At-1), true
-		if target := h.target(memo.version, m); target != memo.version {
-			memo.version = Version{At: m.At, source: target.source, marker: i + 1}
+	if memo.resolved {
+		return memo.version
+	}
+	selective := m.Rule.Selective()
+	if h.trailing != h.serial && (len(h.memos) > 1 || selective) {
+		h.trailing, h.versionCache = h.serial, h.versionCache[:0]
+	}
+	var v Version
+	if selective && h.judge(i, upTo) {
+		v = h.Holding(memo.value)
+		v.At, v.marker = m.At, i+1
+	} else if v = h.AsOf(m.At - 1); !selective {
+		if target := h.target(v, m); target != v {
+			v = target
+			v.At, v.marker = m.At, i+1
 		}
 	}
-	return memo.version
+	memo.version, memo.resolved = v, true
+	return v
 }
 
-// target returns the version that a marker goes back to from v: v itself, if it leaves the key alone.
+// Holding returns a version that has a value of the key's chain. If adds have made the value, it has no timestamp.
+func (h *History) Holding(v chain.Value) Version {
+	if v.From == 0 {
+		return Version{summed: v.Kind == chain.Number, number: v.Number}
+	}
+	return h.AsOf(v.From)
+}
+
+// target returns the version that a plain marker, or one of format 1, goes back to from v: v itself,
+// if it leaves the key alone.
 func (h *History) target(v Version, m *pb.Marker) Version {
 	if v.At > m.To && m.OnlyTag == "" {
 		return h.AsOf(m.To)
@@ -129,17 +161,24 @@ func (h *History) tag(v Version) string {
 	return memo.tag
 }
 
-// Load returns what a version holds. The result is valid until the next call on h.
+// Load returns what a version holds, perhaps without Switched. The result is valid until the next call on h.
 func (h *History) Load(v Version) *Stored {
-	if source := h.source(v); source == nil {
+	switch source := h.source(v); {
+	case v.summed:
+		h.digits = strconv.AppendInt(h.digits[:0], v.number, 10)
+		h.loaded = Stored{Exists: true, Value: h.digits}
+	case source == nil:
 		h.loaded = Stored{}
-	} else if v.marker == 0 {
+	case v.marker == 0:
 		return source
-	} else {
+	default:
 		h.loaded = Stored{Exists: source.Exists, Value: source.Value}
 	}
 	if v.marker != 0 {
-		h.loaded.Tag = h.tag(v)
+		m := h.view.Markers[v.marker-1]
+		if h.loaded.Tag, h.loaded.Format1 = h.tag(v), m.Rule == nil; m.Rule != nil {
+			h.loaded.RewoundTo = m.To
+		}
 	}
 	return &h.loaded
 }

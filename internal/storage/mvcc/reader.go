@@ -13,12 +13,17 @@ import (
 
 // View is what a reader must know of one replica besides its stored versions.
 type View struct {
+	Range uint64
 	Space Space
 	Span  *pb.Span
 	// Markers are the unsettled rewinds, oldest first and clipped to Span. They are not modified.
 	Markers []*pb.Marker
+	// Staged has the markers' exceptions, and perhaps others. It is not modified.
+	Staged []*pb.Stage
 	// Threshold is the earliest timestamp that can be read.
 	Threshold int64
+	// Rewound is the timestamp of the latest marker with a rule, settled or not.
+	Rewound int64
 }
 
 // Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.

@@ -1,6 +1,8 @@
 package mvcc
 
-import "errors"
+import (
+	"errors"
+)
 
 // maxEditBytes ends a step of settling, whatever its budget, since the store's loop must apply it.
 const maxEditBytes = 1 << 20
@@ -23,12 +25,22 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 			return false
 		}
 		if v := c.Newest(); v.marker == 1 {
+			var switched []byte
+			if m.Rule.Selective() {
+				writes := c.Chain(m.To, m.At)
+				writes.Reopen(m.At)
+				switched = writes.Flipped()
+			}
 			version := c.Load(v)
+			version.Switched = switched
 			c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), v.At, version))
 			edits.Added += Size(c.Key(), *version)
 		}
 		return true
 	})
+	if err == nil && resume == nil {
+		err = r.settleSpanDeletes(edits)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,8 +1,202 @@
 package mvcc
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
 
-// NoteSpanDelete is told of each deletion of a span, clipped to the range, even if it found no key.
-// The keys that it did find are written as deletions at the same timestamp. by has the fields that
-// the transaction's versions share.
-func (b *Batch) NoteSpanDelete(rangeID uint64, s Space, span *pb.Span, at int64, by Stored) {}
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// The deletion of a span leaves a version only in the keys that it finds. A rewind must know of the others too,
+// or it would revive a key from under a later erasure. So each range keeps a record of the span, under
+//
+//	SpanDeleteRecord | when it was made or last switched | when it was made | the span's first key
+//
+// There may be very many, so they are read only when needed. In this order a rewind reads a suffix of them,
+// and collection drops a prefix.
+
+// SpanDeleteRecord starts the key of a record that this package looks after, and that a replica need not decode.
+const SpanDeleteRecord = "x"
+
+func spanDeletesFrom(rangeID uint64, changed int64) []byte {
+	return appendRecordKey(nil, rangeID, string(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed))))
+}
+
+func setSpanDelete(batch *pebble.Batch, rangeID uint64, d *pb.SpanDelete) error {
+	changed, first := d.At, d.Parts[0].Spans[0].Start
+	for _, part := range d.Parts {
+		changed = slices.Max(append(slices.Clip(part.Switched), changed))
+		if start := part.Spans[0].Start; bytes.Compare(start, first) < 0 {
+			first = start
+		}
+	}
+	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed)), uint64(d.At))
+	value, err := d.MarshalVT()
+	return errors.Join(err, batch.Set(appendRecordKey(nil, rangeID, string(append(name, first...))), value, nil))
+}
+
+// NoteSpanDelete records the deletion of a span of a range, even if it found no key. The keys that it did
+// find are written as deletions at the same timestamp. by has the fields that the transaction's versions share.
+func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Stored) {
+	b.check(setSpanDelete(b.batch, rangeID, &pb.SpanDelete{
+		At: at, Tag: by.Tag, User: by.User, Client: by.Client, Sequence: by.Sequence, Count: by.Count,
+		Parts: []*pb.SpanDelete_Part{{Spans: []*pb.Span{span}}},
+	}))
+}
+
+// SplitSpanDeletes divides a range's records of span deletes between its halves.
+func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
+	records, err := b.pendingRecords(spanDeletesFrom(left.Id, 0), spanDeletesFrom(left.Id, math.MaxInt64))
+	b.check(err)
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		b.check(b.batch.Delete([]byte(key), nil))
+	}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		for _, half := range []*pb.Range{left, right} {
+			d := new(pb.SpanDelete)
+			b.check(pb.DecodeStored(d, records[key]))
+			for _, part := range d.Parts {
+				part.Spans = keys.Clip(part.Spans, half.Span)
+			}
+			if d.Parts = slices.DeleteFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return len(p.Spans) == 0 }); len(d.Parts) > 0 {
+				b.check(setSpanDelete(b.batch, half.Id, d))
+			}
+		}
+	}
+}
+
+// pendingRecords returns what would lie between two keys if the batch were committed. It cannot be
+// yet: it holds part of a log entry.
+func (b *Batch) pendingRecords(lower, upper []byte) (map[string][]byte, error) {
+	it, err := b.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	records := map[string][]byte{}
+	for it.First(); it.Valid(); it.Next() {
+		records[string(it.Key())] = bytes.Clone(it.Value())
+	}
+	within := func(key, lower, upper []byte) bool { return compare(lower, key) <= 0 && compare(key, upper) < 0 }
+	for reader := b.batch.Reader(); ; {
+		switch kind, key, value, ok, err := reader.Next(); {
+		case !ok:
+			return records, errors.Join(err, it.Close())
+		case kind == pebble.InternalKeyKindRangeDelete:
+			maps.DeleteFunc(records, func(k string, _ []byte) bool { return within([]byte(k), key, value) })
+		case !within(key, lower, upper):
+		case kind == pebble.InternalKeyKindSet:
+			records[string(key)] = bytes.Clone(value)
+		default:
+			delete(records, string(key))
+		}
+	}
+}
+
+// eachSpanDelete visits the records that were made or switched after a timestamp.
+func (r *Reader) eachSpanDelete(after int64, visit func(key []byte, d *pb.SpanDelete) error) error {
+	it, err := r.clone(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, math.MaxInt64))
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		d := new(pb.SpanDelete)
+		if err = pb.DecodeStored(d, it.Value()); err != nil {
+			err = fmt.Errorf("storage holds a malformed span delete: %w", err)
+		} else {
+			err = visit(it.Key(), d)
+		}
+	}
+	return errors.Join(err, it.Close())
+}
+
+// SpanDelete is the part of a span delete that rewinds have treated alike. Its chain has one write, a chain.Pass.
+type SpanDelete struct {
+	Spans []*pb.Span
+	*chain.Chain
+}
+
+func chainOfPart(d *pb.SpanDelete, part *pb.SpanDelete_Part, upTo int64) *chain.Chain {
+	c := &chain.Chain{Writes: []chain.Write{{
+		At: d.At, Txn: chain.TxnOf(d.At, d.Client, d.Sequence), By: &chain.Writer{Tag: d.Tag, User: d.User},
+		Count: countOf(&Stored{Count: d.Count}), Kind: chain.Pass, On: true,
+	}}}
+	for _, at := range part.Switched {
+		if at <= upTo {
+			c.Writes[0].Flips = true
+			c.Commit(at, 0)
+		}
+	}
+	return c
+}
+
+// applyMarker switches the parts of a span delete that a marker does, and reports whether there are any.
+// Applying a marker again changes nothing.
+func (r *Reader) applyMarker(d *pb.SpanDelete, m *pb.Marker) (changed bool) {
+	if m.Rule == nil || d.At >= m.At {
+		return false
+	}
+	for _, part := range d.Parts {
+		if slices.Contains(part.Switched, m.At) || !keys.Meet(part.Spans, m.Spans) {
+			continue
+		}
+		c := chainOfPart(d, part, m.At)
+		if c.Assign(m.To, m.Rule); !c.Decide(m.Rule, r.view.exceptions(m)) {
+			continue
+		}
+		outside := keys.Subtract(part.Spans, m.Spans)
+		if len(outside) > 0 {
+			d.Parts = append(d.Parts, &pb.SpanDelete_Part{Spans: outside, Switched: slices.Clone(part.Switched)})
+		}
+		part.Spans, part.Switched, changed = keys.Subtract(part.Spans, outside), append(part.Switched, m.At), true
+	}
+	return changed
+}
+
+// SpanDeletes returns, as of upTo, the span deletes within spans that were made or switched after a timestamp.
+func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanDelete, err error) {
+	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), func(_ []byte, d *pb.SpanDelete) error {
+		for _, m := range r.view.Markers {
+			r.applyMarker(d, m)
+		}
+		for _, part := range d.Parts {
+			if c := chainOfPart(d, part, upTo); d.At <= upTo && max(d.At, c.LastSwitch()) > after && keys.Meet(part.Spans, spans) {
+				found = append(found, SpanDelete{keys.Subtract(part.Spans, keys.Subtract(part.Spans, spans)), c})
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
+func (r *Reader) settleSpanDeletes(edits *Edits) error {
+	m := r.view.Markers[0]
+	return r.eachSpanDelete(m.To, func(key []byte, d *pb.SpanDelete) error {
+		if !r.applyMarker(d, m) {
+			return nil
+		}
+		return errors.Join(edits.batch.Delete(key, nil), setSpanDelete(&edits.batch, r.view.Range, d))
+	})
+}
+
+// collectSpanDeletes drops the records that no rewind to upTo or later can need. One that an undo could switch
+// back was itself switched later.
+func (r *Reader) collectSpanDeletes(edits *Edits, upTo int64) error {
+	lower, upper := spanDeletesFrom(r.view.Range, 0), spanDeletesFrom(r.view.Range, upTo+1)
+	it, err := r.clone(lower, upper)
+	if err != nil {
+		return err
+	}
+	if it.First() {
+		err = edits.batch.DeleteRange(lower, upper, nil)
+	}
+	return errors.Join(err, it.Close())
+}

@@ -28,6 +28,12 @@ type Stored struct {
 	// Created is when the key last came to exist, or 0 if that is not recorded.
 	Created int64
 
+	// RewoundTo is set in a rewind's version, which is then a chain.Switch and no write. It is the rewind's To.
+	RewoundTo int64
+	// Switched names the writes that the rewind switched, as chain.Flipped packs them. It is empty for a plain
+	// rewind, which puts them all back as they were at RewoundTo.
+	Switched []byte
+
 	// Format1 marks a write made in disk format 1, which recorded only Tag, the request and Share.
 	Format1 bool
 	// Share is pb.Write.Share.
@@ -46,6 +52,7 @@ const (
 	flagAdded   // varint amount
 	flagAlone
 	flagCreated // uvarint
+	flagRewound // uvarint to, uvarint length, bytes
 
 	knownFlags = 1<<iota - 1
 )
@@ -72,7 +79,8 @@ func (v *Stored) flags() uint64 {
 	}
 	return flag(v.Exists, flagExists) | flag(v.Tag != "", flagTag) | flag(v.Client|v.Sequence != 0, flagRequest) |
 		flag(v.Share != 0, flagShare) | flag(!v.Format1, flagCount) | flag(v.User != "", flagUser) |
-		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated)
+		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated) |
+		flag(v.RewoundTo != 0, flagRewound)
 }
 
 func (v *Stored) appendHeader(b []byte) []byte {
@@ -99,10 +107,13 @@ func (v *Stored) appendHeader(b []byte) []byte {
 	if flags&flagCreated != 0 {
 		b = binary.AppendUvarint(b, uint64(v.Created))
 	}
+	if flags&flagRewound != 0 {
+		b = rows.AppendField(binary.AppendUvarint(b, uint64(v.RewoundTo)), v.Switched)
+	}
 	return b
 }
 
-// decode overwrites v. Value aliases buf. Tag and User do not, and are reused when they are the same as before.
+// decode overwrites v. Value and Switched alias buf. Tag and User do not, and are reused when they are the same as before.
 func (v *Stored) decode(buf []byte) bool {
 	in := fields{rest: buf}
 	flags, tag, user := in.uvarint(), v.Tag, v.User
@@ -127,6 +138,9 @@ func (v *Stored) decode(buf []byte) bool {
 	}
 	if flags&flagCreated != 0 {
 		v.Created = int64(in.uvarint())
+	}
+	if flags&flagRewound != 0 {
+		v.RewoundTo, v.Switched = int64(in.uvarint()), in.bytes()
 	}
 	v.Value = in.rest
 	return !in.malformed && flags&^knownFlags == 0
@@ -164,13 +178,18 @@ func (f *fields) fixed(n int) []byte {
 	return field
 }
 
+func (f *fields) bytes() []byte {
+	field, rest, ok := rows.CutField(f.rest)
+	f.rest, f.malformed = rest, f.malformed || !ok
+	return field
+}
+
 // text returns last itself if the field is the same.
 func (f *fields) text(last string) string {
-	field, rest, ok := rows.CutField(f.rest)
-	if f.rest, f.malformed = rest, f.malformed || !ok; last == string(field) {
-		return last
+	if field := f.bytes(); last != string(field) {
+		return string(field)
 	}
-	return string(field)
+	return last
 }
 
 // Version returns v as users see it, at a timestamp. It shares v's value.

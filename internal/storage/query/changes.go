@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -9,8 +10,12 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// sampleBytes is how much of a value a summary's sample keeps.
-const sampleBytes = 1 << 10
+const (
+	// sampleBytes is how much of a value a summary's sample keeps.
+	sampleBytes = 1 << 10
+	// discardedPages is how many pages' worth of one key's discarded versions a change may list.
+	discardedPages = 4
+)
 
 // changes gathers the result of a diff or a plan: a list, or else a summary.
 type changes struct {
@@ -35,8 +40,8 @@ func (c *changes) wantsChange() bool {
 
 func (c *changes) add(change *pb.Change) {
 	if c.summary != nil {
-		for _, v := range []*pb.Version{change.Before, change.After} {
-			if len(v.Value) > sampleBytes {
+		for _, v := range []*pb.Version{change.Before, change.After, change.Undamaged} {
+			if len(v.GetValue()) > sampleBytes {
 				v.Value = slices.Clone(v.Value[:sampleBytes])
 			}
 		}
@@ -44,7 +49,7 @@ func (c *changes) add(change *pb.Change) {
 		return
 	}
 	c.result.Changes = append(c.result.Changes, change)
-	c.size += itemBytes + len(change.Key) + versionBytes(change.Before) + versionBytes(change.After)
+	c.size += itemBytes + len(change.Key) + versionBytes(change.Before) + versionBytes(change.After) + len(change.Undamaged.GetValue())
 	for _, v := range change.Discarded {
 		c.size += versionBytes(v)
 	}
@@ -54,9 +59,12 @@ func (c *changes) add(change *pb.Change) {
 // before and after the change.
 func (c *changes) count(tag string, at int64, before, after bool) {
 	c.result.Count++
-	if c.summary == nil {
-		return
+	if c.summary != nil {
+		c.countKind(tag, at, before, after)
 	}
+}
+
+func (c *changes) countKind(tag string, at int64, before, after bool) {
 	switch t := c.written(tag, at); {
 	case before == after:
 		t.Changed++
@@ -74,9 +82,24 @@ func (c *changes) countConflict(tag string, at int64) {
 	}
 }
 
-func (c *changes) discard(at int64, v *mvcc.Stored) {
-	c.written(v.Tag, at).Discarded++
-	c.summary.Shares += v.Share
+// listDiscarded adds a version to a change that lists so many bytes of them, and returns how many it lists then.
+func (c *changes) listDiscarded(change *pb.Change, cursor *mvcc.Cursor, v mvcc.Version, listed int) int {
+	if listed >= discardedPages*c.Bytes {
+		change.Omitted++
+		return listed
+	}
+	discarded := cursor.Copy(v)
+	change.Discarded = append(change.Discarded, discarded)
+	return listed + versionBytes(discarded)
+}
+
+// lowered counts a key in Summary.Lowered. Keys come in order.
+func (c *changes) lowered(prefix []byte) {
+	if list := c.summary.Lowered; len(list) > 0 && bytes.Equal(list[len(list)-1].Prefix, prefix) {
+		list[len(list)-1].Count++
+	} else if len(list) < rows.MaxPrefixes {
+		c.summary.Lowered = rows.AddPrefixes(list, []*pb.PrefixCount{{Prefix: bytes.Clone(prefix), Count: 1}})
+	}
 }
 
 // written returns a tag's totals, having noted that it wrote at the given time.

@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-// model is the meaning of the database, written for clarity: a rewind adds its versions at once,
+// model is the meaning of the database in disk format 1, whose markers are still read. It is written for clarity: a rewind adds its versions at once,
 // and nothing is ever collected. It shares no code with packages mvcc and query.
 type model struct {
 	versions  map[string][]version // oldest first
@@ -130,7 +130,7 @@ func (a modelAnswer) plan(key string, list []version, q *pb.PlanQuery) {
 	if n == 0 {
 		for i, v := range list {
 			if v.at > q.To && v.tag == q.OnlyTag {
-				change.Conflict, change.After = true, a.show(list[i+1])
+				change.Conflict, change.After, change.Undamaged = true, a.show(list[i+1]), a.show(list[i+1])
 			}
 		}
 		if change.Conflict {
@@ -141,11 +141,11 @@ func (a modelAnswer) plan(key string, list []version, q *pb.PlanQuery) {
 	if q.ConflictsOnly {
 		return
 	}
-	change.After = a.show(list[n])
+	change.After, change.Rewound = a.show(list[n]), true
 	for _, v := range list[:n] {
 		if a.Summary != nil {
 			tags := []*pb.TagSummary{{Tag: v.tag, Discarded: 1, FirstWrite: v.at, LastWrite: v.at}}
-			rows.AddSummary(a.Summary, &pb.Summary{Tags: tags, Shares: v.share})
+			rows.AddSummary(a.Summary, &pb.Summary{Tags: tags})
 		} else if q.Discarded {
 			change.Discarded = append(change.Discarded, a.show(v))
 		}
@@ -170,8 +170,10 @@ func (a modelAnswer) change(c *pb.Change, newest version) {
 	default:
 		t.Changed = 1
 	}
-	for _, v := range []*pb.Version{c.Before, c.After} {
-		v.Value = v.Value[:min(len(v.Value), 1024)]
+	for _, v := range []*pb.Version{c.Before, c.After, c.Undamaged} {
+		if v != nil {
+			v.Value = v.Value[:min(len(v.Value), 1024)]
+		}
 	}
 	rows.AddSummary(a.Summary, &pb.Summary{Tags: []*pb.TagSummary{t}, Samples: []*pb.Change{c}})
 }

@@ -4,13 +4,11 @@ import (
 	"bytes"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// discardedPages is how many pages' worth of one key's discarded versions a change may list.
-const discardedPages = 4
-
-// planner finds what a rewind would do to each key.
+// planner finds what a plain rewind, or one of disk format 1, would do to each key.
 type planner struct {
 	*page
 	out     *changes
@@ -20,10 +18,18 @@ type planner struct {
 }
 
 func (p *page) plan(q *pb.PlanQuery) error {
+	switch {
+	case q.GetWrites() != nil:
+		return p.writes(q)
+	case q.GetRule().Selective():
+		return p.repair(q)
+	}
 	pl := planner{page: p, out: p.newChanges(q.GetSummary()), query: q, to: max(q.GetTo(), 0), onlyTag: q.GetOnlyTag()}
 	defer pl.out.finish()
 	return p.eachWritten(pl.to, func(c *mvcc.Cursor) bool {
 		switch {
+		case q.GetDoubtfulOnly():
+			return true
 		case !pl.discards(c, c.Newest()):
 			return pl.conflict(c)
 		case q.GetConflictsOnly():
@@ -48,29 +54,36 @@ func (pl *planner) restore(c *mvcc.Cursor) bool {
 	newest := *c.Load(v)
 	var change *pb.Change
 	if pl.out.wantsChange() {
-		change = &pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(v)}
+		change = &pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(v), Rewound: true}
 	}
 	summary := pl.query.GetSummary()
 	listing := pl.query.GetDiscarded() && !summary
 	if !summary && !listing && pl.onlyTag == "" {
 		v = c.AsOf(pl.to)
 	}
+	stacked := false
 	for listed := 0; pl.discards(c, v); v = c.Before(v) {
-		switch {
-		case summary:
-			pl.out.discard(v.At, c.Load(v))
-		case listing && listed < discardedPages*pl.Bytes:
-			discarded := c.Copy(v)
-			change.Discarded = append(change.Discarded, discarded)
-			listed += versionBytes(discarded)
-		case listing:
-			change.Omitted++
+		if summary {
+			s := c.Load(v)
+			pl.out.written(s.Tag, v.At).Discarded++
+			stacked = stacked || s.RewoundTo != 0
+		} else if listing {
+			listed = pl.out.listDiscarded(change, c, v, listed)
 		}
 	}
 	pl.out.count(newest.Tag, c.Newest().At, newest.Exists, c.Load(v).Exists)
 	if change != nil {
 		change.After = c.Copy(v)
 		pl.out.add(change)
+	}
+	if stacked && pl.onlyTag == "" {
+		writes := c.Chain(pl.to, pl.request.At)
+		writes.Assign(pl.to, nil)
+		for _, w := range writes.Writes {
+			if w.Role == chain.Returns {
+				pl.out.summary.BroughtBack++
+			}
+		}
 	}
 	return true
 }
@@ -93,7 +106,8 @@ func (pl *planner) conflict(c *mvcc.Cursor) bool {
 	}
 	pl.out.countConflict(tag, newest.At)
 	if pl.out.wantsChange() {
-		pl.out.add(&pb.Change{Key: bytes.Clone(c.Key()), Conflict: true, Before: c.Copy(newest), After: c.Copy(c.Before(first))})
+		undamaged := c.Before(first)
+		pl.out.add(&pb.Change{Key: bytes.Clone(c.Key()), Conflict: true, Before: c.Copy(newest), After: c.Copy(undamaged), Undamaged: c.Copy(undamaged)})
 	}
 	return true
 }

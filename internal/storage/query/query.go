@@ -1,4 +1,4 @@
-// Package query answers a page of a scan, history, diff, plan or activity from one replica.
+// Package query answers a page of a scan, history, diff, plan or activity from one replica, and reads for a rewind's planner.
 //
 // Every query sees logical versions, so its answer is the same before and after a rewind has been
 // settled. Where a page ends may differ between replicas; what the pages add up to does not.
@@ -15,10 +15,12 @@ type Limits struct {
 	Bytes int
 	// Work is in steps from one stored version to the next, each a few tenths of a microsecond.
 	Work int
+	// LongChain is the number of writes past which a rewind's planner works out a key's new value, so that no reader has to.
+	LongChain int
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
-var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000}
+var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000, LongChain: 256}
 
 // page is a query in progress.
 type page struct {
@@ -47,6 +49,12 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		err = p.plan(q.Plan)
 	case *pb.Page_Activity:
 		err = p.activity(q.Activity)
+	case *pb.Page_Chosen:
+		err = p.chosen(q.Chosen)
+	case *pb.Page_Vacant:
+		err = p.vacant(q.Vacant)
+	case *pb.Page_Chains:
+		err = p.chains(q.Chains)
 	default:
 		err = pb.Errorf(pb.Code_INVALID, "the page has no query")
 	}

@@ -52,6 +52,8 @@ type replica struct {
 	id        uint64
 	span      *pb.Span
 	markers   []*pb.Marker
+	staged    []*pb.Stage
+	rewound   int64
 	collected int64
 	// The passes in progress.
 	settleFrom, collectFrom []byte
@@ -121,25 +123,33 @@ func (w *world) filter() string {
 }
 
 func (w *world) step() {
-	n := pick(w, w.nodes[:]...)
-	i := w.IntN(len(n.replicas))
 	switch roll := w.IntN(100); {
 	case roll < 35:
 		w.write()
 	case roll < 45:
 		w.rewind()
-	case roll < 47:
+	default:
+		w.background(w.now)
+	}
+}
+
+// background takes a step that changes no answer, except that the threshold may rise as far as limit.
+func (w *world) background(limit int64) {
+	n := pick(w, w.nodes[:]...)
+	i := w.IntN(len(n.replicas))
+	switch roll := w.IntN(55); {
+	case roll < 2:
 		w.split()
-	case roll < 50:
-		w.model.threshold = w.time(w.now)
-	case roll < 56:
+	case roll < 5:
+		w.model.threshold = w.time(limit)
+	case roll < 11:
 		w.must(n.engine.Flush())
-	case roll < 58:
+	case roll < 13:
 		w.snapshot(i)
 	case n.replicas[i].pending != nil:
 		w.commit(n, n.replicas[i].pending)
 		n.replicas[i].pending = nil
-	case roll < 82:
+	case roll < 37:
 		w.settle(n, n.replicas[i])
 	default:
 		w.collect(n, n.replicas[i])
@@ -174,7 +184,7 @@ func (w *world) write() {
 		}
 		w.model.versions[string(key)] = append(w.model.versions[string(key)], v)
 		for _, b := range batches {
-			b.Write(mvcc.User, key, v.at, mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share})
+			b.Write(mvcc.User, key, v.at, mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share, Format1: true})
 			// The other space must never show through.
 			b.Write(mvcc.Meta, key, v.at+1, mvcc.Stored{Exists: true})
 		}
@@ -208,7 +218,7 @@ func (w *world) rewind() {
 func clipMarkers(markers []*pb.Marker, span *pb.Span) (clipped []*pb.Marker) {
 	for _, m := range markers {
 		if spans := keys.Clip(m.Spans, span); len(spans) > 0 {
-			clipped = append(clipped, &pb.Marker{Spans: spans, At: m.At, To: m.To, OnlyTag: m.OnlyTag, Job: m.Job})
+			clipped = append(clipped, &pb.Marker{Spans: spans, At: m.At, To: m.To, OnlyTag: m.OnlyTag, Job: m.Job, Rule: m.Rule, Attempt: m.Attempt})
 		}
 	}
 	return clipped
@@ -216,7 +226,7 @@ func clipMarkers(markers []*pb.Marker, span *pb.Span) (clipped []*pb.Marker) {
 
 // reshaped returns a replica with r's data and none of its work in progress.
 func (r *replica) reshaped(id uint64, span *pb.Span) *replica {
-	return &replica{id: id, span: span, markers: clipMarkers(r.markers, span), collected: r.collected}
+	return &replica{id: id, span: span, markers: clipMarkers(r.markers, span), staged: r.staged, rewound: r.rewound, collected: r.collected}
 }
 
 func (w *world) split() {
@@ -231,7 +241,16 @@ func (w *world) split() {
 		if w.fault == splitLosesMarkers {
 			right.markers = nil
 		}
-		n.replicas = slices.Replace(n.replicas, i, i+1, r.reshaped(r.id, &pb.Span{Start: r.span.Start, End: key}), right)
+		left := r.reshaped(r.id, &pb.Span{Start: r.span.Start, End: key})
+		w.commit(n, func(b *mvcc.Batch) {
+			// A step that has just ended shares the split's batch.
+			if r.pending != nil && w.coin() {
+				r.pending(b)
+				left, right = r.reshaped(left.id, left.span), r.reshaped(right.id, right.span)
+			}
+			b.SplitSpanDeletes(&pb.Range{Id: left.id, Span: left.span}, &pb.Range{Id: right.id, Span: right.span})
+		})
+		n.replicas = slices.Replace(n.replicas, i, i+1, left, right)
 	}
 }
 
@@ -266,7 +285,9 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) 
 }
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
-	reader, err := n.engine.NewReader(mvcc.View{Span: r.span, Markers: markers, Threshold: w.model.threshold})
+	reader, err := n.engine.NewReader(mvcc.View{
+		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Threshold: w.model.threshold, Rewound: r.rewound,
+	})
 	w.must(err)
 	f(reader)
 	w.must(reader.Close())
@@ -317,8 +338,8 @@ func (w *world) collect(n *node, r *replica) {
 	})
 }
 
-// drain finishes all background work, and checks that exactly the versions still needed are left.
-func (w *world) drain(n *node) error {
+// finish does all of a node's background work.
+func (w *world) finish(n *node) {
 	for _, r := range n.replicas {
 		for r.pending != nil || len(r.markers) > 0 || r.collected < w.model.threshold {
 			switch {
@@ -331,6 +352,13 @@ func (w *world) drain(n *node) error {
 				w.collect(n, r)
 			}
 		}
+	}
+}
+
+// drain finishes a node's work, and checks that exactly the versions still needed are left.
+func (w *world) drain(n *node) error {
+	w.finish(n)
+	for _, r := range n.replicas {
 		var got uint64
 		w.read(n, r, nil, func(reader *mvcc.Reader) {
 			var err error
@@ -348,7 +376,7 @@ func (w *world) neededBytes(span *pb.Span) (total uint64) {
 	for _, key := range w.model.keysIn([]*pb.Span{span}) {
 		for _, v := range w.model.upTo(key, w.now) {
 			if v.exists || v.at > w.model.threshold {
-				total += mvcc.Size([]byte(key), mvcc.Stored{Value: v.value, Tag: v.tag, Share: v.share})
+				total += mvcc.Size([]byte(key), mvcc.Stored{Value: v.value, Tag: v.tag, Share: v.share, Format1: true})
 			}
 			if v.at <= w.model.threshold {
 				break

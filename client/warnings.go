@@ -1,0 +1,182 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+const (
+	// recentWrite is how lately a tag must have written to be taken as still writing.
+	recentWrite = 5 * time.Second
+	// named bounds the tags, spans or prefixes that one warning names.
+	named = 5
+)
+
+// Warning is a reason to think twice before a rewind.
+type Warning struct {
+	Kind WarningKind
+	// Message is one sentence, in which tags are quoted.
+	Message string
+}
+
+// WarningKind says what a warning is about.
+type WarningKind int
+
+const (
+	// DiscardsOtherTags is a rewind without a filter that would discard the writes of several tags.
+	DiscardsOtherTags WarningKind = iota
+	// StillWriting is a tag that would be rewound and wrote in the last few seconds.
+	StillWriting
+	// CutsTransactions is a rewind that would undo only part of some transaction.
+	CutsTransactions
+	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier.
+	EarlierWrites
+	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched.
+	UnmatchedSpans
+	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
+	BringsBack
+	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
+	LowersCounters
+	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
+	DoubtfulKeys
+)
+
+func (k WarningKind) String() string {
+	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys")
+}
+
+// warn is told if the transactions of a rewind without a filter were too many to count.
+func (p *Preview) warn(ctx context.Context, uncounted bool) {
+	add := func(kind WarningKind, format string, args ...any) {
+		p.Warnings = append(p.Warnings, Warning{kind, fmt.Sprintf(format, args...)})
+	}
+	discarded := slices.DeleteFunc(slices.Clone(p.Tags), func(t TagCounts) bool { return t.Discarded == 0 })
+	slices.SortStableFunc(discarded, func(a, b TagCounts) int { return cmp.Compare(b.Discarded, a.Discarded) })
+	if len(discarded) > 1 && !p.meant.selective() {
+		add(DiscardsOtherTags, "writes under %d tags would be discarded, good ones among them unless all are bad: %s",
+			len(discarded), listTags(discarded, func(t TagCounts) string { return fmt.Sprint(t.Discarded) }))
+	}
+	writing := slices.DeleteFunc(discarded, func(t TagCounts) bool {
+		return t.LastWrite < p.At.Add(-recentWrite) || strings.HasPrefix(t.Tag, pb.RewindTagPrefix)
+	})
+	if p.meant.selective() {
+		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.frozen(ctx) {
+			add(StillWriting, "the filter chooses a write of %v ago, and may choose more: writes before the rewind commits are taken back too, and later ones stay",
+				micros(int64(p.At-p.lastChosen)).Round(time.Millisecond))
+		}
+	} else if len(writing) > 0 {
+		ago := func(t TagCounts) string {
+			return micros(int64(p.At-t.LastWrite)).Round(time.Millisecond).String() + " ago"
+		}
+		add(StillWriting, "%s may still be writing: writes before the rewind commits are discarded too, and later ones stay", listTags(writing, ago))
+	}
+	switch a := p.Account; {
+	case uncounted:
+		add(CutsTransactions, "the spans have too many transactions to check whether any also wrote outside them, and would be undone only in part")
+	case a.Cut > 0:
+		add(CutsTransactions, "%s would be undone only in part%s", text.Count(a.Cut, "transaction"), outsideIn(a))
+	case a.Outside > 0 && p.Refusal == nil:
+		add(CutsTransactions, "%s also wrote outside the spans, and would be undone only in part%s", text.Count(a.Outside, "transaction"), outsideIn(a))
+	}
+	if p.Earlier > 0 {
+		add(EarlierWrites, "%s that the filter chooses came at or before the time to go back to, and would stay", text.Count(p.Earlier, "write"))
+	}
+	if len(p.Unmatched) > 0 {
+		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
+	}
+	if p.BroughtBack > 0 {
+		add(BringsBack, "%s that an earlier rewind took back would be brought back", text.Count(p.BroughtBack, "write"))
+	}
+	if len(p.Lowered) > 0 {
+		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Lowered))
+	}
+	if a := p.Account; a.Negative > 0 {
+		add(DoubtfulKeys, "%s would be left below zero: %s", text.Count(a.Negative, "key"), listKeys(a.NegativeKeys, a.Negative))
+	}
+	if a := p.Account; a.AddsOnly > 0 {
+		add(DoubtfulKeys, "%s would exist only through adds that stay: %s", text.Count(a.AddsOnly, "key"), listKeys(a.AddsOnlyKeys, a.AddsOnly))
+	}
+}
+
+// frozen reports whether one freeze is known to refuse every write that the rewind would choose.
+func (p *Preview) frozen(ctx context.Context) bool {
+	freezes, _ := p.client.Freezes(ctx) // without them, the warning stands
+	return slices.ContainsFunc(freezes, func(f Freeze) bool {
+		spans, _ := wireSpans(f.Spans)
+		return f.At != 0 && !f.Releasing && f.Filter.includes(p.Filter) && len(keys.Subtract(p.meant.switched, spans)) == 0
+	})
+}
+
+// includes reports whether f chooses every write that g does, at whatever time.
+func (f Filter) includes(g Filter) bool {
+	every := func(names []string, ok func(string) bool) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !ok(name) })
+	}
+	byTag, byPrefix := Filter{Tags: f.Tags, TagPrefixes: f.TagPrefixes, Untagged: f.Untagged}, Filter{TagPrefixes: f.TagPrefixes}
+	users := len(f.Users) == 0 || len(g.Users) > 0 && every(g.Users, func(user string) bool { return slices.Contains(f.Users, user) })
+	return users && (byTag.Empty() || g.message().ByTag() && (f.Untagged || !g.Untagged) &&
+		every(g.Tags, func(tag string) bool { return byTag.Matches(tag, "", 0) }) &&
+		every(g.TagPrefixes, func(prefix string) bool { return !byPrefix.Empty() && byPrefix.Matches(prefix, "", 0) }))
+}
+
+// refusal adds to a node's reason where the transactions wrote outside the spans, as far as the user may know.
+func refusal(why string, a Account) error { return errorf(ErrRefused, "%s%s", why, outsideIn(a)) }
+
+func outsideIn(a Account) string {
+	if len(a.OutsidePrefixes) == 0 {
+		return ""
+	}
+	return " (outside the spans, they wrote in " + listPrefixes(a.OutsidePrefixes) + ")"
+}
+
+func describeSpan(s Span) string {
+	if keys.IsPoint(&pb.Span{Start: s.Start, End: s.End}) {
+		return fmt.Sprintf("%q", s.Start)
+	}
+	if bytes.Equal(Prefix(s.Start).End, s.End) && !s.IsAll() {
+		return fmt.Sprintf("the prefix %q", s.Start)
+	}
+	return s.String()
+}
+
+// listKeys names the first few of n keys.
+func listKeys(first [][]byte, n uint64) string {
+	first = first[:min(len(first), named)]
+	list := listFew(first, func(key []byte) string { return fmt.Sprintf("%.80q", key) })
+	if more := n - uint64(len(first)); more > 0 {
+		list += fmt.Sprintf(", and %d more", more)
+	}
+	return list
+}
+
+func listPrefixes(prefixes []PrefixCount) string {
+	return listFew(prefixes, func(p PrefixCount) string { return fmt.Sprintf("%.80q", p.Prefix) })
+}
+
+// listTags names the first few tags, each with a detail.
+func listTags(tags []TagCounts, detail func(TagCounts) string) string {
+	return listFew(tags, func(t TagCounts) string {
+		if t.Tag == "" {
+			return fmt.Sprintf("untagged clients (%s)", detail(t))
+		}
+		return fmt.Sprintf("%q (%s)", t.Tag, detail(t))
+	})
+}
+
+func listFew[T any](items []T, name func(T) string) string {
+	names := each(items[:min(len(items), named)], name)
+	if more := len(items) - named; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,82 @@
+package keys
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// maxLeaveBytes bounds the spans that a rewind leaves, since its record holds them all.
+const maxLeaveBytes = 64 << 10
+
+func checkRewind(r *pb.StartRewind) error {
+	r = cmp.Or(r, new(pb.StartRewind))
+	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
+	if err != nil {
+		return err
+	}
+	rule, filtered := &pb.Rule{Filter: r.GetFilter(), Dependents: r.GetDependents()}, r.GetOnlyTag() != "" || !r.GetFilter().Empty()
+	switch {
+	case r.GetUndoes() == 0 && !filtered && (r.GetDependents() != pb.Rule_KEEP || r.MaxDiscards != nil):
+		return invalid("a rewind without a filter takes back every write in its spans, so it has no dependents to keep, discard or cut")
+	case r.GetUndoes() == 0:
+		return cmp.Or(CheckSpans(r.Spans), checkPast(r.To, 0), checkText("the tag", r.OnlyTag, MaxTag), checkRule(rule), checkLeave(r.Spans, r.Leave))
+	case len(r.Spans)+len(r.Leave) > 0 || r.To != 0 || filtered:
+		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
+	case r.Dependents == pb.Rule_UNDO:
+		return invalid("an undo never discards later writes: it keeps its dependents, or cuts them")
+	}
+	return checkRule(rule)
+}
+
+func checkRule(r *pb.Rule) error {
+	if _, known := pb.Rule_Dependents_name[int32(r.GetDependents())]; !known {
+		return invalid("unknown choice %d of what to do with dependents", r.GetDependents())
+	}
+	return cmp.Or(CheckFilter(r.GetFilter()), checkTime(r.GetUndoes()))
+}
+
+func checkLeave(spans, leave []*pb.Span) error {
+	if len(leave) == 0 {
+		return nil
+	}
+	if err := cmp.Or(CheckSpans(leave), within("the list of keys to leave", (&pb.Job{Leave: leave}).SizeVT(), "bytes", maxLeaveBytes)); err != nil {
+		return err
+	}
+	if len(Subtract(spans, leave)) == 0 {
+		return invalid("the rewind would leave all of its spans")
+	}
+	return nil
+}
+
+func checkPreview(p *pb.PreviewRewind) error {
+	if p.GetAt() <= 0 {
+		return invalid("a preview needs a timestamp")
+	}
+	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkRule(p.Rule)); err != nil {
+		return err
+	}
+	if changes := p.GetChanges(); changes != nil {
+		return cmp.Or(checkLeave(p.Spans, p.Leave), CheckSpans(changes.Spans))
+	}
+	return checkLeave(p.Spans, p.Leave)
+}
+
+// NothingToRewind returns the error for a rewind that finds nothing in its spans.
+func NothingToRewind(f *pb.Filter) error {
+	switch tags := f.GetTags(); {
+	case f.Empty():
+		return pb.Errorf(pb.Code_NOT_FOUND, "the spans had no key at that time, and have had no write since")
+	case len(tags) == 1 && strings.HasPrefix(tags[0], pb.RewindTagPrefix):
+		return pb.Errorf(pb.Code_NOT_FOUND, "%q is the tag of a rewind, which is not a write: undo that rewind instead", tags[0])
+	case len(tags) == 1 && len(f.TagPrefixes)+len(f.Users) == 0 && !f.Untagged && f.Until == 0:
+		return pb.Errorf(pb.Code_NOT_FOUND, "no write in the spans since that time has the tag %q", tags[0])
+	}
+	return pb.Errorf(pb.Code_NOT_FOUND, "the filter chooses no write in the spans since that time")
+}
+
+// Oldest returns the time that a page looks back to, or 0 if it reads only as of its own.
+func Oldest(p *pb.Page) int64 {
+	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetChains().GetTo())
+}

@@ -1,0 +1,152 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+)
+
+// store is one engine, cut into ranges, and a plan's router to them.
+type store struct {
+	testing.TB
+	engine *mvcc.Engine
+	batch  *mvcc.Batch
+	views  []mvcc.View
+	now    int64
+	values map[string]int64
+	random *rand.Rand
+
+	mu                  sync.Mutex
+	pageBytes, logBytes atomic.Int64
+}
+
+func newStore(tb testing.TB, splits ...string) *store {
+	engine, err := mvcc.Open(mvcc.Options{Dir: tb.TempDir(), Memory: 600 << 20})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	s := &store{TB: tb, engine: engine, batch: engine.NewBatch(), now: 1e15, values: map[string]int64{}, random: rand.New(rand.NewPCG(1, 2))}
+	tb.Cleanup(func() { s.must(engine.Close()) })
+	slices.Sort(splits)
+	for i, start := range append([]string{""}, splits...) {
+		s.views = append(s.views, mvcc.View{Range: uint64(i + 2), Span: &pb.Span{Start: []byte(start), End: []byte(append(splits, "")[i])}})
+	}
+	return s
+}
+
+func (s *store) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+// op is a put of a value, or else an add of an amount.
+type op struct {
+	key    string
+	value  []byte
+	amount int64
+}
+
+func (s *store) commit(tag string, ops ...op) {
+	s.now += 1 + s.random.Int64N(20)
+	for _, o := range ops {
+		v := mvcc.Stored{Exists: true, Value: o.value, Tag: tag, Client: 1, Sequence: uint64(s.now), Count: uint64(len(ops))}
+		if o.value == nil {
+			s.values[o.key] += o.amount
+			v.Added, v.Amount, v.Value = true, o.amount, strconv.AppendInt(nil, s.values[o.key], 10)
+		}
+		s.batch.Write(mvcc.User, []byte(o.key), s.now, v)
+	}
+	if s.random.IntN(1000) == 0 {
+		s.must(s.batch.Commit())
+	}
+}
+
+func (s *store) Each(ctx context.Context, spans []*pb.Span, width int, f func(context.Context, *pb.Range, []*pb.Span) error) error {
+	var first atomic.Pointer[error]
+	var parts [][]*pb.Span
+	for _, v := range s.views {
+		if part := keys.Clip(spans, v.Span); len(part) > 0 {
+			parts = append(parts, part)
+		}
+	}
+	sched.Parallel(sched.Real, len(parts), width, func(i int) {
+		if first.Load() == nil {
+			if err := f(ctx, nil, parts[i]); err != nil {
+				first.CompareAndSwap(nil, &err)
+			}
+		}
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *store) view(key []byte) *mvcc.View {
+	return &s.views[slices.IndexFunc(s.views, func(v mvcc.View) bool { return keys.Contains(v.Span, key) })]
+}
+
+func (s *store) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
+	s.mu.Lock()
+	v := s.view(slices.Concat(req.GetPage().GetSpans(), req.GetStage().GetSpans())[0].Start)
+	if stage := req.GetStage(); stage != nil {
+		v.Staged = append(slices.Clip(v.Staged), stage)
+		s.logBytes.Add(int64(stage.SizeVT()))
+		s.mu.Unlock()
+		return &pb.Response{}, nil
+	}
+	reader, err := s.engine.NewReader(*v)
+	if s.mu.Unlock(); err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	page, err := query.Run(reader, req.GetPage(), query.NodeLimits)
+	s.pageBytes.Add(int64(page.SizeVT()))
+	return &pb.Response{Result: &pb.Response_Page{Page: page}}, err
+}
+
+func (s *store) plan(to int64, dependents pb.Rule_Dependents, leave ...*pb.Span) *Plan {
+	rule := &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}, Dependents: dependents}
+	return New(&Env{Runtime: sched.Real, Router: s, Memory: 8 << 30}, Spec{Spans: keys.Subtract([]*pb.Span{keys.All()}, leave), Leave: leave, To: to, Rule: rule})
+}
+
+// round brings a plan up to date and tells the ranges, as a coordinator does.
+func (s *store) round(p *Plan, job uint64) {
+	s.must(s.batch.Commit())
+	s.must(p.Advance(s.Context(), s.now))
+	s.must(p.Solve(s.Context()))
+	s.must(p.Stage(s.Context(), &pb.Stage{Job: job}))
+}
+
+// mark commits a plan's rewind.
+func (s *store) mark(p *Plan, job uint64) {
+	s.now++
+	for i := range s.views {
+		if v := &s.views[i]; keys.Meet(p.Spans, []*pb.Span{v.Span}) {
+			v.Markers = append(v.Markers, &pb.Marker{Spans: keys.Clip(p.Spans, v.Span), At: s.now, To: p.To, Job: job, Rule: p.Rule})
+		}
+	}
+}
+
+func (s *store) get(key string) string {
+	reader, err := s.engine.NewReader(*s.view([]byte(key)))
+	s.must(err)
+	defer reader.Close()
+	v, err := reader.Get([]byte(key), s.now)
+	s.must(err)
+	return string(v.Value)
+}
+
+func numbered(prefix string, n int) string { return fmt.Sprintf("%s%09d", prefix, n) }

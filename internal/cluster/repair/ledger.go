@@ -1,0 +1,240 @@
+package repair
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// ledger is what the plan knows of one key: its value as far as that is certain, and the writes above that.
+// Most keys give their edges and are forgotten. One is kept if its value matters: if an add may fail to replay,
+// the account may have to name it, or it is too long for a reader to replay.
+type ledger struct {
+	key   []byte
+	base  chain.Value
+	steps []step
+	long  bool
+	// gone says that one of its writes is surely switched off.
+	gone bool
+	// moved says that the writes so far are surely not those that a returning put above them was made on.
+	moved bool
+	// A put that is on builds on the steps from sinceOn, and one that may return rests on those from sinceReturning.
+	// Earlier steps are linked through the put that stands there.
+	sinceOn, sinceReturning int
+
+	// numeric says that the key has an add or a negative number.
+	numeric bool
+	// An add can fail to replay only if the key has been text, or its numbers together are this large.
+	text      bool
+	magnitude uint64
+
+	prefix uint32
+	// result is as of the last Solve, and staged as the ranges have it.
+	result, staged *pb.Replayed
+}
+
+// step is a write whose fate is open, or an add that stays above one.
+type step struct {
+	number int64
+	node   uint32
+	kind   chain.Kind
+	role   chain.Role
+	// recent says that it came after the rewind's To. moved is the ledger's, beneath it.
+	recent, moved bool
+}
+
+// ledgers are the keys that a plan keeps.
+type ledgers struct {
+	byKey map[string]*ledger
+	kept  []*ledger
+	// long is sorted unless unsorted is set. Readings share it, so it is then replaced.
+	long     []*ledger
+	unsorted bool
+	scratch  ledger
+	bytes    int64
+}
+
+const (
+	stepBytes   = int(unsafe.Sizeof(step{}))
+	ledgerBytes = int(unsafe.Sizeof(ledger{})) + 64
+)
+
+// open starts on a chain.
+func (ls *ledgers) open(in *chain.Unpacker) *ledger {
+	if l := ls.byKey[string(in.Key)]; l != nil && in.Form&chain.Continued != 0 {
+		ls.bytes -= int64(cap(l.steps) * stepBytes)
+		return l
+	}
+	ls.scratch = ledger{key: in.Key, base: in.Base, steps: ls.scratch.steps[:0], long: in.Form&chain.Long != 0}
+	ls.scratch.note(in.Base.Kind, in.Base.Number)
+	return &ls.scratch
+}
+
+// close keeps a ledger if it is needed, in place of any that its key had.
+func (ls *ledgers) close(l *ledger) {
+	if l == &ls.scratch {
+		kept := ls.byKey[string(l.key)]
+		switch {
+		case kept != nil:
+			ls.bytes -= int64(cap(kept.steps) * stepBytes)
+		case l.long || l.numeric && (l.gone || len(l.steps) > 0) && !l.sound():
+			if ls.byKey == nil {
+				ls.byKey = map[string]*ledger{}
+			}
+			kept = &ledger{key: bytes.Clone(l.key)}
+			ls.byKey[string(l.key)], ls.kept = kept, append(ls.kept, kept)
+			ls.bytes += int64(ledgerBytes + 2*len(l.key))
+		default:
+			return
+		}
+		if l.long && !kept.long {
+			ls.long, ls.unsorted = append(ls.long, kept), true
+		}
+		l.key, l.staged, l.long = kept.key, kept.staged, l.long || kept.long
+		*kept, l = *l, kept
+		l.steps = slices.Clone(l.steps)
+	}
+	ls.bytes += int64(cap(l.steps) * stepBytes)
+}
+
+func (ls *ledgers) sortedLong() []*ledger {
+	if ls.unsorted {
+		ls.long = slices.SortedFunc(slices.Values(ls.long), func(a, b *ledger) int { return bytes.Compare(a.key, b.key) })
+		ls.unsorted = false
+	}
+	return ls.long
+}
+
+// within returns those of a sorted list that are in a span.
+func within(sorted []*ledger, span *pb.Span) []*ledger {
+	sorted = sorted[sort.Search(len(sorted), func(i int) bool { return bytes.Compare(sorted[i].key, span.Start) >= 0 }):]
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return !keys.Below(sorted[i].key, span.End) })]
+}
+
+func (l *ledger) note(kind chain.Kind, number int64) {
+	l.numeric = l.numeric || kind == chain.Add || number < 0
+	l.text = l.text || kind == chain.Text
+	size := uint64(number)
+	if number < 0 {
+		size = -size
+	}
+	l.magnitude = min(l.magnitude, math.MaxUint64-size) + size
+}
+
+// follow takes a key's next write, whose fate node n decides. Unless it is new, the graph has its edges already.
+func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
+	s := step{number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
+	if w.Kind != chain.Add && w.Role != chain.StaysOff && w.Role != chain.Goes && isNew {
+		from := l.sinceOn
+		if w.Role == chain.Returns {
+			from = l.sinceReturning
+		}
+		s.eachEdge(l.steps[from:], func(from uint32, to step) { p.link(from, to.node, p.prefixOf(l)) })
+	}
+	if w.Kind == chain.Pass {
+		if w.Role == chain.StaysOn {
+			l.sinceOn = len(l.steps)
+		}
+		return
+	}
+	l.moved, l.gone = l.moved || w.Moved, l.gone || w.Role == chain.Goes
+	if w.Role == chain.StaysOff || w.Role == chain.Goes {
+		return
+	}
+	switch l.note(w.Kind, w.Number); {
+	case w.Role == chain.StaysOn && (w.Kind != chain.Add || len(l.steps) == 0):
+		// Nothing beneath a put that stays can be switched.
+		l.base.Apply(w.Kind, w.At, w.Number, recent)
+		l.moved, l.steps, l.sinceOn, l.sinceReturning = l.moved || len(l.steps) > 0, l.steps[:0], 0, 0
+		return
+	case w.Role == chain.StaysOn && l.steps[len(l.steps)-1].absorbs(s):
+		return
+	case w.Kind == chain.Add:
+	case w.Role == chain.Returns:
+		l.sinceReturning = len(l.steps)
+	default:
+		l.sinceOn = len(l.steps)
+	}
+	l.steps = append(l.steps, s)
+}
+
+// absorbs merges two adds that stay, if the pair replays just when both would.
+func (s *step) absorbs(next step) bool {
+	sum, ok := keys.Add(s.number, next.number)
+	if ok = ok && s.role == chain.StaysOn && s.recent == next.recent && (s.number < 0) == (next.number < 0); ok {
+		s.number = sum
+	}
+	return ok
+}
+
+// eachEdge gives the edges that come of s building on the steps beneath it. If s is on, they stay as they
+// are. If s is to return, it can do so only if all of them are switched back.
+func (s step) eachEdge(beneath []step, link func(from uint32, to step)) {
+	if s.role == chain.Returns && s.moved {
+		link(root, s)
+		return
+	}
+	for _, b := range beneath {
+		switch {
+		case !b.role.Open():
+		case s.role == chain.Returns:
+			link(b.node, s)
+		default:
+			link(s.node, b)
+		}
+	}
+}
+
+func (p *Plan) prefixOf(l *ledger) uint32 {
+	if l.prefix == 0 {
+		l.prefix = p.prefixes.of(l.key)
+	}
+	return l.prefix
+}
+
+// sound reports whether a key stays a number of at least zero, with something beneath its adds, whichever of them stay.
+func (l *ledger) sound() bool {
+	lowest := l.base.Number
+	for _, s := range l.steps {
+		if s.kind != chain.Add {
+			return false
+		}
+		if s.role == chain.StaysOn || s.number < 0 {
+			lowest += s.number
+		}
+	}
+	return lowest >= 0 && l.base.Kind == chain.Number && !l.base.AddsOnly && !l.fragile()
+}
+
+// fragile reports whether an add could fail to replay.
+func (l *ledger) fragile() bool { return l.numeric && (l.text || l.magnitude > math.MaxInt64) }
+
+// replay returns a key's value given the exceptions, and whether any of its writes is switched. It stops at
+// the first add that cannot be replayed, and returns its index, or else -1. Unless returns is set, nothing returns.
+func (p *Plan) replay(l *ledger, exceptions bitset, returns bool) (v chain.Value, switched bool, stuck int) {
+	v, switched = l.base, l.gone
+	// Where dependents are discarded, a write that returns was never off.
+	returnsFromOff := p.Rule.GetUndoes() != 0
+	for i := range l.steps {
+		s := &l.steps[i]
+		on := s.role.Ends(exceptions.has(s.node)) && (returns || s.role != chain.Returns)
+		switched = switched || on == (s.role == chain.Returns && returnsFromOff)
+		if !on {
+			continue
+		}
+		var at int64
+		if s.kind != chain.Add {
+			at = p.nodes.at(s.node).at
+		}
+		if !v.Apply(s.kind, at, s.number, s.recent) {
+			return v, switched, i
+		}
+	}
+	return v, switched, -1
+}

@@ -1,0 +1,36 @@
+package repair
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Matches reports whether a rewind of spans finds anything: a write after to that its filter chooses, even one already
+// taken back, or without a filter any key as of to or write since. It stops at the first.
+func (e *Env) Matches(ctx context.Context, spans []*pb.Span, to int64, filter *pb.Filter) (bool, error) {
+	ctx, cancel := e.Runtime.WithCancel(ctx)
+	defer cancel()
+	query := &pb.Page{Limit: 1, Query: &pb.Page_Vacant{Vacant: &pb.VacantQuery{From: to}}}
+	if !filter.Empty() {
+		query.Query = &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: to, Filter: filter}}
+	}
+	var found atomic.Bool
+	err := pass{
+		Plan:  &Plan{env: e},
+		query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query },
+		take: func(_ *pb.Span, page *pb.PageResult) error {
+			if page.FirstWrite == 0 && len(page.Occupied) == 0 {
+				return nil
+			}
+			found.Store(true)
+			cancel()
+			return errEnough
+		},
+	}.run(ctx, spans, nil)
+	if found.Load() {
+		return true, nil
+	}
+	return false, err
+}

@@ -1,0 +1,165 @@
+// Package repair works out which transactions a selective rewind keeps or discards.
+//
+// A range can tell from a key's own chain what the rewind sets out to do with each write (package chain). It cannot
+// tell whether the write's transaction is held by some other key, in some other range. Such a transaction is an
+// exception, and being one spreads:
+//
+//	invoice/7   bad put (A) ── good put           the good put builds on A, so A is kept
+//	index/7     bad put (B) ── bad put (A)        A builds on B, so B is kept too
+//	acct/1      bad add (A) ── bad add (C)        adds build on nothing, so C is taken back
+//
+// A Plan reads the chains of every range, and turns them into a graph with a node for each transaction and an
+// edge for each "if this is an exception, so is that". The exceptions are what can be reached from the writes
+// that stay whatever happens. Later writes only add to the graph, so a plan follows live traffic at the cost of
+// that traffic, and the last step, inside the rewind's fence, is short however large the damage is.
+//
+// A plan lives in one node's memory. It depends only on history, so any node can make it again.
+package repair
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Router reaches the ranges. *route.Router is one.
+type Router interface {
+	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
+	Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error
+}
+
+// Env is what a node's plans share.
+type Env struct {
+	Runtime sched.Runtime
+	Router  Router
+	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
+	Memory  int64
+	Reclaim func()
+
+	used atomic.Int64
+}
+
+// Spec is a rewind, as far as its plan goes.
+type Spec struct {
+	// Spans are the keys that it may switch. Leave are others, where its transactions may also have written.
+	Spans, Leave []*pb.Span
+	To           int64
+	Rule         *pb.Rule
+}
+
+// Reading is some spans as of a timestamp.
+type Reading struct {
+	Spans []*pb.Span
+	At    int64
+}
+
+// Plan is what is known of one rewind. Its methods are for one task at a time, except that those which only
+// describe it may run together. After any error it is of no more use. It must be closed.
+type Plan struct {
+	Spec
+	env *Env
+	// read tiles Spans with how far they have been read. leftRead is the same for Leave.
+	read     []Reading
+	leftRead int64
+
+	// mu orders the pages of one reading.
+	mu sync.Mutex
+	graph
+	ledgers
+	parts []*part
+	// held is the bytes counted in Env.used, and located those of the parts.
+	held, located int64
+	outside
+
+	// exceptions and account are as of the last Solve.
+	exceptions bitset
+	account    *pb.Account
+	kept, cut  bitset
+	listed     []uint32
+	staging
+}
+
+// part is a stretch of keys that one page covered.
+type part struct {
+	span *pb.Span
+	// nodes has the transactions whose fate the stretch needs to know, and concerned says that it has a write of any.
+	nodes     []uint32
+	concerned bool
+}
+
+// New returns a plan that has read nothing.
+func New(env *Env, spec Spec) *Plan {
+	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
+	p.graph.init(spec.Rule.ByKey())
+	return p
+}
+
+// Close gives the plan's memory back.
+func (p *Plan) Close() {
+	p.env.used.Add(-p.held)
+	p.held = 0
+}
+
+// At returns the latest timestamp that the plan has read at.
+func (p *Plan) At() (at int64) {
+	for _, r := range p.read {
+		at = max(at, r.At)
+	}
+	return max(at, p.leftRead)
+}
+
+// readers is how many pages a long reading has under way. It is enough for the cores of several nodes.
+const readers = 48
+
+// Advance reads what has been written up to a timestamp, which is at least At.
+func (p *Plan) Advance(ctx context.Context, at int64) error {
+	old := p.read
+	p.read = []Reading{{p.Spans, at}}
+	return p.parallel(ctx, len(old)+1, readers, func(ctx context.Context, i int) error {
+		if i == len(old) {
+			return p.readLeft(ctx, at)
+		}
+		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At}, p.take)
+	})
+}
+
+// Finish follows Advance, and reads the last writes before a fence. Each part has the timestamp of its own range's
+// fence, since a read at a later one would wait for the rewind.
+func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
+	since := p.read[0].At
+	p.read = fenced
+	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
+		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since}, p.take)
+	})
+}
+
+func (p *Plan) readLeft(ctx context.Context, at int64) error {
+	since := p.leftRead
+	if len(p.Leave) == 0 || p.Rule.GetUndoes() != 0 || at <= since {
+		return nil
+	}
+	p.leftRead = at
+	return p.readChains(ctx, Reading{p.Leave, at}, &pb.ChainsQuery{Since: since, Tally: true}, p.take)
+}
+
+// parallel calls f for 0 to n-1, and returns the first error. That ends the others.
+func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
+	ctx, cancel := p.env.Runtime.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[error]
+	sched.Parallel(p.env.Runtime, n, width, func(i int) {
+		if first.Load() != nil {
+			return
+		}
+		if err := f(ctx, i); err != nil && first.CompareAndSwap(nil, &err) {
+			cancel()
+		}
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+const (
+	// namedKeys is how many keys an account names in each list, and namedBytes bounds them, since a job's record holds it.
+	namedKeys  = 100
+	namedBytes = 8 << 10
+	// maxMarkWork bounds the steps replayed in search of adds that fail. Each round finds one for a key, so a million
+	// adds on top of text would take a million rounds.
+	maxMarkWork = 200_000_000
+)
+
+// Solve works out the exceptions and the account, as of what has been read.
+func (p *Plan) Solve(ctx context.Context) error {
+	holding := slices.Clone(p.holding)
+	p.exceptions, p.account, p.listed = slices.Clone(p.firm), &pb.Account{LastChosen: p.lastChosen}, nil
+	if err := p.markAdds(&holding); err != nil {
+		return err
+	}
+	p.exceptions.set(root, false)
+	p.account.Holding = p.prefixes.top(holding)
+	p.replayAll()
+	p.countTransactions()
+	return p.countOutside(ctx)
+}
+
+// Account returns the account as of the last Solve. It is not changed afterwards, except by Locate.
+func (p *Plan) Account() *pb.Account { return p.account }
+
+// markAdds makes each add that cannot be replayed build on the writes beneath it, as a put does. It marks the
+// first of each key, all keys at once, until none is left. An undo first does so for what it takes back, and then
+// for what returns.
+//
+// Marks depend on the exceptions, and later writes can make one needless. So they are found afresh each time.
+func (p *Plan) markAdds(holding *[]uint64) error {
+	fragile := slices.DeleteFunc(slices.Clone(p.ledgers.kept), func(l *ledger) bool { return !l.fragile() })
+	extra, work := map[uint32][]edge{}, 0
+	for _, role := range []chain.Role{chain.Leaves, chain.Returns} {
+		for again := true; again; {
+			var reached []edge
+			again = false
+			for _, l := range fragile {
+				_, _, stuck := p.replay(l, p.exceptions, role == chain.Returns)
+				if work += len(l.steps); stuck < 0 {
+					continue
+				}
+				if again = true; work > maxMarkWork {
+					return pb.Errorf(pb.Code_LIMIT, "too many adds to %q would have no number beneath them: leave that key, or keep the dependents", l.key)
+				}
+				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {
+					switch e := (edge{to: to.node, prefix: p.prefixOf(l)}); {
+					case to.role != role:
+					case p.exceptions.has(from):
+						reached = append(reached, e)
+					default:
+						extra[from] = append(extra[from], e)
+					}
+				})
+			}
+			before := p.exceptions.count()
+			for _, e := range reached {
+				p.spread(p.exceptions, holding, extra, e)
+			}
+			if again && p.exceptions.count() == before {
+				return pb.Errorf(pb.Code_LIMIT, "an add would have no number beneath it, whatever is kept: use a rewind without a filter")
+			}
+		}
+	}
+	return nil
+}
+
+// replayAll works out the value of every key that is kept.
+func (p *Plan) replayAll() {
+	a := p.account
+	for _, l := range p.ledgers.kept {
+		v, switched, _ := p.replay(l, p.exceptions, true)
+		if switched && v.Negative() {
+			a.Negative, a.NegativeKeys = a.Negative+1, nameKey(a.NegativeKeys, l.key)
+		}
+		if switched && v.AddsOnly {
+			a.AddsOnly, a.AddsOnlyKeys = a.AddsOnly+1, nameKey(a.AddsOnlyKeys, l.key)
+		}
+		if !l.long {
+			continue
+		}
+		if l.result = (&pb.Replayed{Key: l.key, Switched: switched, From: v.From}); !switched {
+			l.result.From = 0
+		} else if v.From == 0 {
+			l.result.Number = v.Number
+		}
+	}
+	for _, named := range []*[][]byte{&a.NegativeKeys, &a.AddsOnlyKeys} {
+		size := 0
+		*named = slices.DeleteFunc(*named, func(key []byte) bool { size += len(key); return size > namedBytes })
+	}
+}
+
+// nameKey adds a key to a sorted list of the lowest few.
+func nameKey(named [][]byte, key []byte) [][]byte {
+	if i, _ := slices.BinarySearchFunc(named, key, bytes.Compare); i < namedKeys {
+		named = slices.Insert(named, i, key)
+	}
+	return named[:min(len(named), namedKeys)]
+}
+
+func (p *Plan) discards() bool { return p.Rule.GetDependents() == pb.Rule_UNDO }
+
+// countTransactions sorts the transactions by fate. kept stands for the discarded too, since no rewind has both.
+func (p *Plan) countTransactions() {
+	a := p.account
+	p.kept, p.cut = p.concerned.and(p.exceptions), make(bitset, len(p.concerned))
+	switch {
+	case !p.Rule.Selective():
+	case p.discards():
+		a.Undone, a.Discarded = p.concerned.minus(p.returning).count(), p.kept.count()
+	default:
+		if p.cuts {
+			p.findCuts()
+		}
+		a.Kept, a.Cut = p.kept.count(), p.cut.count()
+		a.Undone = p.concerned.count() - a.Kept - a.Cut
+	}
+}
+
+// findCuts goes from the writes that stay to their transactions. A span delete decides only for one that has no others.
+func (p *Plan) findCuts() {
+	for n := range slices.Clone(p.kept).all() {
+		p.kept.set(n, *p.owner.at(n) == 0)
+	}
+	staying := make([]uint32, p.nodes.len)
+	for write := range p.exceptions.minus(p.concerned).all() {
+		n := *p.owner.at(write)
+		staying[n]++
+		p.kept.set(n, staying[n] == *p.owner.at(n))
+		p.cut.set(n, !p.kept.has(n))
+	}
+}
+
+// going returns the transactions of which a rewind that is no undo takes anything back.
+func (p *Plan) going() bitset {
+	if p.discards() {
+		return p.concerned.minus(p.returning).or(p.kept)
+	}
+	return p.concerned.minus(p.kept)
+}
+
+// Refusal says why the rewind must not commit as last solved, or returns nil. maxDiscards may be nil.
+func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
+	switch a := p.account; {
+	case p.Rule.GetDependents() == pb.Rule_CUT || !p.Rule.Selective():
+	case a.Cut > 0:
+		return pb.Errorf(pb.Code_REFUSED, "some of the rewind's keys have been written since, and it was made before Ebb recorded what is needed "+
+			"to keep transactions whole: let the undo cut them, to put back the other keys")
+	case p.unsearched != nil:
+		return pb.Errorf(pb.Code_REFUSED, "some transactions did not record how many keys they wrote, and the history outside the spans cannot be "+
+			"searched (%v): let the rewind cut them, or use one without a filter", p.unsearched)
+	case a.Outside > 0:
+		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans: widen the spans, leave those keys, or let the rewind cut them",
+			text.Count(a.Outside, "transaction"))
+	case maxDiscards != nil && a.Discarded > *maxDiscards:
+		return pb.Errorf(pb.Code_REFUSED, "%s would be discarded, and the limit is %d", text.Count(a.Discarded, "good transaction"), *maxDiscards)
+	}
+	return nil
+}

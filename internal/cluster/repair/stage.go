@@ -1,0 +1,111 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// staging is what the ranges have been told in one attempt at the rewind.
+type staging struct {
+	told bitset
+	// toldParts and toldNodes are how many the plan had then.
+	toldParts, toldNodes int
+	sequence             atomic.Uint64
+}
+
+const (
+	// pieceBytes keeps a piece from holding up a range's other writes.
+	pieceBytes = 256 << 10
+	// stagers is how many ranges are told at once.
+	stagers = 1024
+)
+
+// Restart forgets what the ranges have been told, for a new attempt.
+func (p *Plan) Restart() {
+	p.told, p.toldParts, p.toldNodes = nil, 0, 0
+	for _, l := range p.long {
+		l.staged = nil
+	}
+}
+
+// Untold returns how many transactions have changed sides since the ranges were last told.
+func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
+
+// Stage has each range log what has changed since it was last told. attempt gives the pieces their job, attempt and expiry.
+// After an error the plan is still good, but the attempt is not.
+func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
+	changed, first := p.exceptions.xor(p.told), p.toldParts
+	for n := range changed.all() {
+		if int(n) < p.toldNodes { // otherwise no earlier part can have it
+			first = 0
+		}
+		break
+	}
+	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
+		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
+	})
+	err := p.env.Router.Each(ctx, p.Spans, stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+		hull := keys.Hull(spans)
+		var added, withdrawn []uint64
+		for i := first; i < len(p.parts); i++ {
+			if i < p.toldParts {
+				added, withdrawn = p.gather(added, withdrawn, p.parts[i], hull, changed)
+			} else {
+				added, _ = p.gather(added, nil, p.parts[i], hull, p.exceptions)
+			}
+		}
+		for _, piece := range pieces(chain.List(added), chain.List(withdrawn), within(values, hull)) {
+			piece.Sequence = p.sequence.Add(1)
+			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
+			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	p.told, p.toldParts, p.toldNodes = p.exceptions, len(p.parts), p.nodes.len
+	for _, l := range values {
+		l.staged = l.result
+	}
+	return err
+}
+
+// gather adds those of some transactions that a part has, if it reaches into a span: the exceptions to one list, and the others to another.
+func (p *Plan) gather(exceptions, others []uint64, part *part, span *pb.Span, among bitset) (_, _ []uint64) {
+	if !keys.Overlap(part.span, span) {
+		return exceptions, others
+	}
+	for _, n := range part.nodes {
+		switch {
+		case !among.has(n):
+		case p.exceptions.has(n):
+			exceptions = append(exceptions, p.nodes.at(n).txn)
+		default:
+			others = append(others, p.nodes.at(n).txn)
+		}
+	}
+	return exceptions, others
+}
+
+// pieces divides what one range is to be told.
+func pieces(added, withdrawn []byte, values []*ledger) (all []*pb.Exceptions) {
+	for len(added)+len(withdrawn)+len(values) > 0 {
+		piece, room := new(pb.Exceptions), pieceBytes
+		cut := func(list *[]byte) []byte {
+			head := (*list)[:min(len(*list), room)]
+			*list, room = (*list)[len(head):], room-len(head)
+			return head
+		}
+		piece.Transactions, piece.Withdrawn = cut(&added), cut(&withdrawn)
+		for ; len(values) > 0 && room > 0; values = values[1:] {
+			piece.Values, room = append(piece.Values, values[0].result), room-values[0].result.SizeVT()
+		}
+		all = append(all, piece)
+	}
+	return all
+}

@@ -1,0 +1,159 @@
+package rewind
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
+)
+
+// A selective rewind must obey its rule as of its commit, and traffic goes on while it is planned. So its coordinator
+// reads what has been written, tells the ranges the exceptions, and does so again until a round is short. Inside the
+// fence it does so a last time, and that round has only what was written during the one before.
+//
+//	read everything ── stage ── read what is new ── stage ── … ── fence ── read ── stage ── decide ── resolve
+//	                                                              └──────── traffic in the spans waits ───────┘
+
+const (
+	// quickRound is a round after which the fence may follow. Under heavy traffic there may never be one.
+	quickRound = 40 * time.Millisecond
+	maxRounds  = 6
+	// stagedLife is how long an attempt has from its first piece to its fence.
+	stagedLife = 5 * time.Minute
+	// maxUntold is how many transactions may change sides inside the fence. One late put can hold a chain of millions.
+	maxUntold = 50_000
+)
+
+var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
+
+func specOf(job *pb.Job, spans []*pb.Span) repair.Spec {
+	return repair.Spec{Spans: keys.Subtract(spans, job.Leave), Leave: job.Leave, To: job.To, Rule: job.Rule}
+}
+
+// prepare does what must come before an attempt's fence, and reports whether that may follow.
+func (c *coordinator) prepare() bool {
+	ctx, cancel := c.rt.WithCancel(c.ctx)
+	defer cancel()
+	c.interrupt.Store(&cancel)
+	attempt, err := c.job.Attempt, c.checkMatch(ctx)
+	if err == nil && c.job.Rule.Selective() {
+		// A preview's plan may well be stale. A new one needs a new attempt only if the ranges have pieces of the old.
+		if err = c.catchUp(ctx, attempt); errors.Is(err, repair.ErrStale) && c.staged.GetAttempt() != attempt {
+			err = c.catchUp(ctx, attempt)
+		}
+	}
+	if err != nil {
+		c.giveUp(attempt, err)
+	}
+	return err == nil
+}
+
+// checkMatch fails a job that finds nothing, if there was no time to tell before it was recorded.
+func (c *coordinator) checkMatch(ctx context.Context) error {
+	if c.matched || c.job.Undoes != 0 || c.job.Rule == nil {
+		return nil
+	}
+	var err error
+	if c.matched, err = c.plans.Matches(ctx, c.asked, c.job.To, c.job.Rule.Filter); err == nil && !c.matched {
+		return keys.NothingToRewind(c.job.Rule.Filter)
+	}
+	return err
+}
+
+func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
+	if c.plan == nil {
+		spec := specOf(c.job, c.asked)
+		if c.plan = c.previews.take(spec); c.plan == nil {
+			c.plan = repair.New(c.plans, spec)
+		}
+	}
+	for range maxRounds {
+		began := c.rt.Mono()
+		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
+		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
+			return err
+		}
+		if c.staged.GetAttempt() != attempt {
+			c.plan.Locate(ctx)
+			c.plan.Restart()
+			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
+		}
+		if err := c.plan.Stage(ctx, c.staged); err != nil || c.rt.Mono()-began < quickRound {
+			return err
+		}
+	}
+	return nil
+}
+
+// solve follows a reading, and returns its error, or a refusal.
+func (c *coordinator) solve(ctx context.Context, err error) error {
+	if err == nil {
+		err = c.plan.Solve(ctx)
+	}
+	if err != nil {
+		c.dropPlan()
+		return err
+	}
+	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// decide is the last round, inside the fence.
+func (c *coordinator) decide(fenced []repair.Reading) error {
+	if c.plan == nil {
+		return nil
+	}
+	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
+	defer cancel()
+	err := c.solve(ctx, c.plan.Finish(ctx, fenced))
+	switch {
+	case err == nil && c.plan.Untold() > maxUntold:
+		err = errTooManyChanged
+	case err == nil:
+		err = c.plan.Stage(ctx, c.staged)
+	}
+	if err != nil && ctx.Err() != nil {
+		c.timeouts++
+	}
+	return err
+}
+
+// giveUp ends an attempt that has not got as far as its decision, and the job too if the error is final.
+func (c *coordinator) giveUp(attempt uint64, err error) {
+	t := trouble{err: err}
+	if c.staged.GetAttempt() == attempt {
+		c.unfence(attempt)
+		if !t.final() {
+			c.withdraw(attempt, t.detail())
+		}
+	}
+	c.setback(c.explained(t))
+}
+
+// explained adds the account to a refusal. No fence may stand meanwhile.
+func (c *coordinator) explained(t trouble) trouble {
+	if pb.Is(t.err, pb.Code_REFUSED) {
+		c.plan.Locate(c.ctx)
+		t.account = c.account()
+	}
+	return t
+}
+
+func (c *coordinator) account() *pb.Account {
+	if c.plan == nil {
+		return nil
+	}
+	return c.plan.Account()
+}
+
+func (c *coordinator) dropPlan() {
+	if c.plan != nil {
+		c.plan.Close()
+		c.plan = nil
+	}
+}

@@ -1,0 +1,248 @@
+package rewind
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
+)
+
+const (
+	// A question may take longer than any request should, so the asker polls. One that has stopped for askerGone has left.
+	previewPoll = 500 * time.Millisecond
+	askerGone   = 15 * time.Second
+	// planLife is how long a plan is kept after its last use: long enough for a person to read a preview and confirm it.
+	planLife     = 10 * time.Minute
+	maxQuestions = 64
+	maxPlans     = 16
+)
+
+// previews answers questions about rewinds that have not started, and keeps their plans. The next page of a listing
+// then costs no new plan, and nor does the rewind itself. Losing one costs only time.
+type previews struct {
+	*Jobs
+	mu        sync.Mutex
+	questions []*question
+	kept      []*keptPlan
+	sweeping  bool
+}
+
+type digest [sha256.Size]byte
+
+func digestOf(p *pb.PreviewRewind) digest {
+	data, _ := p.MarshalVT() // generated marshalling has no failing path
+	return sha256.Sum256(data)
+}
+
+func digestOfSpec(s repair.Spec) digest {
+	return digestOf(&pb.PreviewRewind{Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule})
+}
+
+type question struct {
+	digest digest
+	cancel context.CancelFunc
+	asked  time.Duration
+	askers []sched.Signal
+	answer *pb.Response // nil while it is being worked out
+}
+
+type keptPlan struct {
+	spec digest
+	at   int64
+	// making guards plan, which is nil until it has been solved.
+	making sched.Mutex
+	plan   *repair.Plan
+	users  int
+	used   time.Duration
+}
+
+// ask returns the answer to a question if it is ready soon, and otherwise says that the node is at work.
+func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response, error) {
+	signal := p.rt.NewSignal()
+	q, err := p.join(req, signal)
+	if err != nil {
+		return nil, err
+	}
+	signal.Wait(ctx, min(previewPoll, p.rt.Remaining(ctx)/2))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q.askers = slices.DeleteFunc(q.askers, func(s sched.Signal) bool { return s == signal })
+	if q.answer == nil {
+		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true}}}, nil
+	}
+	p.questions = slices.DeleteFunc(p.questions, func(other *question) bool { return other == q })
+	return &pb.Response{Error: q.answer.Error, Result: q.answer.Result}, nil
+}
+
+// join finds a question or starts on it, and has a signal notified of its answer.
+func (p *previews) join(req *pb.PreviewRewind, signal sched.Signal) (*question, error) {
+	digest := digestOf(req)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.questions, func(q *question) bool { return q.digest == digest })
+	if i < 0 {
+		if len(p.questions) >= maxQuestions {
+			return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is working on %d previews", p.cfg.Node, len(p.questions))
+		}
+		ctx, cancel := p.rt.WithCancel(p.ctx)
+		q := &question{digest: digest, cancel: cancel}
+		if !p.spawn(func() { p.work(ctx, q, req) }) {
+			cancel()
+			return nil, errStopping
+		}
+		if i, p.questions = len(p.questions), append(p.questions, q); !p.sweeping {
+			p.sweeping = p.spawn(p.sweep)
+		}
+	}
+	q := p.questions[i]
+	if q.asked, q.askers = p.rt.Mono(), append(q.askers, signal); q.answer != nil {
+		signal.Notify()
+	}
+	return q, nil
+}
+
+var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
+
+func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
+	defer q.cancel()
+	result, err := p.answer(ctx, req)
+	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
+	if ctx.Err() != nil {
+		answer = pb.Failure(errStopping)
+	} else if err != nil {
+		answer = pb.Failure(err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q.answer = answer
+	for _, signal := range q.askers {
+		signal.Notify()
+	}
+}
+
+func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
+	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule}
+	kept := p.hold(spec, req.At)
+	defer p.release(kept, spec.Rule.Selective())
+	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
+		if kept.plan != nil {
+			return kept.plan, nil
+		}
+		plan := repair.New(p.plans, spec)
+		err := plan.Advance(ctx, req.At)
+		if err == nil {
+			err = plan.Solve(ctx)
+		}
+		if err != nil {
+			plan.Close()
+			return nil, err
+		}
+		plan.Locate(ctx)
+		kept.plan = plan
+		return plan, nil
+	})
+	result := new(pb.PreviewResult)
+	switch {
+	case err != nil:
+	case req.GetChanges() != nil:
+		result.Page, err = plan.Changes(ctx, req.GetChanges())
+	case req.GetTransactions() != nil:
+		result.Transactions, result.More, err = plan.Transactions(ctx, req.GetTransactions())
+	default:
+		if result.Account, result.Refusal = plan.Account().CloneVT(), plan.Refusal(req.MaxDiscards); spec.Rule.Selective() {
+			result.Page, err = plan.Summary(ctx)
+		}
+	}
+	return result, err
+}
+
+func (p *previews) hold(spec repair.Spec, at int64) *keptPlan {
+	digest := digestOfSpec(spec)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.kept, func(k *keptPlan) bool { return k.spec == digest && k.at == at })
+	if i < 0 {
+		i, p.kept = len(p.kept), append(p.kept, &keptPlan{spec: digest, at: at, making: sched.NewMutex(p.rt)})
+	}
+	p.kept[i].users++
+	return p.kept[i]
+}
+
+func (p *previews) release(k *keptPlan, worthKeeping bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k.users, k.used = k.users-1, p.rt.Mono()
+	excess := len(p.kept) - maxPlans
+	p.drop(func(other *keptPlan) bool {
+		excess--
+		return excess >= 0 || other.plan == nil || other == k && !worthKeeping
+	})
+}
+
+// drop closes some of the plans that are not in use. It asks about them oldest first.
+func (p *previews) drop(doomed func(*keptPlan) bool) {
+	p.kept = slices.DeleteFunc(p.kept, func(k *keptPlan) bool {
+		if k.users > 0 || !doomed(k) {
+			return false
+		}
+		if k.plan != nil {
+			k.plan.Close()
+		}
+		return true
+	})
+}
+
+// reclaim makes room for a plan that is in use.
+func (p *previews) reclaim() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.drop(func(*keptPlan) bool { return true })
+}
+
+// take hands over the newest plan that has been made for a rewind, or returns nil.
+func (p *previews) take(spec repair.Spec) *repair.Plan {
+	digest := digestOfSpec(spec)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, k := range slices.Backward(p.kept) {
+		if k.spec == digest && k.users == 0 {
+			p.kept = slices.Delete(p.kept, i, i+1)
+			return k.plan
+		}
+	}
+	return nil
+}
+
+// finds reports whether a plan that is kept for a rewind shows that it has something to do.
+func (p *previews) finds(spec repair.Spec) bool {
+	digest := digestOfSpec(spec)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.kept, func(k *keptPlan) bool {
+		return k.spec == digest && k.users == 0 && k.plan.Account().Undone+k.plan.Account().Kept > 0
+	})
+}
+
+// sweep runs for as long as anything is kept.
+func (p *previews) sweep() {
+	for more := true; more && sched.Sleep(p.ctx, p.rt, askerGone/3); {
+		p.mu.Lock()
+		now := p.rt.Mono()
+		p.questions = slices.DeleteFunc(p.questions, func(q *question) bool {
+			gone := now-q.asked > askerGone
+			if gone {
+				q.cancel()
+			}
+			return gone
+		})
+		p.drop(func(k *keptPlan) bool { return now-k.used > planLife })
+		more = len(p.questions)+len(p.kept) > 0
+		p.sweeping = more
+		p.mu.Unlock()
+	}
+}

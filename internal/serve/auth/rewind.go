@@ -1,0 +1,161 @@
+package auth
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func checkRewind(u *User, req *pb.Request) error {
+	return u.Need(pb.Grant_REWIND, req.GetStartRewind().GetSpans()...)
+}
+
+// checkPreview asks for the keys that are left too, since a listing of transactions shows their writes there.
+func checkPreview(u *User, req *pb.Request) error {
+	p := req.GetPreviewRewind()
+	return u.Need(pb.Grant_HISTORY, slices.Concat(p.GetSpans(), p.GetLeave())...)
+}
+
+// mayTouch reports whether u has one of rights over all the spans of a job. They never change, so
+// the answer holds for whatever is then done to the job.
+func mayTouch(u *User, id uint64, node asker, rights ...pb.Grant_Right) (bool, error) {
+	if canAny(u, rights, everything) {
+		return true, nil
+	}
+	spans, err := node.spansOf(id)
+	return err == nil && canAny(u, rights, spans...), err
+}
+
+func (a asker) spansOf(job uint64) ([]*pb.Span, error) {
+	resp, err := a.ask(&pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: job, AllSpans: true}}})
+	return resp.GetJob().GetSpans(), err
+}
+
+func canAny(u *User, rights []pb.Grant_Right, spans ...*pb.Span) bool {
+	return slices.ContainsFunc(rights, func(right pb.Grant_Right) bool { return u.Can(right, spans...) })
+}
+
+// passIfMayTouch does not name the job's keys in its refusal.
+func passIfMayTouch(u *User, id uint64, node asker, rights ...pb.Grant_Right) (*pb.Response, error) {
+	switch ok, err := mayTouch(u, id, node, rights...); {
+	case err != nil:
+		return nil, err
+	case !ok:
+		return nil, u.denied(rights[0], "all the keys of that rewind")
+	}
+	return node.pass()
+}
+
+// toSeeJobs are the rights of which one is needed to see a job.
+var toSeeJobs = []pb.Grant_Right{pb.Grant_HISTORY, pb.Grant_REWIND}
+
+func vetStart(u *User, req *pb.Request, node asker) (resp *pb.Response, err error) {
+	if id := req.GetStartRewind().GetUndoes(); id != 0 {
+		resp, err = passIfMayTouch(u, id, node, pb.Grant_REWIND)
+	} else {
+		resp, err = node.pass()
+	}
+	if resp.GetJob().GetAccount() != nil { // a token has found a job that has ended
+		resp = resp.CloneVT()
+		u.hideOutside(resp.GetJob().Account)
+	}
+	return resp, err
+}
+
+func vetCancel(u *User, req *pb.Request, node asker) (*pb.Response, error) {
+	return passIfMayTouch(u, req.GetCancelRewind().GetId(), node, pb.Grant_REWIND)
+}
+
+func vetPreview(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
+	resp, err := node.pass()
+	if resp.GetPreview().GetAccount() != nil {
+		resp = resp.CloneVT()
+		u.hideOutside(resp.GetPreview().Account)
+	}
+	return resp, err
+}
+
+// hideOutside drops from an account the places outside its rewind's spans that u may not see.
+func (u *User) hideOutside(a *pb.Account) {
+	if a != nil {
+		a.OutsidePrefixes = slices.DeleteFunc(a.OutsidePrefixes, func(p *pb.PrefixCount) bool { return !canAny(u, toSeeJobs, keys.Prefix(p.Prefix)) })
+	}
+}
+
+// listedSpans is how many of a job's spans are shown, unless all are asked for.
+const listedSpans = 4
+
+// seesJobsIn returns the keys whose rewinds u may see.
+func (u *User) seesJobsIn() []*pb.Span {
+	return keys.Normalize(slices.Concat(u.spans[pb.Grant_HISTORY], u.spans[pb.Grant_REWIND]))
+}
+
+// shown returns as much of a job as u may see, given all its spans.
+func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
+	job, visible := job.CloneVT(), u.seesJobsIn()
+	u.hideOutside(job.Account)
+	hidden := keys.Subtract(spans, visible)
+	if len(hidden) == 0 {
+		return job
+	}
+	job.Spans = keys.Subtract(spans, hidden)
+	// The account is of all the keys, and what went wrong may name any.
+	job.Partial, job.SpanCount, job.Account, job.Detail, job.Setbacks = true, uint64(len(job.Spans)), nil, "", nil
+	if job.Leave = keys.Subtract(job.Leave, keys.Subtract(job.Leave, visible)); !allSpans {
+		job.Spans = job.Spans[:min(len(job.Spans), listedSpans)]
+	}
+	return job
+}
+
+// vetGetRewind looks first, so that it never waits for a job that u may not see.
+func vetGetRewind(u *User, req *pb.Request, node asker) (*pb.Response, error) {
+	if canAny(u, toSeeJobs, everything) {
+		return node.pass()
+	}
+	spans, err := node.spansOf(req.GetGetRewind().GetId())
+	if err != nil {
+		return nil, err
+	}
+	if !keys.Meet(spans, u.seesJobsIn()) {
+		return nil, u.denied(toSeeJobs[0], "any key of that rewind")
+	}
+	resp, err := node.pass()
+	if job := resp.GetJob(); job != nil {
+		resp = &pb.Response{Clock: resp.Clock, Result: &pb.Response_Job{Job: u.shown(job, spans, req.GetGetRewind().GetAllSpans())}}
+	}
+	return resp, err
+}
+
+// vetRewinds lists the jobs as far as u may see them. A short page means the end, so it reads on until it has a full one.
+func vetRewinds(u *User, req *pb.Request, node asker) (*pb.Response, error) {
+	if canAny(u, toSeeJobs, everything) {
+		return node.pass()
+	}
+	const maxPage = 1000
+	limit := int(min(cmp.Or(req.GetListRewinds().GetLimit(), maxPage), maxPage))
+	seen := new(pb.JobList)
+	for before := req.GetListRewinds().GetBefore(); len(seen.Jobs) < limit; {
+		resp, err := node.ask(&pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: uint32(limit)}}})
+		if err != nil {
+			return nil, err
+		}
+		if len(resp.GetJobs().GetJobs()) == 0 {
+			break
+		}
+		for _, job := range resp.GetJobs().Jobs {
+			before = job.Id
+			spans := job.Spans
+			if job.SpanCount > uint64(len(spans)) {
+				if spans, err = node.spansOf(job.Id); err != nil {
+					return nil, err
+				}
+			}
+			if len(seen.Jobs) < limit && keys.Meet(spans, u.seesJobsIn()) {
+				seen.Jobs = append(seen.Jobs, u.shown(job, spans, false))
+			}
+		}
+	}
+	return &pb.Response{Result: &pb.Response_Jobs{Jobs: seen}}, nil
+}

@@ -1,0 +1,232 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Role is what a rewind sets out to do with a write.
+type Role uint8
+
+// The roles. The last two depend on whether the write's transaction is an exception.
+//
+//	                      chosen and on    other and on    switched on by J    switched off by J
+//	keep, cut             Leaves           StaysOn
+//	undo                  Goes             Returns
+//	an undo of rewind J                    StaysOn         Leaves              Returns
+//
+// So one rule serves all three: to discard the dependents is to take everything back, and then to let
+// each other transaction return if it can.
+const (
+	StaysOff Role = iota
+	StaysOn
+	// Goes is switched off, whatever builds on it.
+	Goes
+	// Leaves is off afterwards, unless something that is on builds on its transaction.
+	Leaves
+	// Returns is on afterwards, unless its transaction no longer fits among the others.
+	Returns
+)
+
+// Returning is set in Write.Txn if the transaction's writes have the role Returns, or would if they could
+// be switched. A plain rewind can switch one transaction both ways, and its undo decides the two parts apart.
+const Returning = 1
+
+// Chooses reports whether a filter chooses a write. A rewind of disk format 1 left versions that count as
+// writes, and only naming their tag chooses them.
+func Chooses(f *pb.Filter, by *Writer, at int64) bool {
+	return f.Matches(by.Tag, by.User, at) && (!strings.HasPrefix(by.Tag, pb.RewindTagPrefix) || slices.Contains(f.GetTags(), by.Tag))
+}
+
+// Assign gives each write its role in a rewind to the given time. For an undo, that is just before the undone rewind.
+func (c *Chain) Assign(to int64, r *pb.Rule) {
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		if w.Txn, w.Role, w.Moved, w.Counted = w.Txn&^Returning, StaysOff, false, false; w.On {
+			w.Role = StaysOn
+		}
+	}
+	switch {
+	case r.GetUndoes() != 0:
+		c.assignUndo(to, r.Undoes)
+	case r.Selective():
+		c.assignFiltered(to, r)
+	default:
+		c.assignPlain(to)
+	}
+}
+
+func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
+	chosenRole, discards := Leaves, r.Dependents == pb.Rule_UNDO
+	if discards {
+		chosenRole = Goes
+	}
+	for i := c.After(to); i < len(c.Writes); i++ {
+		w, role := &c.Writes[i], chosenRole
+		if !Chooses(r.Filter, w.By, w.At) {
+			if !discards {
+				continue
+			}
+			w.Txn, role = w.Txn|Returning, Returns
+		}
+		if w.Counted = true; w.On {
+			w.Role, w.Moved = role, role == Goes
+		}
+	}
+}
+
+func (c *Chain) assignUndo(to, undone int64) {
+	c.rollBack(to)
+	for i := range c.Writes {
+		c.Writes[i].Moved = c.Writes[i].On != c.Writes[i].was
+	}
+	at := slices.IndexFunc(c.Switches, func(s Switch) bool { return s.At == undone })
+	if at < 0 {
+		return
+	}
+	for _, i := range c.flips[c.Switches[at].first:c.Switches[at].end] {
+		if w := &c.Writes[i]; w.Moved {
+			if w.Role, w.Moved, w.Counted = Leaves, false, true; !w.On {
+				w.Txn, w.Role = w.Txn|Returning, Returns
+			}
+		}
+	}
+}
+
+func (c *Chain) assignPlain(to int64) {
+	c.rollBack(to)
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		switch w.Counted = w.At > to && w.Count != 1; {
+		case w.On && !w.was:
+			w.Role = Goes
+		case w.was && !w.On:
+			w.Role = Returns
+		}
+	}
+}
+
+// rollBack notes how each write was switched as of a timestamp.
+func (c *Chain) rollBack(ts int64) {
+	for i := range c.Writes {
+		c.Writes[i].was = c.Writes[i].On
+	}
+	for _, s := range slices.Backward(c.Switches) {
+		if s.At <= ts {
+			break
+		}
+		for _, i := range c.flips[s.first:s.end] {
+			c.Writes[i].was = !c.Writes[i].was
+		}
+	}
+	for i := c.After(ts); i < len(c.Writes); i++ {
+		c.Writes[i].was = false
+	}
+}
+
+// Unit names what a rewind keeps whole along with a write: its transaction, unless the rewind may cut those.
+func (w *Write) Unit(key []byte, r *pb.Rule) uint64 {
+	if r.ByKey() && w.Kind != Pass {
+		return Alone(w.Txn, key)
+	}
+	return w.Txn
+}
+
+// Ends reports whether a write with this role is on after the rewind.
+func (r Role) Ends(exception bool) (on bool) {
+	return r == StaysOn || r == Leaves && exception || r == Returns && !exception
+}
+
+// Open reports whether the role leaves the outcome to the planner.
+func (r Role) Open() bool { return r >= Leaves }
+
+// Decide sets Flips on the writes that a rewind switches, after Assign, and reports whether there are any.
+func (c *Chain) Decide(r *pb.Rule, exceptions Exceptions) (switched bool) {
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		w.Flips = w.On != w.Role.Ends(w.Role.Open() && len(exceptions) > 0 && exceptions.Has(w.Unit(c.Key, r)))
+		switched = switched || w.Flips
+	}
+	return switched
+}
+
+// Rewind adds the switch that a rewind makes, and reports whether there is one. A selective rewind makes
+// one if it switches any write, and a plain one if anything at all has happened since to.
+func (c *Chain) Rewind(at, to int64, r *pb.Rule, exceptions Exceptions) bool {
+	c.Assign(to, r)
+	touched := c.Decide(r, exceptions) || !r.Selective() && (c.LastSwitch() > to || c.After(to) < len(c.Writes))
+	if touched {
+		c.Commit(at, to)
+	}
+	return touched
+}
+
+// Exceptions are the pieces that a range has of one rewind's plan, the latest first. They are searched
+// where they lie, so that committing the rewind costs nothing for each.
+type Exceptions []*pb.Exceptions
+
+// ExceptionsOf puts pieces in order.
+func ExceptionsOf(pieces []*pb.Exceptions) Exceptions {
+	return slices.SortedFunc(slices.Values(pieces), func(a, b *pb.Exceptions) int { return cmp.Compare(b.GetSequence(), a.GetSequence()) })
+}
+
+// Has reports whether a transaction is an exception.
+func (e Exceptions) Has(txn uint64) bool {
+	for _, piece := range e {
+		if has := Listed(piece.GetTransactions(), txn); has || Listed(piece.GetWithdrawn(), txn) {
+			return has
+		}
+	}
+	return false
+}
+
+// Value returns what the planner has worked out for a long chain, or nil.
+func (e Exceptions) Value(key []byte) *pb.Replayed {
+	for _, piece := range e {
+		values := piece.GetValues()
+		if i, found := slices.BinarySearchFunc(values, key, func(v *pb.Replayed, key []byte) int { return bytes.Compare(v.GetKey(), key) }); found {
+			return values[i]
+		}
+	}
+	return nil
+}
+
+// List packs transactions for Listed. It sorts its argument.
+func List(txns []uint64) (packed []byte) {
+	slices.Sort(txns)
+	for _, txn := range slices.Compact(txns) {
+		packed = binary.BigEndian.AppendUint64(packed, txn)
+	}
+	return packed
+}
+
+// Listed reports whether a list has a transaction.
+func Listed(packed []byte, txn uint64) bool {
+	n := len(packed) / 8
+	at := func(i int) uint64 { return binary.BigEndian.Uint64(packed[8*i:]) }
+	return n > 0 && at(0) <= txn && txn <= at(n-1) && at(sort.Search(n, func(i int) bool { return at(i) >= txn })) == txn
+}
+
+// Prefix guesses the kind of record that a key is, to name in advice. It is the key's leading segments as far
+// as the first that has a digit, such as "ledger/counter/" of "ledger/counter/t5". A key with none is its own prefix.
+func Prefix(key []byte) []byte {
+	end, digit := 0, false
+	for i, b := range key {
+		if digit = digit || '0' <= b && b <= '9'; digit && end > 0 {
+			break
+		}
+		if b == '/' || b == ':' {
+			// A first segment with a digit is most likely a tenant, and the kind comes next.
+			if end = i + 1; digit {
+				return key[:end+len(Prefix(key[end:]))]
+			}
+		}
+	}
+	return key[:cmp.Or(end, len(key))]
+}

@@ -1,0 +1,222 @@
+package mvcc
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+var errBrokenChain = errors.New("storage holds a rewind's version without the writes that it switched")
+
+// replayer builds the chain of a History's present key, and keeps its memory from key to key.
+type replayer struct {
+	chain.Chain
+	// The chain is of the key with this serial, or of none if it is 0, and as of upTo.
+	serial uint64
+	upTo   int64
+	// versions and switches are what the walk down the key has found, newest first.
+	versions []chain.Write
+	switches []foundSwitch
+	switched []byte
+	writers  [4]*chain.Writer
+}
+
+// foundSwitch is a rewind's stored version, or else a marker that may make one.
+type foundSwitch struct {
+	at, to int64
+	// marker is as in Version.
+	marker   int
+	switched []byte
+}
+
+// judge reports whether a selective marker switches any of the key's writes, and leaves the new value in its memo.
+func (h *History) judge(i int, upTo int64) bool {
+	memo := &h.memos[i]
+	if memo.judged {
+		return memo.switched
+	}
+	if known := h.exceptions(i).Value(h.Key()); known != nil {
+		memo.judged, memo.switched = true, known.Switched
+		memo.value = chain.Value{From: known.From, Number: known.Number, Kind: chain.Number}
+	} else {
+		h.replay(h.view.Markers[i].To, upTo)
+	}
+	return memo.judged && memo.switched
+}
+
+func (h *History) exceptions(i int) chain.Exceptions {
+	memo := &h.memos[i]
+	if memo.exceptions == nil {
+		memo.exceptions = h.view.exceptions(h.view.Markers[i])
+	}
+	return memo.exceptions
+}
+
+// exceptions never returns nil.
+func (v *View) exceptions(m *pb.Marker) chain.Exceptions {
+	var pieces []*pb.Exceptions
+	for _, s := range v.Staged {
+		if s.Job == m.Job && s.Attempt == m.Attempt {
+			pieces = append(pieces, s.Exceptions)
+		}
+	}
+	return append(chain.Exceptions{}, chain.ExceptionsOf(pieces)...)
+}
+
+// Chain returns the key's chain as of upTo, from a floor at or below after. The caller may change it. It
+// is valid until the history moves to another key, or is asked about a time outside it.
+func (h *History) Chain(after, upTo int64) *chain.Chain {
+	if p := h.replayer; p == nil || p.serial != h.serial || p.upTo != upTo || p.Base.From > after {
+		h.replay(after, upTo)
+	}
+	p := h.replayer
+	p.serial = 0
+	p.Trim(after)
+	return &p.Chain
+}
+
+// Since returns the key's writes after a timestamp, without a look at earlier ones. The chain has no base, and
+// its switches no effect: it serves only if it has none, or if it does not matter which writes are on.
+func (h *History) Since(after, upTo int64) *chain.Chain {
+	c := &chain.Chain{Key: h.Key()}
+	for v := h.AsOf(upTo); v.At > after; v = h.Before(v) {
+		if s := h.Load(v); s.RewoundTo != 0 {
+			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
+		} else {
+			c.Writes = append(c.Writes, h.writeOf(v.At, s))
+		}
+	}
+	slices.Reverse(c.Writes)
+	slices.Reverse(c.Switches)
+	return c
+}
+
+// replay builds the chain in one walk down the key's stored versions, and judges every marker that it passes.
+func (h *History) replay(after, upTo int64) {
+	old := h.format1Versions(upTo)
+	p := h.scratch()
+	p.versions, p.switches, p.switched = p.versions[:0], p.switches[:0], p.switched[:0]
+	floor, marker := after, len(h.memos)-1
+	for at := h.find(upTo); ; {
+		// A rewind of format 1 counts as a write, whether or not it has been stored.
+		next, isOld := at, len(old) > 0 && old[0].At > at
+		if isOld {
+			next = old[0].At
+		}
+		for ; marker >= 0 && h.view.Markers[marker].At >= next; marker-- {
+			if m := h.view.Markers[marker]; m.Rule != nil && next < m.At && m.At <= upTo && h.covered(marker) {
+				p.switches, floor = append(p.switches, foundSwitch{at: m.At, to: m.To, marker: marker + 1}), min(floor, m.To)
+			}
+		}
+		var w chain.Write
+		if isOld {
+			w, old = old[0], old[1:]
+		} else if at != 0 && h.decode() {
+			if s := &h.decoded; s.RewoundTo != 0 && at > floor {
+				p.switched = append(p.switched, s.Switched...)
+				p.switches = append(p.switches, foundSwitch{at: at, to: s.RewoundTo, switched: p.switched[len(p.switched)-len(s.Switched):]})
+				floor, at = min(floor, s.RewoundTo), h.leave(at)
+				continue
+			}
+			w = h.writeOf(at, &h.decoded)
+			if at <= floor && w.Kind == chain.Add {
+				w.Kind, w.Number = chain.KindOf(true, h.decoded.Value)
+			}
+		}
+		if w.At <= floor {
+			p.Reset(h.Key(), chain.Value{From: floor, Kind: w.Kind, Number: w.Number})
+			break
+		}
+		if p.versions = append(p.versions, w); !isOld {
+			at = h.leave(at)
+		}
+	}
+	h.forward()
+	p.serial, p.upTo = h.serial, upTo
+}
+
+// leave moves on from the stored version at a timestamp to the one before, and returns its timestamp.
+func (h *History) leave(at int64) int64 {
+	if h.trailing == h.serial {
+		h.versionCache.mark(&h.stored)
+	}
+	return h.find(at - 1)
+}
+
+// forward goes through what replay has found, oldest first.
+func (h *History) forward() {
+	p := h.replayer
+	slices.Reverse(p.versions)
+	rest := p.versions
+	for _, s := range slices.Backward(p.switches) {
+		for len(rest) > 0 && rest[0].At < s.at {
+			rest = rest[1:]
+		}
+		p.Writes = p.versions[:len(p.versions)-len(rest)]
+		switch {
+		case s.marker != 0:
+			memo, m := &h.memos[s.marker-1], h.view.Markers[s.marker-1]
+			memo.judged, memo.switched = true, p.Rewind(m.At, m.To, m.Rule, h.exceptions(s.marker-1))
+			memo.value = p.Replay(m.To)
+		case len(s.switched) == 0:
+			p.Rewind(s.at, s.to, nil, nil)
+		case p.Flip(s.switched):
+			p.Commit(s.at, s.to)
+		default:
+			h.fail(errBrokenChain)
+		}
+	}
+	p.Writes = p.versions
+}
+
+// format1Versions returns the versions that unsettled markers of format 1 make, newest first.
+func (h *History) format1Versions(upTo int64) (writes []chain.Write) {
+	for i, m := range slices.Backward(h.view.Markers) {
+		if m.Rule == nil && m.At <= upTo && h.covered(i) {
+			if v := h.AsOf(m.At); v.marker == i+1 {
+				writes = append(writes, h.writeOf(v.At, h.Load(v)))
+			}
+		}
+	}
+	return writes
+}
+
+func (h *History) scratch() *replayer {
+	if h.replayer == nil {
+		h.replayer = new(replayer)
+	}
+	return h.replayer
+}
+
+func (h *History) writeOf(at int64, s *Stored) chain.Write {
+	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), By: h.scratch().writer(s), Count: countOf(s), On: true}
+	if s.Alone {
+		w.Txn = chain.Alone(w.Txn, h.Key())
+	}
+	if w.Kind, w.Number = chain.Add, s.Amount; !s.Added {
+		w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)
+	}
+	return w
+}
+
+func countOf(s *Stored) int32 {
+	if s.Format1 {
+		return chain.Unknown
+	}
+	return int32(min(s.Count, math.MaxInt32))
+}
+
+// writer shares one Writer among the writes of the last few.
+func (p *replayer) writer(s *Stored) *chain.Writer {
+	for _, w := range p.writers {
+		if w != nil && w.Tag == s.Tag && w.User == s.User {
+			return w
+		}
+	}
+	copy(p.writers[1:], p.writers[:])
+	p.writers[0] = &chain.Writer{Tag: s.Tag, User: s.User}
+	return p.writers[0]
+}

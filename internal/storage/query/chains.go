@@ -1,0 +1,160 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// chainsPage packs, for a rewind's planner, the chains that have a say in the rewind.
+//
+// The planner reads everything once, and then again and again what has been written since. It is then given a
+// short chain whole, so that it need not remember millions of keys, and of a long one only the new writes.
+type chainsPage struct {
+	*page
+	query  *pb.ChainsQuery
+	passes *spanDeletes
+	known  [][]byte
+	writes []chain.Write
+	begun  bool
+}
+
+func (p *page) chains(q *pb.ChainsQuery) error {
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
+	}
+	passes, err := p.spanDeletes(q.To, p.request.At, q.Rule)
+	if err != nil {
+		return err
+	}
+	c := &chainsPage{page: p, query: q, passes: passes, known: q.Known}
+	// A new span delete builds on keys that it does not write.
+	var erased []*pb.Span
+	for _, d := range passes.all {
+		switch w := d.Writes[0]; {
+		case c.countsOnly():
+		case q.Since != 0 && d.LastSwitch() > q.Since:
+			c.pack(chain.Stale, &chain.Chain{})
+		case w.At > q.Since && w.Role != chain.StaysOff:
+			if erased = append(erased, d.Spans...); w.Role != chain.StaysOn {
+				c.pack(0, d.Chain)
+			}
+		}
+	}
+	return c.walk(keys.Normalize(erased))
+}
+
+// walk visits the keys written since the planner last read, and within erased all those written since To.
+func (c *chainsPage) walk(erased []*pb.Span) (err error) {
+	q := c.query
+	if q.Since == 0 || len(erased) == 0 {
+		return c.each(mvcc.Walk{After: max(q.To, q.Since)}, c.visit)
+	}
+	stretches := slices.Concat(erased, keys.Subtract([]*pb.Span{keys.Hull(c.request.Spans)}, erased))
+	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
+	for _, stretch := range stretches {
+		w := mvcc.Walk{Spans: keys.Clip(c.request.Spans, stretch), After: q.Since, UpTo: c.request.At, Budget: c.Work}
+		if keys.Has(erased, stretch.Start) {
+			w.After = q.To
+		}
+		c.result.Resume, err = c.reader.Each(w, c.visit)
+		if c.result.More = c.result.Resume != nil; c.result.More || err != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
+	if c.begun && c.size >= c.Bytes {
+		return false
+	}
+	q := c.query
+	c.begun = true
+	form, writes := c.read(cursor)
+	if form&chain.Stale != 0 {
+		c.pack(chain.Stale, &chain.Chain{})
+		return true
+	}
+	if c.gather(writes, form); len(writes.Writes) > c.LongChain && !c.countsOnly() {
+		form |= chain.Long
+	}
+	if form == 0 && !slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.HasTxn() }) {
+		return true
+	}
+	if form != 0 || q.Tally || !simple(writes.Base, c.writes) {
+		form |= chain.Named
+	}
+	// One key's writes may fill several pages.
+	var skip int
+	if q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start) {
+		skip, form = int(min(q.Skip, uint64(len(c.writes)))), form|chain.Continued
+	}
+	end := min(len(c.writes), skip+max(c.Bytes, c.LongChain+1))
+	if end < len(c.writes) || skip > 0 {
+		form |= chain.Long | chain.Named
+	}
+	c.pack(form, &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]})
+	if end < len(c.writes) {
+		c.result.Count = uint64(end)
+	}
+	return end == len(c.writes)
+}
+
+// read returns as much of the present key's chain as the planner needs, with roles.
+func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.Chain) {
+	q, at := c.query, c.request.At
+	for len(c.known) > 0 && bytes.Compare(c.known[0], cursor.Key()) < 0 {
+		c.known = c.known[1:]
+	}
+	switch {
+	case q.Tally:
+		writes = cursor.Since(max(q.To, q.Since), at)
+	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
+		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at)
+	default:
+		writes = cursor.Chain(q.To, at)
+	}
+	if q.Since != 0 && writes.LastSwitch() > q.Since && !q.Tally {
+		return chain.Stale, nil
+	}
+	writes.Assign(q.To, q.Rule)
+	return form, writes
+}
+
+// gather fills c.writes with those of a chain that have a say, and with the span deletes that pass over them.
+func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
+	q, countsOnly := c.query, c.countsOnly()
+	c.writes = c.writes[:0]
+	for _, w := range writes.Writes {
+		w.Counted = w.Counted && w.At > q.Since
+		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {
+			w.Role, w.Moved = chain.StaysOff, false
+		}
+		if w.Role != chain.StaysOff || w.Moved || w.Counted {
+			c.writes = append(c.writes, w)
+		}
+	}
+	if !countsOnly {
+		c.writes = c.passes.over(writes, c.writes, func(w *chain.Write) bool {
+			return w.Role != chain.StaysOff && (form&chain.Continued == 0 || w.At > q.Since)
+		})
+	}
+}
+
+// countsOnly reports whether the planner wants to know only which transactions wrote, and not what builds on what.
+func (c *chainsPage) countsOnly() bool { return c.query.Tally || !c.query.Rule.Selective() }
+
+// simple reports whether the planner can do without a chain's key and base.
+func simple(base chain.Value, writes []chain.Write) bool {
+	return len(writes) == 1 && writes[0].Kind != chain.Add && writes[0].Number >= 0 && !base.Negative()
+}
+
+func (c *chainsPage) pack(form chain.Form, writes *chain.Chain) {
+	c.result.Chains = chain.Append(c.result.Chains, form, writes.Key, writes.Base, writes.Writes, c.query.To)
+	c.size = len(c.result.Chains)
+}

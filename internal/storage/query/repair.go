@@ -1,0 +1,134 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// repair describes what a selective rewind does to each key: one that has committed, or one whose
+// exceptions a planner has supplied.
+type repair struct {
+	*page
+	out        *changes
+	query      *pb.PlanQuery
+	exceptions chain.Exceptions
+}
+
+func (p *page) repair(q *pb.PlanQuery) error {
+	r := &repair{page: p, out: p.newChanges(q.Summary), query: q, exceptions: chain.ExceptionsOf(q.Exceptions)}
+	defer r.out.finish()
+	return p.eachWritten(q.To, r.visit)
+}
+
+// decide returns the present key's chain as it is just before the rewind, with Flips set.
+func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
+	q := r.query
+	writes := c.Chain(q.To, r.request.At)
+	if q.Committed {
+		writes.Reopen(r.request.At)
+	}
+	if writes.Assign(q.To, q.Rule); !q.Committed {
+		writes.Decide(q.Rule, r.exceptions)
+	}
+	return writes
+}
+
+// stays reports whether the rewind set out to switch a write, and does not.
+func stays(w chain.Write, rule *pb.Rule) bool {
+	return !w.Flips && (w.Role == chain.Leaves || w.Role == chain.Returns && rule.Undoes != 0)
+}
+
+func (r *repair) visit(c *mvcc.Cursor) bool {
+	q, writes := r.query, r.decide(c)
+	staying := slices.IndexFunc(writes.Writes, func(w chain.Write) bool { return stays(w, q.Rule) })
+	rewound := slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Flips })
+	value := writes.Replay(q.To)
+	negative, addsOnly := rewound && value.Negative(), rewound && value.AddsOnly
+	if staying < 0 && (!rewound || q.ConflictsOnly) || q.DoubtfulOnly && !negative && !addsOnly {
+		return true
+	}
+	if r.full() {
+		return false
+	}
+	if r.result.Count++; q.Summary {
+		r.summarize(writes, value, staying >= 0)
+	}
+	if !r.out.wantsChange() {
+		return true
+	}
+	before := c.Newest()
+	if q.Committed {
+		before = c.AsOf(r.request.At - 1)
+	}
+	change := &pb.Change{
+		Key: bytes.Clone(c.Key()), Before: c.Copy(before), Rewound: rewound, Conflict: staying >= 0, Negative: negative, AddsOnly: addsOnly,
+	}
+	if change.Conflict {
+		undamaged := q.To
+		if q.Rule.Undoes == 0 {
+			undamaged = writes.Writes[staying].At - 1
+		}
+		change.Undamaged = c.Copy(c.AsOf(undamaged))
+		change.After = change.Undamaged.CloneVT()
+	}
+	if rewound {
+		change.After = c.Copy(c.Holding(value))
+	}
+	if q.Discarded && !q.Summary {
+		listed := 0
+		for _, w := range slices.Backward(writes.Writes) {
+			if w.Flips && w.On {
+				listed = r.out.listDiscarded(change, c, c.AsOf(w.At), listed)
+			}
+		}
+	}
+	r.out.add(change)
+	return true
+}
+
+// summarize counts a changed key under the tag of the newest write switched, since good adds may lie above that, and a
+// conflict under that of the newest write. It uses only the chain: going back to a version would cost a seek.
+func (r *repair) summarize(writes *chain.Chain, after chain.Value, conflict bool) {
+	var newest, switched *chain.Write
+	existed := writes.Base.Kind != chain.Absent
+	for i := range writes.Writes {
+		w := &writes.Writes[i]
+		if w.On {
+			existed = w.Kind != chain.Absent
+		}
+		if newest = w; w.Flips {
+			switched = w
+		}
+		if w.Flips && w.On {
+			r.out.written(w.By.Tag, w.At).Discarded++
+		}
+	}
+	if conflict {
+		r.out.written(newest.By.Tag, newest.At).Conflicts++
+	}
+	if switched == nil {
+		return
+	}
+	r.out.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent)
+	if r.query.Rule.Undoes == 0 && lowersCounter(writes, after) {
+		r.out.lowered(chain.Prefix(writes.Key))
+	}
+}
+
+// lowersCounter reports whether a key's number rose with each of its writes, of which there were several, and is now lowered.
+func lowersCounter(writes *chain.Chain, after chain.Value) bool {
+	v, rises := writes.Base, 0
+	for _, w := range writes.Writes {
+		if last := v; w.On {
+			if v.Apply(w.Kind, w.At, w.Number, false); v.Kind != chain.Number || v.Number <= last.Number {
+				return false
+			}
+			rises++
+		}
+	}
+	return rises > 1 && after.Number < v.Number
+}

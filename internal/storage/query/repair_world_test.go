@@ -1,0 +1,304 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+)
+
+// ledger is a world whose transactions have adds and span deletes, and whose rewinds go through the planner.
+// It is that planner's router, and does background work between any two requests.
+type ledger struct {
+	*world
+	eager *eager.Store
+	names []string
+	jobs  []committed
+	env   *repair.Env
+	// pinned is how far the threshold may rise, while a rewind is planned.
+	pinned    int64
+	longChain int
+	requests  uint64
+	attempts  uint64
+	// seen counts the rare things that have happened.
+	seen map[string]int
+}
+
+type committed struct {
+	*eager.Job
+	spec repair.Spec
+}
+
+// oneTask runs each task to its end as it is started, so that a seed repeats a run.
+type oneTask struct{ sched.Runtime }
+
+func (oneTask) Go(task func()) { task() }
+
+func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
+	l := &ledger{world: newWorld(t, seed, noFault), pinned: math.MaxInt64, seen: seen}
+	l.keys, l.now, l.model.threshold, l.longChain = nil, 2, 1, pick(l.world, 0, 2, 5, 256)
+	for i := range pick(l.world, 3, 6, 20) {
+		l.names = append(l.names, string(rune('a'+i)))
+		l.keys = append(l.keys, []byte(l.names[i]))
+	}
+	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30}
+	return l
+}
+
+func (l *ledger) name() string { return pick(l.world, l.names...) }
+
+func (l *ledger) span() eager.Span {
+	i := l.IntN(len(l.names))
+	return eager.Span{Start: l.names[i], End: pick(l.world, append([]string{""}, l.names[i+1:]...)...)}
+}
+
+func wire(spans ...eager.Span) (set []*pb.Span) {
+	for _, s := range spans {
+		set = append(set, &pb.Span{Start: []byte(s.Start), End: []byte(s.End)})
+	}
+	return keys.Normalize(set)
+}
+
+func (l *ledger) anyWrite(key string) eager.Write {
+	switch roll := l.IntN(40); {
+	case roll < 22:
+		return eager.Write{Op: eager.Add, Key: key, Amount: l.Int64N(19) - 9}
+	case roll < 31:
+		return eager.Write{Key: key, Value: strconv.Itoa(l.IntN(20) - 2)}
+	case roll < 34:
+		return eager.Write{Key: key, Value: pick(l.world, "text", "", "007")}
+	case roll < 36:
+		return eager.Write{Key: key, Value: strconv.Itoa(math.MaxInt64 - l.IntN(9))}
+	}
+	return eager.Write{Op: eager.Delete, Key: key}
+}
+
+// transact commits a transaction, or two with one timestamp.
+func (l *ledger) transact() {
+	l.now++
+	order := l.Perm(len(l.names))
+	for shared := l.IntN(6) == 0; len(order) > 0; {
+		t := &eager.Txn{At: l.now, Tag: pick(l.world, "", "good", "bad/1", "bad/1", "bad/2"), User: pick(l.world, "u", "u", "v")}
+		n := min(pick(l.world, 1, 1, 2, 2, 3), len(order))
+		for _, i := range order[:n] {
+			t.Writes = append(t.Writes, l.anyWrite(l.names[i]))
+		}
+		if order = order[n:]; !shared && l.IntN(12) == 0 {
+			t.Clear, t.Writes = []eager.Span{l.span()}, t.Writes[:l.IntN(n+1)]
+		} else {
+			t.Alone = l.IntN(10) == 0
+		}
+		if l.store(t); !shared || l.coin() {
+			return
+		}
+	}
+}
+
+// store gives the model a transaction, and the engines its versions.
+func (l *ledger) store(t *eager.Txn) {
+	if l.eager.Commit(t) != nil {
+		return
+	}
+	l.requests++
+	by := mvcc.Stored{Tag: t.Tag, User: t.User, Client: 7, Sequence: l.requests, Alone: t.Alone, Count: 1}
+	var written []string
+	var named []*pb.Span
+	for _, w := range t.Writes {
+		written, named = append(written, w.Key), append(named, keys.Point([]byte(w.Key)))
+	}
+	for _, key := range l.names {
+		if eager.Covers(t.Clear, key) && l.eager.Get(key, t.At).At == t.At && !slices.Contains(written, key) {
+			written = append(written, key)
+		}
+	}
+	if !t.Alone {
+		by.Count = uint64(len(written))
+	}
+	for _, n := range l.nodes {
+		l.commit(n, func(b *mvcc.Batch) {
+			for _, key := range written {
+				v, stored := l.eager.Get(key, t.At), by
+				stored.Exists, stored.Value, stored.Added, stored.Amount = v.Exists, []byte(v.Value), v.Added, v.Amount
+				b.Write(mvcc.User, []byte(key), t.At, stored)
+			}
+			for _, r := range n.replicas {
+				for _, span := range keys.Clip(keys.Subtract(wire(t.Clear...), keys.Normalize(named)), r.span) {
+					b.NoteSpanDelete(r.id, span, t.At, by)
+				}
+			}
+		})
+	}
+}
+
+func (l *ledger) idle() { l.background(min(l.now, l.pinned)) }
+
+// Each divides spans as they are now, and again if a range has split meanwhile.
+func (l *ledger) Each(ctx context.Context, spans []*pb.Span, _ int, f func(context.Context, *pb.Range, []*pb.Span) error) error {
+	for _, r := range slices.Clone(l.nodes[0].replicas) {
+		part := keys.Clip(spans, r.span)
+		if len(part) == 0 {
+			continue
+		}
+		err := f(ctx, &pb.Range{Id: r.id}, part)
+		if pb.Is(err, pb.Code_WRONG_RANGE) {
+			l.seen["a split under a plan"]++
+			err = l.Each(ctx, part, 0, f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Do has either node answer a page, and both log a piece.
+func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
+	if l.IntN(4) == 0 {
+		l.idle()
+	}
+	hull := keys.Hull(slices.Concat(req.GetPage().GetSpans(), req.GetStage().GetSpans()))
+	i := slices.IndexFunc(l.nodes[0].replicas, func(r *replica) bool { return keys.Encloses(r.span, hull) })
+	if i < 0 {
+		return nil, pb.Errorf(pb.Code_WRONG_RANGE, "the range has split")
+	}
+	if s := req.GetStage(); s != nil {
+		for _, n := range l.nodes {
+			n.replicas[i].staged = append(slices.Clip(n.replicas[i].staged), s.CloneVT())
+		}
+		l.seen["a withdrawn exception"] += len(s.Exceptions.Withdrawn)
+		l.seen["a long chain's value"] += len(s.Exceptions.Values)
+		return &pb.Response{}, nil
+	}
+	n, p := pick(l.world, l.nodes[:]...), req.GetPage()
+	if err := keys.Check(req); err != nil {
+		return nil, err
+	}
+	var page *pb.PageResult
+	var err error
+	l.read(n, n.replicas[i], n.replicas[i].markers, func(reader *mvcc.Reader) {
+		page, err = query.Run(reader, p, query.Limits{Bytes: pick(l.world, 3, 60, 1<<20), Work: l.budget(), LongChain: l.longChain})
+	})
+	if p.GetChains() != nil && page.GetCount() > 0 {
+		l.seen["a chain over several pages"]++
+	}
+	return &pb.Response{Result: &pb.Response_Page{Page: page}}, err
+}
+
+func (l *ledger) anyPlan() (p eager.Plan, spec repair.Spec) {
+	if len(l.jobs) > 0 && l.IntN(3) == 0 {
+		if j := pick(l.world, l.jobs[len(l.jobs)-1], pick(l.world, l.jobs...)); j.At > l.model.threshold {
+			p = eager.Plan{Undoes: j.Job, Dependents: pick(l.world, eager.Keep, eager.Keep, eager.Cut)}
+			return p, repair.Spec{Spans: j.spec.Spans, To: j.At - 1, Rule: &pb.Rule{Undoes: j.At, Dependents: pb.Rule_Dependents(p.Dependents)}}
+		}
+	}
+	p = eager.Plan{To: l.time(l.now), Spans: pick(l.world, []eager.Span{{}}, []eager.Span{{}}, []eager.Span{l.span()})}
+	if l.IntN(5) > 0 {
+		p.Filter = pick(l.world, eager.Filter{Tags: []string{"bad/1"}}, eager.Filter{TagPrefixes: []string{"bad/"}}, eager.Filter{Users: []string{"v"}},
+			eager.Filter{Tags: []string{"bad/2"}, Untagged: true}, eager.Filter{Until: p.To + 4})
+		p.Dependents = pick(l.world, eager.Keep, eager.Keep, eager.Undo, eager.Undo, eager.Cut)
+	}
+	spec = repair.Spec{Spans: wire(p.Spans...), To: p.To, Rule: &pb.Rule{Dependents: pb.Rule_Dependents(p.Dependents), Filter: &pb.Filter{
+		Tags: p.Tags, TagPrefixes: p.TagPrefixes, Untagged: p.Untagged, Users: p.Users, Until: p.Until,
+	}}}
+	// To leave a key is to leave all up to the next, as far as the model's keys go.
+	if i := l.IntN(len(l.names)); l.IntN(4) == 0 {
+		if left := []*pb.Span{keys.Prefix(l.keys[i])}; len(keys.Subtract(spec.Spans, left)) > 0 {
+			p.Leave, spec.Leave, spec.Spans = l.names[i:i+1], left, keys.Subtract(spec.Spans, left)
+		}
+	}
+	return p, spec
+}
+
+// rewind plans a rewind while transactions go on, as a coordinator does, and commits it unless it is refused.
+func (l *ledger) rewind(nested bool) error {
+	p, spec := l.anyPlan()
+	defer func(pinned int64) { l.pinned = pinned }(l.pinned)
+	l.pinned, l.attempts = min(l.pinned, spec.To), l.attempts+1
+	attempt := &pb.Stage{Job: 1, Attempt: l.attempts}
+	plan := repair.New(l.env, spec)
+	defer plan.Close()
+	err := l.follow(plan, p, attempt, nested)
+	if errors.Is(err, repair.ErrStale) {
+		l.seen["a stale plan"]++
+		return nil
+	}
+	job, refusal := l.eager.Preview(p)
+	if err == nil && !errors.Is(refusal, eager.ErrNothing) && spec.Rule.Selective() {
+		err = job.Verify(eager.Report{Refused: plan.Refusal(nil) != nil, Counts: countsOf(plan.Account())}, l.same)
+	}
+	if err != nil || refusal != nil {
+		l.seen[fmt.Sprint(refusal)]++
+		return describe(p, err)
+	}
+	l.now++
+	m := &pb.Marker{Spans: spec.Spans, At: l.now, To: spec.To, Job: 1, Attempt: attempt.Attempt, Rule: spec.Rule}
+	l.eager.Apply(job, m.At, pb.RewindTag(m.Job), "")
+	l.jobs = append(l.jobs, committed{job, spec})
+	for _, n := range l.nodes {
+		for _, r := range n.replicas {
+			r.markers, r.rewound = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span)), m.At
+		}
+	}
+	for name, n := range map[string]int{"kept": len(job.Kept), "discarded": len(job.Discarded), "cut": len(job.Cut), "negative": len(job.Negative), "adds only": len(job.OnlyAdds)} {
+		l.seen[name] += n
+	}
+	return describe(p, l.checkCommitted(l.jobs[len(l.jobs)-1]))
+}
+
+func describe(p eager.Plan, err error) error {
+	if err != nil {
+		err = fmt.Errorf("%+v: %w", p, err)
+	}
+	return err
+}
+
+// follow takes a plan through its rounds, and checks the first as a preview.
+func (l *ledger) follow(plan *repair.Plan, p eager.Plan, attempt *pb.Stage, nested bool) error {
+	ctx := l.t.Context()
+	for round, rounds := 0, 1+l.IntN(3); round <= rounds; round++ {
+		var err error
+		if round < rounds {
+			err = plan.Advance(ctx, l.now)
+		} else {
+			var fenced []repair.Reading
+			for _, r := range l.nodes[0].replicas {
+				if l.now++; len(keys.Clip(plan.Spans, r.span)) > 0 {
+					fenced = append(fenced, repair.Reading{Spans: keys.Clip(plan.Spans, r.span), At: l.now})
+				}
+			}
+			err = plan.Finish(ctx, fenced)
+		}
+		if err == nil {
+			err = plan.Solve(ctx)
+		}
+		if err == nil && round == 0 {
+			err = l.checkPreview(plan, p)
+		}
+		if err != nil || !plan.Rule.Selective() {
+			return err
+		}
+		if err := plan.Stage(ctx, attempt); err != nil || round == rounds {
+			return err
+		}
+		for range l.IntN(5) {
+			l.transact()
+		}
+		if !nested && l.IntN(20) == 0 {
+			if err := l.rewind(true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

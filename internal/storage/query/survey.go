@@ -1,0 +1,76 @@
+package query
+
+import (
+	"bytes"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// chosen counts writes. A span delete that found no key is not counted, but may be the first.
+func (p *page) chosen(q *pb.ChosenQuery) error {
+	note := func(at int64) {
+		p.result.Count++
+		p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, at)
+	}
+	enough := func() bool { return p.request.Limit > 0 && p.result.Count > 0 }
+	err := p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
+		for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
+			if s := c.Load(v); s.RewoundTo == 0 && chain.Chooses(q.Filter, &chain.Writer{Tag: s.Tag, User: s.User}, v.At) {
+				note(v.At)
+			}
+		}
+		return !enough()
+	})
+	if enough() {
+		p.result.More, p.result.Resume = false, nil
+	}
+	if err != nil || enough() {
+		return err
+	}
+	deletes, err := p.reader.SpanDeletes(p.request.Spans, q.From, p.request.At)
+	for _, d := range deletes {
+		if w := d.Writes[0]; w.At > q.From && chain.Chooses(q.Filter, w.By, w.At) {
+			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
+		}
+	}
+	return err
+}
+
+// covered reports whether the page, once its pass has ended, answers for a key of its spans.
+func (p *page) covered(key []byte) bool {
+	return !p.result.More || bytes.Compare(key, p.result.Resume) < 0
+}
+
+// vacant looks in each span only as far as the first key that shows it to be occupied.
+func (p *page) vacant(q *pb.VacantQuery) error {
+	if err := p.reader.Readable(q.From); err != nil {
+		return err
+	}
+	for i, span := range p.request.Spans {
+		if p.size >= p.Bytes || p.request.Limit > 0 && p.result.Count > 0 {
+			p.result.More, p.result.Resume = true, span.Start
+			return nil
+		}
+		occupied := false
+		walk := mvcc.Walk{Spans: p.request.Spans[i : i+1], UpTo: p.request.At, Budget: p.Work}
+		resume, err := p.reader.Each(walk, func(c *mvcc.Cursor) bool {
+			occupied = c.Newest().At > q.From || c.Load(c.Newest()).Exists
+			return !occupied
+		})
+		switch p.size += itemBytes + len(resume); {
+		case err != nil:
+			return err
+		case occupied:
+			p.result.Occupied = append(p.result.Occupied, resume)
+			p.result.Count++
+		case resume != nil && keys.Contains(span, resume):
+			p.result.More, p.result.Resume = true, resume
+			return nil
+		}
+	}
+	return nil
+}

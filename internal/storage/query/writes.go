@@ -1,0 +1,106 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// writes lists what some transactions wrote, and what a selective rewind does with each write.
+func (p *page) writes(q *pb.PlanQuery) error {
+	wanted, exceptions := q.Writes, chain.ExceptionsOf(q.Exceptions)
+	isWanted := func(w chain.Write) bool {
+		return wanted.First <= w.At && w.At <= wanted.Last && chain.Listed(wanted.Transactions, w.Txn&^chain.Returning)
+	}
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
+	}
+	passes, err := p.spanDeletes(q.To, p.request.At, q.Rule)
+	if err != nil {
+		return err
+	}
+	for _, d := range passes.all {
+		if !wanted.Left {
+			d.Decide(q.Rule, exceptions)
+		}
+	}
+	err = p.each(mvcc.Walk{After: max(q.To, wanted.First-1)}, func(c *mvcc.Cursor) bool {
+		if p.size >= p.Bytes {
+			return false
+		}
+		writes := c.Chain(q.To, p.request.At)
+		if !slices.ContainsFunc(writes.Writes, isWanted) {
+			return true
+		}
+		if writes.Assign(q.To, q.Rule); !wanted.Left {
+			writes.Decide(q.Rule, exceptions)
+		}
+		all := passes.over(writes, writes.Writes, func(*chain.Write) bool { return true })
+		for i, cause := range causes(all) {
+			if w := all[i]; w.Kind != chain.Pass && isWanted(w) {
+				version := c.Load(c.AsOf(w.At)).Version(w.At)
+				version.Value = bytes.Clone(version.Value)
+				listed := p.list(w, c.Key(), version)
+				if cause != nil && !wanted.Left {
+					listed.Cause = versionOf(*cause)
+				}
+			}
+		}
+		return true
+	})
+	for _, d := range passes.all {
+		for _, span := range d.Spans {
+			if w := d.Writes[0]; isWanted(w) && p.covered(span.Start) {
+				listed := p.list(w, span.Start, versionOf(w))
+				if listed.Span, listed.End = true, span.End; p.result.More && (len(span.End) == 0 || !p.covered(span.End)) {
+					listed.End = p.result.Resume
+				}
+			}
+		}
+	}
+	return err
+}
+
+func (p *page) list(w chain.Write, key []byte, v *pb.Version) *pb.ListedWrite {
+	listed := &pb.ListedWrite{Transaction: w.Txn &^ chain.Returning, Key: bytes.Clone(key), Version: v, Count: uint64(max(w.Count, 0)), On: w.On != w.Flips}
+	p.result.Writes = append(p.result.Writes, listed)
+	p.result.Count++
+	p.size += itemBytes + len(key) + versionBytes(v)
+	return listed
+}
+
+// versionOf describes a write, without its value.
+func versionOf(w chain.Write) *pb.Version {
+	return &pb.Version{At: w.At, Tag: w.By.Tag, User: w.By.User, Exists: w.Kind != chain.Absent && w.Kind != chain.Pass, Added: w.Kind == chain.Add}
+}
+
+// causes returns, for each write of a decided chain, another that makes its transaction an exception, or nil.
+// That is a put or delete above it that is on, or else, for a put or delete, a write beneath that has moved.
+// An add that could not be replayed is not named, since only the planner knows of it.
+func causes(writes []chain.Write) []*chain.Write {
+	found := make([]*chain.Write, len(writes))
+	var moved, builder *chain.Write
+	for i := range writes {
+		w := &writes[i]
+		if w.Role == chain.Returns && w.Kind != chain.Add {
+			found[i] = moved
+		}
+		if on := w.On != w.Flips; w.Kind != chain.Pass && (w.Moved || w.Role.Open() && on == (w.Role == chain.Leaves)) {
+			moved = w
+		}
+	}
+	for i := len(writes) - 1; i >= 0; i-- {
+		w := &writes[i]
+		on := w.On != w.Flips
+		if w.Role.Open() && builder != nil && on == (w.Role == chain.Leaves) {
+			found[i] = builder
+		}
+		if on && w.Kind != chain.Add {
+			builder = w
+		}
+	}
+	return found
+}

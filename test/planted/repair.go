@@ -1,0 +1,55 @@
+package main
+
+// inRule is a fault that the property test of the planner and the markers catches.
+func inRule(name, file, old, replacement string) fault {
+	return fault{name: "repair: " + name, unit: "TestRepairsEqualTheEagerModel", unitIn: "storage/query", edits: []edit{{file, old, replacement}}}
+}
+
+// inCluster is one that takes a cluster.
+func inCluster(name, file, old, replacement string) fault {
+	return fault{name: "repair: " + name, edits: []edit{{file, old, replacement}}}
+}
+
+func init() {
+	const (
+		rule, ledger, solve = "storage/chain/rule.go", "cluster/repair/ledger.go", "cluster/repair/solve.go"
+		spanDeletes         = "storage/mvcc/span_delete.go"
+	)
+	faults = append(faults,
+		// The rule.
+		inRule("it decides key by key", "base/pb/rewind.go", "r.Dependents == Rule_CUT ||", "r.Dependents != Rule_UNDO ||"),
+		inRule("a kept transaction holds nothing", "cluster/repair/graph.go", "g.stack = append(g.stack, *g.edges.at(next))", ""),
+		inRule("an add builds on what is beneath", ledger, "if w.Kind != chain.Add && w.Role != chain.StaysOff", "if w.Role != chain.StaysOff"),
+		inRule("a transaction is known by its timestamp", "storage/chain/chain.go", "binary.BigEndian.PutUint64(buf[16:], sequence)", ""),
+		inRule("a batch is one transaction", "storage/mvcc/replay.go", "if s.Alone {", "if false {"),
+		inRule("an add that fails is not marked", ledger, "return l.numeric && (", "return false && ("),
+		inRule("an overflow is not marked", ledger, " || l.magnitude > math.MaxInt64", ""),
+		inRule("a span delete spares absent keys", "storage/query/chains.go", "return w.Role != chain.StaysOff && (form", "return false && (form"),
+		inRule("a put builds on a span delete that found nothing", ledger, "\tif w.Kind == chain.Pass {\n", "\tif w.Kind == chain.Pass && !w.Role.Open() {\n"),
+		inRule("writes outside the spans go unnoticed", "cluster/repair/graph.go", "txn.missing > 0", "false"),
+		inRule("left keys count as outside", "cluster/repair/plan.go", "if len(p.Leave) == 0 ||", "if true ||"),
+		inRule("a write that is off is not counted", rule, "if w.Counted = true; w.On {", "if w.Counted = w.On; w.On {"),
+		inRule("an undo puts a write back on another base", ledger, "if s.role == chain.Returns && s.moved {", "if s.role == chain.Returns && s.moved && s.kind == chain.Add {"),
+		inRule("an undo leaves on what a plain rewind brought back", rule, "if w := &c.Writes[i]; w.Moved {", "if w := &c.Writes[i]; w.Moved && !w.On {"),
+		inRule("a plain rewind brings nothing back", rule, "case w.was && !w.On:", "case false:"),
+
+		// History.
+		inRule("the replay starts at a stale value", "storage/mvcc/replay.go", "floor, at = min(floor, s.RewoundTo), h.leave(at)", "at = h.leave(at)"),
+		inRule("collection takes what an undo needs", "storage/mvcc/collect.go", "if h.view.Rewound > upTo {", "if false {"),
+		inRule("settling forgets what was switched", "storage/mvcc/settle.go", "version.Switched = switched", "_ = switched"),
+		inRule("settling leaves a span delete on", spanDeletes, "if !r.applyMarker(d, m) {", "if true {"),
+		inRule("a split leaves span deletes with the left half", spanDeletes, "range []*pb.Range{left, right}", "range []*pb.Range{left}"),
+
+		// Traffic.
+		inRule("a late span delete is missed", "storage/query/chains.go", "w.After = q.To", ""),
+		inRule("a plan outlives another rewind", "cluster/repair/read.go", "return ErrStale", "continue"),
+		inRule("an exception is never withdrawn", rule, " || Listed(piece.GetWithdrawn(), txn)", ""),
+		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "first = 0", ""),
+		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
+		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),
+		inCluster("the discards are not limited", "cluster/rewind/planning.go", "c.plan.Refusal(c.job.MaxDiscards)", "c.plan.Refusal(nil)"),
+		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
+		inCluster("a split leaves exceptions with the left half", "kv/replica/rewind.go", "if keys.Meet(s.Spans, []*pb.Span{half.desc.Span}) {", "if half != right {"),
+		inCluster("a restart loses exceptions", "kv/replica/state.go", "s.staged = append(s.staged, piece)", ""),
+	)
+}
