@@ -89,7 +89,7 @@ func (a *actor) finish(call *check.Call, err error) {
 		call.Outcome = check.TooOld
 	case errors.Is(err, client.ErrFrozen):
 		call.Outcome = check.Frozen
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrDiskFull), errors.Is(err, client.ErrRewindCancelled):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrDiskFull), errors.Is(err, client.ErrRewindCancelled), errors.Is(err, client.ErrRefused):
 		call.Outcome = check.Failed
 	default:
 		a.fail("unexpected error", "%v: %v", call, err)
@@ -146,10 +146,6 @@ func points(keys ...string) []check.Span {
 		spans[i] = check.Point(key)
 	}
 	return spans
-}
-
-func versionOf(v client.Version) check.Version {
-	return check.Version{At: int64(v.At), Exists: v.Exists, Value: string(v.Value), Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}
 }
 
 // everything is the span of all keys.

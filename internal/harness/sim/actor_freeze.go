@@ -6,12 +6,9 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
-
-func filterOf(f eager.Filter) client.Filter {
-	return client.Filter{Tags: f.Tags, TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: client.Timestamp(f.Until)}
-}
 
 // freeze adds a freeze, whose name is the call's.
 func (a *actor) freeze(spans []check.Span, filter eager.Filter, ttl time.Duration) *check.Freeze {
@@ -20,7 +17,7 @@ func (a *actor) freeze(spans []check.Span, filter eager.Filter, ttl time.Duratio
 	f := &check.Freeze{Spans: spans, Filter: filter}
 	a.begin(&f.Call)
 	a.record.Freezes = append(a.record.Freezes, f)
-	held, err := a.client.Freeze(ctx, f.Name, spansOf(spans), filterOf(filter), ttl)
+	held, err := a.client.Freeze(ctx, f.Name, spansOf(spans), ask.Filter(filter), ttl)
 	if f.At, f.Expires = int64(held.At), int64(held.Expires); err == nil {
 		a.counts["freeze added"]++
 	}

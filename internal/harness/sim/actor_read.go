@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -71,7 +72,7 @@ func (a *actor) query(ctx context.Context, r *check.Read, at client.Timestamp, r
 		}
 		versions, readAt, err := a.client.GetMany(ctx, toBytes(keys), at)
 		for i, v := range versions {
-			r.Rows = append(r.Rows, check.Row{Key: keys[i], Version: versionOf(v)})
+			r.Rows = append(r.Rows, check.Row{Key: keys[i], Version: ask.Version(v)})
 		}
 		r.At = int64(readAt)
 		return err
@@ -84,7 +85,7 @@ func (a *actor) query(ctx context.Context, r *check.Read, at client.Timestamp, r
 		listing := a.client.History(ctx, []byte(key), client.HistoryOptions{At: at})
 		versions, err := listing.Collect()
 		for _, v := range versions {
-			r.Rows = append(r.Rows, check.Row{Key: key, Version: versionOf(v)})
+			r.Rows = append(r.Rows, check.Row{Key: key, Version: ask.Version(v)})
 		}
 		r.At = int64(listing.At())
 		return err
@@ -115,7 +116,7 @@ func collectRows(r *check.Read, listing *client.Listing[client.Row]) error {
 func collectChanges(r *check.Read, listing *client.Listing[client.Change]) error {
 	changes, err := listing.Collect()
 	for _, c := range changes {
-		r.Changes = append(r.Changes, check.Change{Key: string(c.Key), Before: versionOf(c.Before), After: versionOf(c.After), Conflict: c.Conflict})
+		r.Changes = append(r.Changes, check.Change{Key: string(c.Key), Before: ask.Version(c.Before), After: ask.Version(c.After)})
 	}
 	r.At = int64(listing.At())
 	return err

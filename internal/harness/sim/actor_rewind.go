@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -18,14 +20,37 @@ type rewind struct {
 func undoOf(r *rewind) *rewind { return &rewind{Rewind: check.Rewind{Undoes: &r.Rewind}, undoes: r} }
 
 func rewindOf(spans []check.Span, to int64, onlyTag string) *rewind {
-	return &rewind{Rewind: check.Rewind{Spans: spans, To: to, OnlyTag: onlyTag}}
+	r := &rewind{Rewind: check.Rewind{Plan: eager.Plan{Spans: spans, To: to}}}
+	if onlyTag != "" {
+		r.Tags = []string{onlyTag}
+	}
+	return r
 }
 
-func (r *rewind) plan() client.RewindPlan {
+func (a *actor) asker() ask.Client { return ask.Client{Client: a.client} }
+
+func (a *actor) planOf(r *rewind) client.RewindPlan {
 	if r.undoes != nil {
-		return client.RewindPlan{Undo: r.undoes.id, Reason: r.Name}
+		return a.asker().Plan(r.Plan, r.undoes.id, r.Name)
 	}
-	return client.RewindPlan{Spans: spansOf(r.Spans), To: client.Timestamp(r.To), OnlyTag: r.OnlyTag, Reason: r.Name}
+	return a.asker().Plan(r.Plan, 0, r.Name)
+}
+
+// finishRewind records how a request for a rewind ended.
+func (a *actor) finishRewind(call *check.Call, err error) {
+	if errors.Is(err, client.ErrNotFound) {
+		a.finish(call, client.ErrUnavailable)
+		call.Outcome, call.Err = check.NotFound, err
+	} else {
+		a.finish(call, err)
+	}
+}
+
+// learn notes what a job's record says.
+func (r *rewind) learn(job client.Rewind) {
+	if r.id = job.ID; r.FindsTo {
+		r.To = int64(job.To)
+	}
 }
 
 // rewind starts a rewind and waits for it.
@@ -42,9 +67,9 @@ func (a *actor) startRewind(r *rewind) bool {
 	defer cancel()
 	a.begin(&r.Call)
 	a.rewinds, a.record.Rewinds = append(a.rewinds, r), append(a.record.Rewinds, &r.Rewind)
-	job, err := a.client.StartRewind(ctx, r.plan())
-	if r.id = job.ID; err != nil {
-		a.finish(&r.Call, err)
+	job, err := a.client.StartRewind(ctx, a.planOf(r))
+	if r.learn(job); err != nil {
+		a.finishRewind(&r.Call, err)
 	}
 	a.show(&r.Call, []any{job, err})
 	return err == nil
@@ -54,7 +79,8 @@ func (a *actor) awaitRewind(r *rewind) {
 	ctx, cancel := a.context()
 	defer cancel()
 	job, err := a.client.WaitRewind(ctx, r.id, nil)
-	if a.finish(&r.Call, err); err == nil {
+	if a.finishRewind(&r.Call, err); err == nil {
+		r.learn(job)
 		r.Told, r.Tag = int64(job.At), job.Tag()
 		a.commits, a.committed = append(a.commits, r.Told), append(a.committed, r)
 	}
@@ -77,24 +103,23 @@ func (a *actor) cancelRewind(r *rewind) {
 
 // planRead begins the read of what a rewind changes.
 func (a *actor) planRead(of *rewind) *check.Read {
-	r := &check.Read{Query: check.Plan}
-	r.Spans, r.Since, r.OnlyTag = of.Target()
+	r := &check.Read{Query: check.Plan, Of: &of.Rewind}
+	r.Spans, r.Since = of.Target()
 	a.beginRead(r)
 	return r
 }
 
-// preview lists what a rewind would change.
+// preview lists what a rewind would change. The rewind must name its To.
 func (a *actor) preview(of *rewind) {
 	ctx, cancel := a.context()
 	defer cancel()
-	r := a.planRead(of)
-	preview, err := a.client.Preview(ctx, of.plan())
-	if err == nil {
-		defer preview.Close()
-		err = collectChanges(r, preview.Changes(ctx, client.ChangeOptions{}))
-	}
+	r, asked := a.planRead(of), *of
+	r.Of = &asked.Rewind
+	var err error
+	r.Report, r.At, err = a.asker().Previewed(ctx, a.planOf(of))
 	r.AsOf = r.At
-	a.finishRead(r, err)
+	a.finishRewind(&r.Call, err)
+	a.show(&r.Call, *r)
 }
 
 // account lists what a committed rewind changed.
@@ -102,8 +127,10 @@ func (a *actor) account(of *rewind) {
 	ctx, cancel := a.context()
 	defer cancel()
 	r := a.planRead(of)
-	r.AsOf = of.Told - 1
-	a.finishRead(r, collectChanges(r, a.client.RewindChanges(ctx, of.id, client.ChangeOptions{})))
+	var err error
+	r.AsOf, r.At = of.Told, of.Told
+	r.Report, err = a.asker().Accounted(ctx, of.id, of.undoes == nil && !of.Given())
+	a.finishRead(r, err)
 }
 
 // pin is a request for a pin, whose name is the call's.

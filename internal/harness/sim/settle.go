@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -85,12 +86,13 @@ func (c *cluster) endJobs() error {
 		switch {
 		case i < 0 || c.rewinds[i].id != 0 && c.rewinds[i].id != job.ID:
 			c.fail("applied twice", "nobody asked for %+v", job)
-		case job.Phase == client.Failed:
-			c.fail("rewind failed", "%+v", job)
 		case !job.Ended():
 			return fmt.Errorf("%+v", job)
 		}
-		c.rewinds[i].id, c.rewinds[i].At, c.rewinds[i].Tag = job.ID, int64(job.At), job.Tag()
+		r := c.rewinds[i]
+		r.learn(job)
+		// A job fails only by a refusal, for which the checker wants a reason.
+		r.At, r.Tag, r.Counts, r.Refused = int64(job.At), job.Tag(), ask.Counts(job.Account), job.Phase == client.Failed
 	}
 	return nil
 }

@@ -154,14 +154,24 @@ func (c *cluster) tally() {
 	}
 	for _, r := range c.record.Rewinds {
 		switch {
+		case r.Refused:
+			c.counts["rewind refused"]++
+		case r.Outcome == check.NotFound:
+			c.counts["rewind found nothing"]++
 		case r.At == 0:
 			c.counts["rewind not committed"]++
 		case r.Undoes != nil:
 			c.counts["rewind committed, undo"]++
-		case r.OnlyTag != "":
+		case r.Given():
 			c.counts["rewind committed, filtered"]++
 		default:
 			c.counts["rewind committed, plain"]++
+		}
+		if n := r.Counts; n != nil && r.At != 0 {
+			c.counts["rewinds' transactions undone"] += n.Undone
+			c.counts["rewinds' transactions kept"] += n.Kept
+			c.counts["rewinds' transactions discarded"] += n.Discarded
+			c.counts["rewinds' transactions cut"] += n.Cut
 		}
 	}
 }

@@ -59,7 +59,7 @@ var reading = []work{
 }
 
 var repairing = []work{
-	{8, "rewind", func(a *actor) { a.rewind(a.anyRewind()) }},
+	{8, "rewind", (*actor).repair},
 	{2, "start and leave", func(a *actor) { a.startRewind(a.anyRewind()) }},
 	{2, "cancel", func(a *actor) {
 		if r := a.anyRewind(); a.startRewind(r) {
@@ -264,11 +264,48 @@ func (a *actor) readPinned() {
 	}
 }
 
+// anyRewind draws a rewind: an undo, a plain one or, most often, a repair.
 func (a *actor) anyRewind() *rewind {
-	if len(a.committed) > 0 && a.world.OneIn(3) {
-		return undoOf(recent(a.world, a.committed))
+	w := a.world
+	if len(a.committed) > 0 && w.OneIn(3) {
+		r := undoOf(recent(w, a.committed))
+		r.Dependents = pick(w, eager.Keep, eager.Keep, eager.Keep, eager.Cut)
+		return r
 	}
-	return rewindOf(a.spans(), a.timestamp(), pick(a.world, "", "", "bad", "good"))
+	r := rewindOf(a.spans(), a.timestamp(), "")
+	if w.OneIn(3) {
+		return r
+	}
+	if r.Filter = a.filter(); w.OneIn(2) { // with narrow spans, most are refused
+		r.Spans = everything
+	}
+	if w.OneIn(2) {
+		r.To = a.witness.clock - w.Between(100*time.Millisecond, time.Second).Microseconds()
+	}
+	if !r.Given() || w.OneIn(6) {
+		r.Until = r.To + 1 + w.Between(0, 500*time.Millisecond).Microseconds()
+	}
+	r.Dependents, r.Leave = pick(w, eager.Keep, eager.Keep, eager.Undo, eager.Cut), pick(w, nil, nil, []string{"c"}, []string{"d", "e", "m"})
+	if !slices.ContainsFunc(keySpace, func(key string) bool { return eager.Covers(r.Spans, key) && !r.Leaves(key) }) {
+		r.Leave = nil // to leave everything is invalid
+	}
+	if r.Dependents == eager.Undo && w.OneIn(3) {
+		r.MaxDiscards = new(w.Rand.IntN(4))
+	}
+	return r
+}
+
+// repair rewinds, often after a preview, and often asks for the account. Now and then the store finds the time to go back to.
+func (a *actor) repair() {
+	r := a.anyRewind()
+	if a.world.OneIn(4) {
+		a.preview(r)
+	} else if len(r.Tags) > 0 && r.Until == 0 && a.world.OneIn(4) {
+		r.To, r.FindsTo = 0, true
+	}
+	if a.rewind(r).Outcome == check.OK && a.world.OneIn(2) {
+		a.account(r)
+	}
 }
 
 // probeAll asks every machine for a key, without waiting for the answers.

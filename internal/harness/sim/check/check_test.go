@@ -45,8 +45,21 @@ func (s *story) freeze() *Freeze {
 }
 
 func (s *story) rewind(at, to int64, onlyTag, tag string) *Rewind {
-	r := &Rewind{Call: s.call(), Spans: everything, To: to, OnlyTag: onlyTag, Tag: tag, Told: at, At: at}
+	r := &Rewind{Call: s.call(), Plan: eager.Plan{Spans: everything, To: to, Dependents: eager.Cut}, Tag: tag, Told: at, At: at}
+	if onlyTag != "" {
+		r.Tags = []string{onlyTag}
+	}
 	s.Rewinds = append(s.Rewinds, r)
+	return r
+}
+
+// narrow repairs half of a new transaction, and commits unless at is 0.
+func (s *story) narrow(at int64) *Rewind {
+	s.put(70, "bad", "a", "5", "b", "5")
+	r := s.rewind(at, 65, "bad", "r3")
+	if r.Spans, r.Dependents = []Span{Point("a")}, eager.Keep; at == 0 {
+		r.Outcome = Failed
+	}
 	return r
 }
 
@@ -83,9 +96,15 @@ func newIncident() *incident {
 	s.refused = s.put(31, "", "a", "x")
 	s.refused.Conditions, s.refused.Succeeded, s.refused.Logged = []Condition{{Test: WrittenAt, Span: Point("a"), At: 10}}, false, nil
 	s.plan = s.read(Plan, 39)
-	s.plan.Since, s.plan.OnlyTag = 15, "bad"
-	s.plan.Changes = []Change{{"a", a20.Version, a10.Version, false}, {"b", b30.Version, b10.Version, true}, {"c", c20.Version, Version{}, false}}
+	s.plan.Report = eager.Report{Preview: true,
+		Keys: []eager.KeyReport{
+			{Key: "a", Rewound: true, Before: a20.Version, After: a10.Version},
+			{Key: "b", Conflict: true, Before: b30.Version, Undamaged: b10.Version},
+			{Key: "c", Rewound: true, Before: c20.Version}},
+		Txns: []eager.TxnReport{{At: 20, Tag: "bad", Fate: eager.WasCut, Writes: []eager.WriteReport{
+			{Key: "a", Version: a20.Version}, {Key: "b", Version: b20.Version, InForce: true}, {Key: "c", Version: c20.Version}}}}}
 	s.repair = s.rewind(40, 15, "bad", "r1")
+	s.plan.Since, s.plan.Of, s.repair.Counts = 15, s.repair, &eager.Counts{Cut: 1}
 	s.scan = s.read(Scan, 40, a40, b30)
 	s.current = s.read(Get, 41, a40)
 	s.current.AsOf = 0
@@ -122,7 +141,18 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"a diff misses a key", "wrong answer", func(s *incident) { s.diff.Changes = nil }},
 		{"activity is counted", "", func(s *incident) { s.diff.Query, s.diff.Writes = Activity, map[string]int{"bad": 3, "": 1, "r1": 2} }},
 		{"activity leaves out a rewind", "wrong answer", func(s *incident) { s.diff.Query, s.diff.Writes = Activity, map[string]int{"bad": 3, "": 1} }},
-		{"a plan hides a conflict", "wrong answer", func(s *incident) { s.plan.Changes[1].Conflict = false }},
+		{"a plan hides a conflict", "wrong account", func(s *incident) { s.plan.Report.Keys[1].Conflict = false }},
+		{"a plan has a wrong value", "wrong account", func(s *incident) { s.plan.Report.Keys[0].After = Version{} }},
+		{"a plan hides a cut transaction", "wrong account", func(s *incident) { s.plan.Report.Txns = s.plan.Report.Txns[:0] }},
+		{"it says that a write went", "wrong account", func(s *incident) { s.plan.Report.Txns[0].Writes[1].InForce = false }},
+		{"a job miscounts", "wrong account", func(s *incident) { s.repair.Counts.Undone++ }},
+		{"a rewind cuts unasked", "wrong answer", func(s *incident) { s.repair.Dependents, s.repair.Counts, s.plan.Outcome = eager.Keep, nil, Failed }},
+		{"a rewind should have been refused", "wrong account", func(s *incident) { s.narrow(80) }},
+		{"it was", "", func(s *incident) { s.narrow(0).Refused = true }},
+		{"a whole one is refused", "refused for no reason", func(s *incident) { r := s.narrow(0); r.Refused, r.Spans = true, everything }},
+		{"a tag that wrote is not found", "refused for no reason", func(s *incident) { s.narrow(0).Outcome = NotFound }},
+		{"a mistyped one is not", "", func(s *incident) { r := s.narrow(0); r.Outcome, r.Tags[0] = NotFound, "bda" }},
+		{"a mistyped one commits", "wrong account", func(s *incident) { s.narrow(80).Tags[0] = "bda" }},
 		{"a fresh deletion is forgotten", "wrong answer", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")) }},
 		{"an old deletion is collected", "", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")).Clock = 1040 }},
 		{"a failed write shows", "wrong answer", func(s *incident) { s.lost.Outcome = Failed }},

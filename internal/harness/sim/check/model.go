@@ -29,27 +29,18 @@ func newest(versions []entry) Version {
 	return versions[len(versions)-1].Version
 }
 
-// rewound returns the version that a rewind committed just after at brings a key back to, and
-// whether it touches the key at all. It drops versions from the top while they are after to and
-// match the filter.
-func (m model) rewound(key string, at, to int64, onlyTag string) (Version, bool) {
-	all := m.upTo(key, at)
-	kept := all
-	for v := newest(kept); v.At > to && (onlyTag == "" || v.Tag == onlyTag); v = newest(kept) {
-		kept = kept[:len(kept)-1]
-	}
-	return newest(kept), len(kept) < len(all)
+func (j *judge) writerOf(key string, at int64) *operation {
+	all := j.model.upTo(key, at)
+	return all[len(all)-1].writer
 }
 
-// beforeTag returns what a key held before the first version in (to, at] with a tag, if there is one.
-func (m model) beforeTag(key string, at, to int64, tag string) (Version, bool) {
-	all := m.upTo(key, at)
-	for i, e := range all {
-		if e.At > to && e.Tag == tag {
-			return newest(all[:i]), true
+// note copies the versions that an operation has just made.
+func (j *judge) note(op *operation, at int64) {
+	for _, key := range j.Keys {
+		if v := j.store.Get(key, at); v.At > newest(j.model[key]).At {
+			j.model[key] = append(j.model[key], entry{v, op})
 		}
 	}
-	return Version{}, false
 }
 
 func (j *judge) holds(c Condition, at int64) bool {

@@ -9,7 +9,7 @@ import (
 func (j *judge) mayHaveSeen(c *Call, key string) []Version {
 	seen := []Version{{}}
 	for _, e := range j.model[key] {
-		if e.writer.Outcome == OK && e.writer.Returned < c.Invoked {
+		if e.writer.acknowledgedBefore(c) {
 			seen = nil
 		}
 		if e.writer.Invoked < c.Returned {

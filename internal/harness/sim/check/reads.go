@@ -25,10 +25,11 @@ func (j *judge) checkReads() error {
 			keys, mismatch = j.compareRows(r, keys)
 		case History:
 			mismatch = j.compareHistory(r, keys[0])
-		case Diff, Plan:
+		case Diff:
 			mismatch = j.compareChanges(r, keys)
 		case Activity:
 			mismatch = j.compareActivity(r, keys)
+		case Plan: // the replay has checked it
 		}
 		if mismatch != "" {
 			return violation("wrong answer", "%v: %v of %q at %d: %s", r, r.Query, r.Spans, r.At, mismatch)
@@ -99,22 +100,12 @@ func (j *judge) compareHistory(r *Read, key string) string {
 func (j *judge) compareChanges(r *Read, keys []string) string {
 	var want []Change
 	for _, key := range keys {
-		now := j.model.get(key, r.At)
-		if r.Query == Diff {
-			if then := j.model.get(key, r.Since); then.Exists != now.Exists || then.Value != now.Value {
-				want = append(want, Change{Key: key, Before: then, After: now})
-			}
-		} else if old, changed := j.model.rewound(key, r.At, r.Since, r.OnlyTag); changed {
-			want = append(want, Change{Key: key, Before: now, After: old})
-		} else if old, damaged := j.model.beforeTag(key, r.At, r.Since, r.OnlyTag); damaged {
-			want = append(want, Change{Key: key, Before: now, After: old, Conflict: true})
+		if now, then := j.model.get(key, r.At), j.model.get(key, r.Since); then.Exists != now.Exists || then.Value != now.Value {
+			want = append(want, Change{Key: key, Before: then, After: now})
 		}
 	}
 	return firstDifference(r.Changes, want, func(a, b Change) bool {
-		for _, v := range []*Version{&a.Before, &a.After, &b.Before, &b.After} {
-			v.User, v.Added, v.Amount = "", false, 0
-		}
-		return a.Key == b.Key && a.Conflict == b.Conflict && j.same(r, a.Before, b.Before) && j.same(r, a.After, b.After)
+		return a.Key == b.Key && j.same(r, a.Before, b.Before) && j.same(r, a.After, b.After)
 	})
 }
 
@@ -138,7 +129,7 @@ func (j *judge) checkInstants() error {
 		}
 		for _, key := range j.keysIn(now.Spans...) {
 			for _, e := range j.model[key][len(j.model.upTo(key, now.At)):] {
-				if e.writer.Outcome == OK && e.writer.Returned < now.Invoked {
+				if e.writer.acknowledgedBefore(&now.Call) {
 					return violation("stale now", "%v gave %d, but %v had written %q at %d", now, now.At, e.writer, key, e.At)
 				}
 			}

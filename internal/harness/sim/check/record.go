@@ -1,8 +1,8 @@
 // Package check judges a record of what clients asked and were told against Ebb's promises.
 //
-// It imports nothing of Ebb's. It replays the commits in timestamp order on a model in which a
-// rewind eagerly writes every version (model.go, replay.go), compares each answer with the model at
-// the timestamp that the answer reports (reads.go), checks refusals (retention.go), and looks for a
+// It imports nothing of Ebb's. It replays the commits in timestamp order on package eager's model
+// (replay.go, rewinds.go), compares each answer with the model at the timestamp that the answer
+// reports (reads.go), checks refusals (retention.go, numbers.go, freezes.go), and looks for a
 // cycle among real time and data dependencies (order.go). Replicas can agree and all be wrong, so
 // answers are never compared with each other.
 package check
@@ -45,10 +45,11 @@ type Outcome int
 const (
 	Unknown Outcome = iota // it may or may not have had an effect, and may yet
 	OK
-	Failed  // it had no effect and never will
-	TooOld  // failed, naming the retention window
-	Frozen  // failed, naming a freeze
-	Invalid // failed, for what it asked of the keys as they were
+	Failed   // it had no effect and never will
+	TooOld   // failed, naming the retention window
+	Frozen   // failed, naming a freeze
+	Invalid  // failed, for what it asked of the keys as they were
+	NotFound // failed, since there was nothing to rewind
 )
 
 // Call is what all operations share. Invoked and Returned are true times.
@@ -138,21 +139,6 @@ type Txn struct {
 	Decided time.Duration
 }
 
-// Rewind is a request for a rewind. Its outcome is OK once a client has been told that it committed.
-type Rewind struct {
-	Call
-	Spans   []Span
-	To      int64
-	OnlyTag string
-	// Undoes, if set, replaces the three fields above.
-	Undoes *Rewind
-
-	// Tag is the tag of the versions that it makes.
-	Tag string
-	// Told is the timestamp that a client was told, and At the one in the final list of jobs. 0 is "did not commit".
-	Told, At int64
-}
-
 // Query is the kind of a read.
 type Query int
 
@@ -163,7 +149,7 @@ const (
 	Count                 // Count counts them
 	History               // Rows has the versions of one key, newest first
 	Diff                  // Changes has the keys that differ from what they held at Since
-	Plan                  // Changes has what a rewind to Since, with OnlyTag, would change or leave as a conflict
+	Plan                  // Report has what the rewind Of would do, or did
 	Activity              // Writes counts the versions after Since, by tag
 )
 
@@ -177,11 +163,10 @@ type Row struct {
 	Version
 }
 
-// Change is one key of a diff or a plan.
+// Change is one key of a diff.
 type Change struct {
 	Key           string
 	Before, After Version
-	Conflict      bool
 }
 
 // Read is a query and its answer.
@@ -192,7 +177,7 @@ type Read struct {
 	// AsOf is the timestamp asked for, or 0 for a current read.
 	AsOf    int64
 	Since   int64
-	OnlyTag string
+	Of      *Rewind
 	Limit   int
 	Reverse bool
 	// Pin is a pin that the reader believes to cover the read.
@@ -205,6 +190,7 @@ type Read struct {
 	Count   int
 	Changes []Change
 	Writes  map[string]int
+	Report  eager.Report
 }
 
 // Instant is a request for "now": a timestamp at or above every write acknowledged in Spans.
@@ -237,9 +223,13 @@ func violation(rule, format string, args ...any) error {
 
 func (c *Call) String() string { return fmt.Sprintf("%s [%v, %v]", c.Name, c.Invoked, c.Returned) }
 
+func (c *Call) acknowledgedBefore(other *Call) bool {
+	return c.Outcome == OK && c.Returned < other.Invoked
+}
+
 // Check returns the first Violation in the record, or nil.
 func (r *Record) Check() error {
-	j := &judge{Record: r, model: model{}, taken: map[*Txn]Branch{}}
+	j := &judge{Record: r, model: model{}, store: eager.New(r.Keys), taken: map[*Txn]Branch{}, jobs: map[*Rewind]*eager.Job{}}
 	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes} {
 		if err := step(); err != nil {
 			return err
@@ -251,7 +241,10 @@ func (r *Record) Check() error {
 // judge is the state of one Check.
 type judge struct {
 	*Record
+	// store is the model. Its versions are copied to model, with their writers.
+	store *eager.Store
 	model model
+	jobs  map[*Rewind]*eager.Job
 	// taken holds the branch of each transaction that committed.
 	taken map[*Txn]Branch
 	// serial holds the operations that must be strictly serializable.

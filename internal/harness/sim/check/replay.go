@@ -2,11 +2,14 @@ package check
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
-	"strconv"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
 )
 
-// commit is a change of the model at a timestamp.
+// commit is a change of the model at a timestamp, or a look at the model as it is just before that.
 type commit struct {
 	at    int64
 	apply func() error
@@ -15,6 +18,11 @@ type commit struct {
 // replay builds the model, and checks each transaction's result against the state just before it.
 func (j *judge) replay() error {
 	var commits []commit
+	for _, r := range j.Reads { // first, so that they stay before the commits that share their timestamps
+		if r.Query == Plan && r.Outcome == OK {
+			commits = append(commits, commit{r.At + 1, func() error { return j.checkReport(r) }})
+		}
+	}
 	for _, t := range j.Txns {
 		if at, committed := t.committedAt(); committed {
 			commits = append(commits, commit{at, func() error { return j.applyTxn(t, at) }})
@@ -31,12 +39,27 @@ func (j *judge) replay() error {
 		}
 	}
 	slices.SortStableFunc(commits, func(a, b commit) int { return cmp.Compare(a.at, b.at) })
-	for _, c := range commits {
-		if err := c.apply(); err != nil {
+	doubts := j.doubts()
+	for _, c := range append(commits, commit{math.MaxInt64, func() error { return nil }}) {
+		var err error
+		if doubts, err = j.settleDoubts(doubts, c.at); err == nil {
+			err = c.apply()
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w Write) modelled() eager.Write {
+	switch {
+	case w.Add:
+		return eager.Write{Op: eager.Add, Key: w.Key, Amount: w.Amount}
+	case w.Delete:
+		return eager.Write{Op: eager.Delete, Key: w.Key}
+	}
+	return eager.Write{Op: eager.Put, Key: w.Key, Value: w.Value}
 }
 
 func (t *Txn) branch(succeeded bool) Branch {
@@ -93,25 +116,16 @@ func (j *judge) applyTxn(t *Txn, at int64) error {
 	branch := t.branch(len(j.failing(t, at-1)) == 0)
 	op := j.serialize(&t.Call, at-1, j.keysIn(append(read, branch.Clear...)...))
 	j.taken[t] = branch
+	txn := &eager.Txn{Name: t.Name, At: at, Tag: t.Tag, User: t.User, Clear: branch.Clear, Alone: t.Alone}
 	for _, w := range branch.Writes {
-		v := Version{At: at, Exists: !w.Delete, Value: w.Value, Tag: t.Tag, User: t.User, Added: w.Add, Amount: w.Amount}
-		if w.Add {
-			n, ok := j.model.get(w.Key, at-1).Number()
-			if v.Value = strconv.FormatInt(n+w.Amount, 10); !ok || n+w.Amount > n != (w.Amount > 0) {
-				return violation("added to no number", "%v added to %q, which held %v", t, w.Key, j.model.get(w.Key, at-1))
-			}
-		}
-		if err := j.write(op, w.Key, v); err != nil {
-			return err
-		}
+		txn.Writes = append(txn.Writes, w.modelled())
 	}
-	for _, key := range j.keysIn(branch.Clear...) {
-		if !branch.names(key) && j.model.get(key, at-1).Exists {
-			if err := j.write(op, key, Version{At: at, Tag: t.Tag, User: t.User}); err != nil {
-				return err
-			}
-		}
+	if err := j.store.Commit(txn); errors.Is(err, eager.ErrNotNumber) {
+		return violation("added to no number", "%v committed at %d: %v", t, at, err)
+	} else if err != nil {
+		return violation("timestamp", "%v", err)
 	}
+	j.note(op, at)
 	if t.Outcome == OK {
 		return j.checkSums(t)
 	}
@@ -129,40 +143,6 @@ func (j *judge) applyReadOnly(t *Txn) error {
 	}
 	j.serialize(&t.Call, t.ReadAt, j.keysIn(read...))
 	return j.checkBranch(t, t.ReadAt)
-}
-
-// Target returns what a rewind asks for. An undo rewinds just its victim's writes, to just before them.
-func (r *Rewind) Target() (spans []Span, to int64, onlyTag string) {
-	if r.Undoes == nil {
-		return r.Spans, r.To, r.OnlyTag
-	}
-	spans, _, _ = r.Undoes.Target()
-	return spans, r.Undoes.Told - 1, r.Undoes.Tag
-}
-
-func (j *judge) applyRewind(r *Rewind) error {
-	spans, to, onlyTag := r.Target()
-	if to >= r.At {
-		return violation("rewind outcome", "%v to %d committed earlier, at %d", r, to, r.At)
-	}
-	op := j.serialize(&r.Call, r.At-1, j.keysIn(spans...))
-	for _, key := range op.reads {
-		if old, changed := j.model.rewound(key, r.At-1, to, onlyTag); changed {
-			if err := j.write(op, key, Version{At: r.At, Exists: old.Exists, Value: old.Value, Tag: r.Tag}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (j *judge) write(op *operation, key string, v Version) error {
-	all := j.model[key]
-	if newest(all).At == v.At {
-		return violation("timestamp", "%v and %v both wrote %q at %d", all[len(all)-1].writer, op, key, v.At)
-	}
-	j.model[key] = append(all, entry{v, op})
-	return nil
 }
 
 // checkLogs finds the commits that no client knows of, even if no read happened to see them.

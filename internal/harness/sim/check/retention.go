@@ -32,7 +32,7 @@ func (j *judge) checkRetention() error {
 		}
 	}
 	for _, r := range j.Rewinds {
-		if _, to, _ := r.Target(); r.Outcome == TooOld && to > j.horizon(&r.Call) {
+		if _, to := r.Target(); r.Outcome == TooOld && (to > j.horizon(&r.Call) || r.FindsTo) {
 			return violation("refused in the window", "%v to %d, when no clock was past %d", r, to, r.Clock)
 		}
 	}

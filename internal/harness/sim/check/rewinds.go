@@ -1,0 +1,156 @@
+package check
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
+)
+
+// Rewind is a request for a rewind. Its outcome is OK once a client has been told that it committed.
+type Rewind struct {
+	Call
+	// Plan's own Undoes is not used. With FindsTo, the store chose its To.
+	eager.Plan
+	FindsTo bool
+	// Undoes, if set, replaces all of the plan but Dependents.
+	Undoes *Rewind
+
+	// Tag is the tag of the versions that it makes.
+	Tag string
+	// Told is the timestamp that a client was told, and At the one in the final list of jobs. 0 is "did not commit".
+	Told, At int64
+	// Counts is the account in that list, and Refused says that the job ended in a refusal.
+	Counts  *eager.Counts
+	Refused bool
+}
+
+func (r *Rewind) String() string { return r.Call.String() }
+
+// Target returns the spans that a rewind works on, and the oldest timestamp that a caller must have in the window.
+func (r *Rewind) Target() (spans []Span, to int64) {
+	if r.Undoes == nil {
+		return r.Spans, r.To
+	}
+	spans, _ = r.Undoes.Target()
+	return spans, r.Undoes.Told - 1
+}
+
+// preview works a rewind out on the model as far as it has been replayed.
+func (j *judge) preview(r *Rewind) *eager.Job {
+	plan := r.Plan
+	if r.Undoes != nil {
+		plan.Undoes = j.jobs[r.Undoes]
+	}
+	job, _ := j.store.Preview(plan) // the job has the refusal
+	return job
+}
+
+func (j *judge) applyRewind(r *Rewind) error {
+	if _, to := r.Target(); to >= r.At {
+		return violation("rewind outcome", "%v to %d committed earlier, at %d", r, to, r.At)
+	}
+	job := j.preview(r)
+	if err := errors.Join(job.Verify(eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
+		return violation("wrong account", "%v, %+v, committed at %d: %v", r, r.Plan, r.At, err)
+	}
+	op := j.serialize(&r.Call, r.At-1, j.store.Reach(job.Plan))
+	for _, c := range job.Changes {
+		if all := j.model[c.Key]; newest(all).At == r.At {
+			return violation("timestamp", "%v and %v both wrote %q at %d", all[len(all)-1].writer, r, c.Key, r.At)
+		}
+	}
+	j.store.Apply(job, r.At, r.Tag, "")
+	j.jobs[r] = job
+	j.note(op, r.At)
+	return nil
+}
+
+// checkFoundTo demands that a To of the store's choosing leaves no chosen write behind in the window.
+func (j *judge) checkFoundTo(r *Rewind) error {
+	if !r.FindsTo || r.Clock == 0 {
+		return nil
+	}
+	for _, key := range j.store.Reach(r.Plan) {
+		for _, v := range j.store.History(key, r.To) {
+			if v.At > j.horizon(&r.Call) && r.Chooses(&eager.Txn{At: v.At, Tag: v.Tag, User: v.User}) && j.writerOf(key, v.At).acknowledgedBefore(&r.Call) {
+				return errors.New("it chose a To after " + v.String())
+			}
+		}
+	}
+	return nil
+}
+
+// doubt is a call that was refused, or found nothing, at some state that it does not name.
+type doubt struct {
+	*Call
+	of *Rewind
+	// from and to bound the timestamp of that state.
+	from, to int64
+	right    func(*eager.Job) bool
+}
+
+// doubts lists the refusals of rewinds and previews that the replay must find a reason for.
+func (j *judge) doubts() (all []*doubt) {
+	add := func(c *Call, r *Rewind, right func(*eager.Job) bool) {
+		d := &doubt{Call: c, of: r, to: c.Clock, right: right}
+		spans, to := r.Target()
+		for _, t := range j.Txns {
+			wrote := slices.ContainsFunc(t.branch(t.Succeeded).Writes, func(w Write) bool { return eager.Covers(spans, w.Key) && !r.Leaves(w.Key) })
+			if wrote && t.acknowledgedBefore(c) {
+				d.from = max(d.from, t.At)
+			}
+		}
+		if d.from = max(d.from, to); c.Outcome == Unknown {
+			d.to = 1 << 62
+		}
+		all = append(all, d)
+	}
+	for _, r := range j.Rewinds {
+		switch {
+		case r.Outcome == NotFound:
+			add(&r.Call, r, (*eager.Job).Idle)
+		case r.Refused && r.Outcome == Unknown: // its job may have found nothing only once it was on record
+			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.Idle() })
+		case r.Refused:
+			add(&r.Call, r, (*eager.Job).Refused)
+		}
+	}
+	for _, r := range j.Reads {
+		if r.Query == Plan && r.Outcome == NotFound {
+			add(&r.Call, r.Of, (*eager.Job).Idle)
+		}
+	}
+	return all
+}
+
+// settleDoubts drops the doubts that the model explains as it is until a timestamp.
+func (j *judge) settleDoubts(doubts []*doubt, until int64) ([]*doubt, error) {
+	var err error
+	return slices.DeleteFunc(doubts, func(d *doubt) bool {
+		if until <= d.from {
+			return false
+		}
+		of := *d.of
+		if of.FindsTo && of.To == 0 {
+			of.To = j.horizon(d.Call)
+		}
+		job := j.preview(&of)
+		if !d.right(job) && until > d.to && err == nil {
+			err = violation("refused for no reason", "%v, %+v: %v; but at no time from %d to %d; at the last, %v", d, of.Plan, d.Err, d.from, d.to, job.Account)
+		}
+		return d.right(job)
+	}), err
+}
+
+// checkReport compares a preview with the model at its timestamp, or a listing with the job that committed.
+func (j *judge) checkReport(r *Read) error {
+	job := j.jobs[r.Of]
+	if r.Report.Preview {
+		job = j.preview(r.Of)
+	}
+	if err := job.Verify(r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
+		return violation("wrong account", "%v, of %v, %+v, at %d: %v", r, r.Of, job.Plan, r.At, err)
+	}
+	return nil
+}
