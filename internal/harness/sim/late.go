@@ -93,7 +93,7 @@ func (a *actor) saysNotOnRecord(r *rewind) bool {
 func (c *cluster) checkExpiry() error {
 	for _, t := range c.record.Txns {
 		if n := len(t.Logged); n > 0 && t.Logged[n-1] > t.Clock+(route.TryLife+time.Second).Microseconds() {
-			return &check.Violation{Rule: "expired write", Detail: t.Call.String()}
+			return &check.Violation{Rule: "expired write", Detail: t.String()}
 		}
 	}
 	return nil

@@ -6,8 +6,8 @@ import (
 )
 
 func TestRegister(t *testing.T) {
-	change := func(value string, second time.Duration, outcome Outcome) *Assignment {
-		at := second * time.Second
+	change := func(value string, second int, outcome Outcome) *Assignment {
+		at := time.Duration(second) * time.Second
 		return &Assignment{Call: Call{Invoked: at, Returned: at + 1, Outcome: outcome, Clock: at.Microseconds()}, Value: value, Began: at.Microseconds()}
 	}
 	for name, test := range map[string]struct {
