@@ -28,6 +28,10 @@ chooses is in flight or prepared in the range. A later leader applies the freeze
 one did not see. The answer is the range's last applied stamp. A resolve moves that past its transaction's commit, so the highest answer is a
 timestamp above which no chosen write commits, and the checkers test exactly that.
 
+The simulator found a hole in that, about once in 2,000 seeds. A short freeze reached a range after it had expired there, so the range waited for nothing
+and answered with its last stamp, and a write that was still prepared then committed between that stamp and the expiry. Such a range now answers with the expiry
+itself, which claims nothing. Making a freeze last longer has the same gap, so it clears the freeze's timestamp until every range has answered again.
+
 A transaction that only reads frozen keys is not waited for. Otherwise the deploy's own stream of such transactions could hold the answer off for ever.
 
 ## Late copies

@@ -94,6 +94,9 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	at, err := s.log(ctx, f)
 	if err == nil {
 		err = s.amend(ctx, f, func(tx *meta.Tx, stored *pb.Freeze) {
+			if stored.Expires != f.Expires { // a later call has made it last longer, and has yet to say from when
+				return
+			}
 			if stored.At == 0 {
 				stored.At = at
 				put(tx, stored)
@@ -125,7 +128,10 @@ func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64) (*pb.F
 	case !proto.Equal(&pb.AddFreeze{Spans: old.Spans, Filter: old.Filter}, &pb.AddFreeze{Spans: add.Spans, Filter: add.Filter}):
 		return nil, pb.Errorf(pb.Code_CONFLICT, "there is a freeze %q with other keys or another filter; use another name, or release that one first", old.Name)
 	}
-	old.Expires = max(old.Expires, f.Expires)
+	if old.Expires < f.Expires {
+		// It may lapse in some range before that hears of the new time.
+		old.Expires, old.At = f.Expires, 0
+	}
 	return old, nil
 }
 

@@ -26,6 +26,10 @@ func (r *Replica) freeze(q *Request, asked *pb.Freeze) (answered bool) {
 	if f := r.findFreeze(asked); r.inForce(f) && r.mayStillCommit(f) {
 		return q.wait("writes that began before the freeze")
 	}
+	if r.env.Clock.Now() >= asked.Expires {
+		// It has expired on its way, and so has not waited for anything.
+		return q.reply(&pb.Response{At: max(r.applied.Stamp, asked.Expires)})
+	}
 	return q.reply(&pb.Response{At: r.applied.Stamp})
 }
 
