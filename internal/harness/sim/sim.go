@@ -59,6 +59,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
 // One in 16 brings back a disk from before its ranges moved. One in 32 has a bad disk and no other fault.
+// One in 32 has only a cut link, and one in 64 only requests that are minutes late.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -73,6 +74,12 @@ func Run(opts Options) Result {
 	}
 	if opts.Seed%32 == 22 {
 		return run(w, opts, s, (*cluster).loneBadDisk)
+	}
+	if opts.Seed%32 == 6 {
+		return run(w, opts, s, (*cluster).loneCutLink)
+	}
+	if opts.Seed%64 == 14 {
+		return run(w, opts, s, (*cluster).lateRequests)
 	}
 	if opts.Seed%16 == 10 {
 		s.nodes = pick(w, 6, 6, 7)
@@ -116,7 +123,7 @@ func run(w *world.World, opts Options, s shape, script func(*cluster)) Result {
 	})
 	if err == nil {
 		c.witness.testify(c.txns)
-		err = cmp.Or(c.record.Check(), c.checkTimestamps())
+		err = cmp.Or(c.record.Check(), c.checkTimestamps(), c.checkExpiry())
 	}
 	c.tally()
 	return Result{Err: err, Trace: w.Trace(), Counts: c.counts}
