@@ -92,11 +92,11 @@ func (a *actor) cancelRewind(r *rewind) {
 	ctx, cancel := a.context()
 	defer cancel()
 	job, err := a.client.CancelRewind(ctx, r.id)
-	if err == nil {
+	if err == nil && job.Phase != client.Failed {
 		a.counts["rewind cancelled"]++
 		a.finish(&r.Call, client.ErrRewindCancelled)
 	}
-	if a.show(&r.Call, []any{job, err}); errors.Is(err, client.ErrConflict) {
+	if a.show(&r.Call, []any{job, err}); errors.Is(err, client.ErrConflict) || job.Phase == client.Failed {
 		a.awaitRewind(r)
 	}
 }
