@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/disk"
 )
 
@@ -11,7 +12,7 @@ import (
 
 func init() {
 	faults = append(faults, []fault{
-		{5, "pause with frozen clocks", (*cluster).freezeMachine},
+		{5, "pause with frozen clocks", (*cluster).freezeAndAsk},
 		{1, "pause of several with frozen clocks", func(c *cluster, _ *machine) func() {
 			running := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil })
 			return c.onAll(some(c.world, running, 2+c.world.Rand.IntN(len(c.machines))), c.freezeMachine)
@@ -31,6 +32,23 @@ func (c *cluster) freezeMachine(m *machine) (undo func()) {
 	return func() {
 		p.Resume()
 		c.setWallClockSoon(m, began)
+	}
+}
+
+// freezeAndAsk is freezeMachine, and asks the machine for every key as it wakes. Half the time the other nodes
+// have given up their connections, so that the questions come before any news.
+func (c *cluster) freezeAndAsk(m *machine) (undo func()) {
+	thaw, reconnect := c.freezeMachine(m), func() {}
+	if thaw == nil {
+		return nil
+	}
+	if c.world.OneIn(2) {
+		reconnect = c.isolate(m)
+	}
+	return func() {
+		thaw()
+		c.driver.After(c.world.Spread(time.Millisecond, 300*time.Millisecond), reconnect)
+		sched.Parallel(c.driver, len(keySpace), len(keySpace), func(i int) { c.admin.probe(m, keySpace[i], 0) })
 	}
 }
 
@@ -84,7 +102,7 @@ func (c *cluster) revert(m *machine, s snapshot, newGeneration bool) {
 // revertLater takes a snapshot, and lets the machine do more work. Its undo reverts the machine.
 // The generation id always changes unless every neighbour's clock has run on, in a process that the snapshot knows.
 func (c *cluster) revertLater(m *machine) (undo func()) {
-	if c.forgot || m.id == 0 || m.life == nil || m.life.node == nil || m.life.stopping || m.life.process.Paused() {
+	if l := m.life; c.forgot || m.id == 0 || l == nil || l.node == nil || l.stopping || l.process.Paused() || l.disk.Failing.Load() {
 		return nil
 	}
 	lives := func() (others []*life) {

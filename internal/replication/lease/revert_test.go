@@ -50,13 +50,13 @@ func TestClockHasLostTimeAgainstAPausedNeighbour(t *testing.T) {
 func TestDriftAndDelayAreNoEvidence(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		a, b := connected(t)
-		rate := rapid.SampledFrom([]time.Duration{95, 100, 105}).Draw(rt, "rate")
+		rate := rapid.SampledFrom([]float64{0.95, 1, 1.05}).Draw(rt, "rate")
 		var toA []*pb.Packet
 		var toB []*pb.Heartbeat
 		for range 60 {
 			d := rapid.SampledFrom([]time.Duration{0, Interval, 5 * time.Second, time.Hour}).Draw(rt, "time")
 			a.pass(d)
-			b.pass(d * rate / 100)
+			b.pass(time.Duration(float64(d) * rate))
 			p := b.packet()
 			p.Heartbeat = b.beat()
 			toA, toB = append(toA, p), append(toB, a.beat())
@@ -98,8 +98,11 @@ func TestSlowerNetworkIsLateForOneRoundTrip(t *testing.T) {
 	if follower.table.Late(follower.peer, leader.packet()); !slowly() {
 		t.Fatal("not late")
 	}
-	if carry(follower, leader); slowly() || slowly() {
-		t.Fatal("still late, though the leader has heard its follower since")
+	carry(follower, leader)
+	for range 2 {
+		if slowly() {
+			t.Fatal("still late, though the leader has heard its follower since")
+		}
 	}
 }
 
