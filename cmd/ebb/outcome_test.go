@@ -27,6 +27,7 @@ func TestExitCodeDescribesTheChangeWhenOutputIsLost(t *testing.T) {
 				{"txn --json get a put b 2 put c 3", everything, "a=1 b=2 c=3 "},
 				{"txn if-absent a else del b", everything, "a=1 c=3 "},
 				{"del c --json", everything, "a=1 "},
+				{"add a 0", everything, "a=1 "},
 				{"import rows.csv", everything, "a=1 d=4 "},
 				{"rewind --all --yes --to " + before, everything, ""},
 				{"undo 1 --yes --json", everything, "a=1 d=4 "},
@@ -129,6 +130,7 @@ func TestKeysFromReadsExportsAndTables(t *testing.T) {
 	s.run("ebb scan %s | ebb scan --keys-from -", chosen).prints(want)
 	s.write("sheet.csv", "\ufeffNote;Key\r\nlate;other\r\n")
 	s.run("ebb scan --keys-from sheet.csv").prints("other\t4\n")
+	s.exits(2, `printf 'a\rb\r' | ebb scan --keys-from -`).says("carriage return")
 	s.write("cut.txt", "\xff\xfea\x00\n\x00b")
 	s.exits(2, "ebb scan --keys-from cut.txt").says("line 2", "cut off")
 }

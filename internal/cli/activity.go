@@ -33,7 +33,7 @@ func activityCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "activity [SPANS]",
 		Short: "Chart writes over time by tag, to find when a bad deploy began",
-		Long: `Chart writes over time, a line for each tag, and give the exact time of each tag's first write.
+		Long: `Chart writes over time, a line for each tag, and give the exact time of each tag's first write and who wrote it.
 By default it covers every key, and as much of the last hour as has writes.
 
 ` + spansHelp + "\n" + timeHelp,
@@ -57,27 +57,54 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 	}
 	progress := a.busy("Counting writes")
 	activity, err := a.fetchActivity(ctx, spans, f)
-	progress.stop()
 	if err != nil {
+		progress.stop()
 		return err
 	}
+	earlier := view.FetchEarlier(ctx, a.client, spans, activity)
+	progress.stop()
 	if a.json {
-		tags := []object{}
-		for _, t := range activity.Tags {
-			tags = append(tags, object{"tag": t.Tag, "total": t.Total, "first_write": t.FirstWrite, "last_write": t.LastWrite, "writes": t.Writes})
-		}
-		return a.printJSON(object{"from": activity.From, "to": activity.To, "bucket_us": activity.Width.Microseconds(), "tags": tags})
+		return a.printJSON(activityJSON(activity, earlier))
 	}
 	a.printf("Writes to %s\n  from %s\n  to   %s\n", view.Spans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
 	if len(activity.Tags) == 0 {
 		a.printf("There were none. To look further back, add --from -6h.")
 		return nil
 	}
-	hidden := max(len(activity.Tags)-int(f.tags), 0)
-	activity.Tags = view.Busiest(activity, int(f.tags))
+	shown, newest := view.Shown(activity, earlier, int(f.tags))
+	total := len(activity.Tags)
+	activity.Tags = shown
 	a.printChart(activity)
-	a.printOnsets(activity, spans, hidden)
+	a.printOnsets(shown, earlier)
+	if total > len(shown) {
+		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
+	}
+	switch {
+	case len(newest) == 1:
+		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:", view.Tag(newest[0].Tag))
+	case len(newest) > 1:
+		a.printf("\nThe deploy that appeared last has %s. To see what undoing one would change:", text.Count(len(newest), "tag"))
+	}
+	for _, tag := range newest[:min(len(newest), int(f.tags))] {
+		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: client.Filter{Tags: []string{tag.Tag}}}))
+	}
 	return nil
+}
+
+func activityJSON(activity client.Activity, earlier view.Earlier) object {
+	tags := []object{}
+	for _, t := range activity.Tags {
+		users := []object{}
+		for _, u := range t.Users {
+			users = append(users, object{"user": u.User, "total": u.Total, "first_write": u.FirstWrite, "last_write": u.LastWrite})
+		}
+		tag := object{"tag": t.Tag, "total": t.Total, "first_write": t.FirstWrite, "last_write": t.LastWrite, "writes": t.Writes, "users": users}
+		if !earlier.Unknown {
+			tag["earlier"] = earlier.Tags[t.Tag].Total
+		}
+		tags = append(tags, tag)
+	}
+	return object{"from": activity.From, "to": activity.To, "bucket_us": activity.Width.Microseconds(), "tags": tags}
 }
 
 func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activityFlags) (client.Activity, error) {
@@ -123,19 +150,24 @@ func (a *app) printChart(activity client.Activity) {
 	a.printf("%*s  A column is %s, and a full one is %s.\n", indent, "", when.Duration(activity.Width), text.Count(peak, "write"))
 }
 
-// printOnsets lists the tags, which are in order of first write, and says how to preview undoing the newest.
-func (a *app) printOnsets(activity client.Activity, spans []client.Span, hidden int) {
-	t := a.table("TAG", "WRITES", "FIRST WRITE", "AS A TIMESTAMP", "LAST WRITE")
-	for _, tag := range activity.Tags {
-		t.row(view.Tag(tag.Tag), text.Number(tag.Total), a.showTime(tag.FirstWrite), tag.FirstWrite,
-			when.Rough(max(a.clock().Sub(tag.LastWrite.Time()), 0).Round(100*time.Millisecond))+" ago")
+// printOnsets lists the tags with their first writes, which may lie before the chart.
+func (a *app) printOnsets(tags []client.TagActivity, earlier view.Earlier) {
+	logins := slices.ContainsFunc(tags, func(tag client.TagActivity) bool { return view.Users(tag) != "" })
+	header := []any{"TAG", "WRITES", "FIRST WRITE", "AS A TIMESTAMP", "LAST WRITE"}
+	if logins {
+		header = append(header, "USERS")
+	}
+	t := a.table(header...)
+	for _, tag := range tags {
+		writes, first := text.Number(tag.Total), earlier.FirstWrite(tag)
+		if n := earlier.Tags[tag.Tag].Total; n > 0 {
+			writes += fmt.Sprintf(", and %s earlier", text.Number(n))
+		}
+		age := max(a.clock().Sub(tag.LastWrite.Time()), 0).Round(100 * time.Millisecond)
+		t.row(view.Tag(tag.Tag), writes, a.showTime(first), first, when.Rough(age)+" ago", view.Users(tag))
 	}
 	t.flush()
-	if hidden > 0 {
-		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(hidden, "tag"), len(activity.Tags)+hidden)
-	}
-	if newest, ok := view.Newest(activity.Tags); ok && len(spans) <= 5 {
-		args := append(append([]string{"rewind"}, spanArgs(spans)...), "--only-tag", newest.Tag, "--to", (newest.FirstWrite - 1).String(), "--dry-run")
-		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:\n  %s", view.Tag(newest.Tag), a.command(args...))
+	if earlier.Unknown {
+		a.printf("These are the first writes within the chart. Those before it were not counted: to see them, add an earlier --from.")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // Exit codes. Scripts depend on them.
@@ -49,6 +50,7 @@ var exitCodes = []struct {
 }{
 	{exitUnknown, client.ErrUnknownOutcome, []pb.Code{pb.Code_UNKNOWN_OUTCOME}},
 	{exitUsage, client.ErrInvalid, []pb.Code{pb.Code_INVALID, pb.Code_LIMIT}},
+	{exitUsage, client.ErrRefused, nil},
 	{exitNotFound, client.ErrNotFound, []pb.Code{pb.Code_NOT_FOUND}},
 	{exitTooOld, client.ErrTooOld, []pb.Code{pb.Code_TOO_OLD}},
 	{exitCondition, client.ErrConditionFailed, nil},
@@ -103,10 +105,11 @@ func (a *app) report(err error) int {
 	a.notef("ebb: %s", strings.Replace(message, context.Canceled.Error(), "interrupted", 1))
 	switch {
 	case fromCluster && cause.Earliest > 0:
-		if _, offset := a.clock().Zone(); offset != 0 { // the message has it in UTC
-			a.notef("Here, the earliest readable time is %s.", a.showTime(cause.Earliest))
-		}
+		a.notef("That edge moves on. An early time that is readable for a little longer is %s.",
+			a.describe(view.Readable(cause.Earliest, client.TimestampOf(a.clock()))))
 		a.notef("To keep more history from expiring: %s", a.command("pin", "add", "NAME"))
+	case errors.Is(err, client.ErrFuture):
+		a.notef("Here it is %s, and a time without a zone is read in that one. For ten minutes ago, type -10m.", a.showSecond(client.TimestampOf(a.clock())))
 	case code == exitUnavailable && strings.Contains(message, syscall.ECONNREFUSED.Error()) && slices.Equal(a.endpoints(), []string{defaultEndpoint}):
 		a.notef("Name your cluster with --endpoints or EBB_ENDPOINTS, or start a local one with `ebb dev`.")
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/ebbkv/ebb/client"
 )
 
+const filterHelp = `FILTER is any of --only-tag, --tag-prefix, --untagged, --only-user and --until.`
+
 // filterFlags are the flags that choose writes: FILTER in the help.
 type filterFlags struct {
 	tags, prefixes, users namesFlag
@@ -22,9 +24,15 @@ func (f *filterFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.users, "only-user", "only the writes of this `user` (repeatable)")
 }
 
-func (a *app) filter(ctx context.Context, f *filterFlags) (client.Filter, error) {
-	until, err := a.fixedInstant(ctx, f.until)
-	return client.Filter{Tags: f.tags, TagPrefixes: f.prefixes, Untagged: f.untagged, Users: f.users, Until: until}, err
+// writers returns the filter without its time, which takes a cluster to read.
+func (f *filterFlags) writers() client.Filter {
+	return client.Filter{Tags: f.tags, TagPrefixes: f.prefixes, Untagged: f.untagged, Users: f.users}
+}
+
+func (a *app) filter(ctx context.Context, f *filterFlags) (filter client.Filter, err error) {
+	filter = f.writers()
+	filter.Until, err = a.fixedInstant(ctx, f.until)
+	return filter, err
 }
 
 // filterArgs returns the flags that give a filter.

@@ -77,7 +77,7 @@ Running the same command again can make the freeze last longer.
 			if a.json {
 				return a.printJSON(freezeJSON(f))
 			}
-			a.printf("Froze %s\n  against %s\n  from    %s\n  until   %s", view.Spans(spans, len(spans)), frozenWrites(f), a.describe(f.At), a.describe(f.Expires))
+			a.printf("Froze %s\n  against %s\n  from    %s\n  until   %s", view.Spans(spans, len(spans)), view.Chosen(f.Filter, a.showTime), a.describe(f.At), a.describe(f.Expires))
 			a.printf("To release it: %s", a.commandOn(f.Name, "freeze", "release"))
 			return nil
 		}),
@@ -88,27 +88,9 @@ Running the same command again can make the freeze last longer.
 	return cmd
 }
 
-func frozenWrites(f client.Freeze) string {
-	if f.Filter.Empty() {
-		return "every write"
-	}
-	return text.Command(filterArgs(f.Filter)...)
-}
-
-// freezeState says whether every range has heard what was last done to a freeze.
-func freezeState(f client.Freeze) string {
-	switch {
-	case f.Releasing:
-		return "releasing"
-	case f.At == 0:
-		return "adding"
-	}
-	return "frozen"
-}
-
 func freezeJSON(f client.Freeze) object {
 	return withFilter(object{
-		"name": f.Name, "state": freezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans),
+		"name": f.Name, "state": view.FreezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans),
 	}, f.Filter)
 }
 
@@ -123,8 +105,8 @@ func (a *app) listFreezes(ctx context.Context) error {
 	}
 	return printAll(a, freezes, freezeJSON, []any{"NAME", "STATE", "FROM", "EXPIRES", "OWNER", "SPANS", "REFUSES"}, func(f client.Freeze) []any {
 		return []any{
-			text.Value(f.Name), freezeState(f), a.showTime(f.At), a.showSecond(f.Expires), cmp.Or(f.Owner, "-"),
-			view.Spans(f.Spans, len(f.Spans)), frozenWrites(f),
+			text.Value(f.Name), view.FreezeState(f), a.showTime(f.At), a.showSecond(f.Expires), cmp.Or(f.Owner, "-"),
+			view.Spans(f.Spans, len(f.Spans)), view.Chosen(f.Filter, a.showTime),
 		}
 	})
 }

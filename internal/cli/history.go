@@ -21,8 +21,8 @@ func historyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history KEY",
 		Short: "List a key's versions, newest first",
-		Long: `List a key's versions with their timestamp, time, tag and value, newest first, back to the
-earliest readable time. Deletions and rewinds are versions too.
+		Long: `List a key's versions with their timestamp, time, tag, user and value, newest first, back to the
+earliest readable time. An add shows its result and its amount. Deletions and rewinds are versions too.
 
 ` + timeHelp,
 		Example: `  ebb history invoice/42
@@ -56,7 +56,8 @@ func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOption
 		if a.json {
 			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
 		}
-		return appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), view.Tag(v.Tag)), v)
+		dst = appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), view.Writer(v.Tag, v.User)), v)
+		return appendAmount(dst, v)
 	})
 	switch {
 	case err != nil:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -158,7 +157,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	loader := bulk.NewLoader(a.client)
 	loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG"))
 	rewind := func(keys bulk.Extent) string {
-		return a.command(slices.Concat([]string{"rewind"}, spanArgs([]client.Span{keys.Span()}), []string{"--only-tag", loader.Tag, "--to", before.String()})...)
+		return a.command(planArgs(client.RewindPlan{Spans: []client.Span{keys.Span()}, To: before, Filter: client.Filter{Tags: []string{loader.Tag}}})...)
 	}
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		done := loader.Rows.Load()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // open opens a file that the user named. The name - is standard input.
@@ -72,6 +73,8 @@ func eachLine(in io.Reader, each func(line string) error) (err error) {
 		case lines.Err() != nil: // the line stops where reading did
 		case !utf8.ValidString(line):
 			err = errors.New(`the text is not UTF-8; write other bytes in double quotes, such as "a\xffb"`)
+		case strings.ContainsAny(strings.TrimRight(line, "\r"), "\r\x00"):
+			err = errors.New("it holds a lone carriage return or a zero byte; save the file as UTF-8, with Unix or Windows line endings")
 		case strings.TrimSpace(line) != "":
 			err = each(line)
 		}
@@ -122,7 +125,7 @@ func (a *app) readKeys(paths []string, noVerify bool) (keys [][]byte, err error)
 func parseKeyLine(line string) ([]byte, error) {
 	if !strings.HasPrefix(line, "{") {
 		column, _, _ := strings.Cut(line, "\t")
-		return unquoteIf(true, column)
+		return view.Unquote(true, column)
 	}
 	var row struct {
 		Key    string `json:"key"`

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"iter"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,23 +14,42 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// changeFlags ask for a rewind's keys instead of its counts.
-type changeFlags struct{ changes, conflicts bool }
+// changeFlags ask for a rewind's keys or transactions instead of its counts.
+type changeFlags struct{ changes, conflicts, doubtful, transactions bool }
 
 func (f *changeFlags) add(cmd *cobra.Command, when string) {
 	cmd.Flags().BoolVar(&f.changes, "changes", false, when+"list each key changed, with the values discarded")
-	cmd.Flags().BoolVar(&f.conflicts, "conflicts", false, when+"list the keys left alone, in a form that --keys-from reads")
-	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts")
+	cmd.Flags().BoolVar(&f.conflicts, "conflicts", false, when+"list the keys in which a chosen write stays, in a form that --keys-from reads")
+	cmd.Flags().BoolVar(&f.doubtful, "doubtful", false, when+"list the keys left below zero, or in existence only through adds")
+	cmd.Flags().BoolVar(&f.transactions, "transactions", false, when+"list the transactions kept, discarded or cut, with their writes")
+	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts", "doubtful", "transactions")
 }
 
-func (f *changeFlags) wanted() bool { return f.changes || f.conflicts }
+// name returns the flag that was given, or "".
+func (f *changeFlags) name() string {
+	for name, given := range map[string]bool{"changes": f.changes, "conflicts": f.conflicts, "doubtful": f.doubtful, "transactions": f.transactions} {
+		if given {
+			return name
+		}
+	}
+	return ""
+}
 
-func (a *app) listRewound(f changeFlags, listing func(client.ChangeOptions) *client.Listing[client.Change]) error {
-	all := listing(client.ChangeOptions{ConflictsOnly: f.conflicts, Discarded: f.changes}).All()
-	// Conflicts are not changes: whoever replays the list must not apply them.
+func (f *changeFlags) wanted() bool { return f.name() != "" }
+
+// listRewound lists what the flags ask for.
+func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error]) error {
+	if f.transactions {
+		return a.listTransactions(transactions)
+	}
+	all := changes(client.ChangeOptions{ConflictsOnly: f.conflicts, DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
 	n, err := a.listChanges(func(yield func(client.Change, error) bool) {
 		for c, err := range all {
-			if (err != nil || c.Conflict == f.conflicts) && !yield(c, err) {
+			// A conflict that is not rewound is no change: whoever replays the list must not apply it.
+			if err == nil && !f.conflicts && c.Conflict && !c.Rewound {
+				continue
+			}
+			if c.Conflict = f.conflicts; !yield(c, err) {
 				return
 			}
 		}
@@ -38,99 +60,111 @@ func (a *app) listRewound(f changeFlags, listing func(client.ChangeOptions) *cli
 	return err
 }
 
-func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) error {
+func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err error) {
 	switch {
 	case f.wanted():
-		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) })
+		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
+		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{}))
 	case a.json:
-		return a.printJSON(rewindStyle.addSummary(object{
-			"dry_run": true, "to": p.To, "as_of": p.At, "only_tag": p.OnlyTag, "warnings": warningsJSON(p),
-		}, p.Summary))
+		err = a.printJSON(previewJSON(p))
 	default:
 		a.printPreview(p)
+		a.printf("")
+		a.printAdvice(p)
 		a.printf("This was a dry run. Nothing was changed.")
-		return nil
 	}
+	return cmp.Or(err, p.Refusal)
 }
 
-// matchesNothing reports whether a plan names a tag that has neither changes nor conflicts, as a mistyped one has not.
-func matchesNothing(p *client.Preview) bool {
-	return p.Plan.OnlyTag != "" && p.Total.Keys()+p.Total.Conflicts == 0
-}
-
-func unmatchedTag(plan client.RewindPlan) error {
-	return exitf(exitNotFound, "nothing matches: no write tagged %s after that time is in force in those keys, so no rewind was started. "+
-		"`ebb activity` lists the tags", view.Tag(plan.OnlyTag))
-}
-
-// checkTag stands in for the preview in catching a mistyped tag. It looks for one match, and not for long:
-// whoever skips the preview is in a hurry, and may not have the right to see it.
-func (a *app) checkTag(ctx context.Context, plan client.RewindPlan) error {
-	if plan.OnlyTag == "" {
-		return nil
+func previewJSON(p *client.Preview) object {
+	o := object{
+		"dry_run": true, "to": p.To, "as_of": p.At, "warnings": warningsJSON(p),
+		"earlier": p.Earlier, "unmatched": spansJSON(p.Unmatched), "lowered": prefixesJSON(p.Lowered),
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-	defer cancel()
-	found, err := a.client.PlanChanges(ctx, plan, client.AsOfNow, client.ChangeOptions{Limit: 1, Unordered: true}).Collect()
-	if err == nil && len(found) == 0 {
-		return unmatchedTag(plan)
+	if p.Refusal != nil {
+		o["refusal"] = p.Refusal.Error()
 	}
-	return nil
+	return rewindStyle.addSummary(addAccount(addPlan(o, p.Plan, p.OnlyTag), p.Account), p.Summary)
 }
 
 // approve shows a preview where the person will see it, and asks unless told not to.
 func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, error) {
-	if matchesNothing(p) {
-		return false, unmatchedTag(p.Plan)
-	}
 	out := a
 	if a.json || !yes && !isTerminal(a.rawStdout) {
 		out = a.aside()
 	}
+	defer func() { _ = out.stdout.Flush() }()
 	if a.json && yes {
-		out.printWarnings(p)
+		out.printWarnings(p.Warnings)
 	} else {
 		out.printPreview(p)
+		out.printf("")
 	}
-	_ = out.stdout.Flush()
+	if !yes || p.Refusal != nil {
+		out.printAdvice(p)
+	}
 	switch {
+	case p.Refusal != nil:
+		return false, p.Refusal
 	case yes:
 		return true, nil
 	case p.Total.Keys() == 0:
 		return false, nil
-	default:
-		err := out.confirm(ctx, "Rewind "+text.Count(p.Total.Keys(), "key")+"?")
-		return err == nil, err
 	}
+	question := "Rewind " + text.Count(p.Total.Keys(), "key")
+	if n := p.Account.Discarded; n > 0 {
+		question += ", and discard " + text.Count(n, "other transaction")
+	}
+	err := out.confirm(ctx, question+"?")
+	return err == nil, err
 }
 
 func (a *app) printPreview(p *client.Preview) {
 	if p.Plan.Undo != 0 {
 		a.printf("Undo rewind %d of %s", p.Plan.Undo, view.Spans(p.Spans, len(p.Spans)))
 	} else {
-		a.printf("Rewind %s", view.Spans(p.Spans, len(p.Spans)))
+		a.printf("Rewind %s", view.Spans(p.Plan.Spans, len(p.Plan.Spans)))
+	}
+	if leave := p.Plan.Leave; len(leave) > 0 {
+		a.printf("  but not %s", view.Spans(leave, len(leave)))
 	}
 	a.printf("  to %s", a.describe(p.To))
-	if p.OnlyTag != "" {
-		a.printf("  only the writes tagged %s", view.Tag(p.OnlyTag))
+	if !p.Plan.Filter.Empty() {
+		a.printf("  only %s\n  %s", view.Chosen(p.Plan.Filter, a.describe), view.Dependents(p.Plan.Dependents))
+	}
+	a.printf("")
+	if p.Refusal != nil {
+		a.printf("IT WOULD BE REFUSED: %v.\nOtherwise:", p.Refusal)
+	}
+	if outcome := (view.Outcome{Plan: p.Plan, Account: p.Account}); outcome.Counted() {
+		a.printf("%s", strings.Join(slices.Concat([]string{outcome.Result()}, outcome.Exceptions(), outcome.Doubts()), "\n"))
+	}
+	if p.Total.Keys() > 0 {
+		a.printf("This changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
+	} else {
+		a.printf("There is nothing to change.")
 	}
 	a.printSummary(p.Summary, rewindStyle)
-	switch {
-	case p.Total.Keys() > 0:
-		a.printf("\nThis changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
-	case matchesNothing(p):
-		a.printf("\nThere is nothing to change: no write with that tag is in force. `ebb activity` lists the tags.")
-	default:
-		a.printf("\nThere is nothing to change.")
+	if cautions := view.Cautions(p); len(cautions) > 0 {
+		a.printf("")
+		a.printWarnings(cautions)
 	}
-	if p.Total.Conflicts > 0 {
-		a.printf("It leaves %s alone, because others have written since (conflicts).", text.Count(p.Total.Conflicts, "key"))
-	}
-	a.printWarnings(p)
 }
 
-func (a *app) printWarnings(p *client.Preview) {
-	for _, w := range p.Warnings {
+// printAdvice prints the commands that answer what a preview has found.
+func (a *app) printAdvice(p *client.Preview) {
+	outcome := view.Outcome{Plan: p.Plan, Account: p.Account}
+	if filter, ok := view.WorthFreezing(p); ok && len(p.Plan.Spans) <= spelledSpans {
+		a.printf("Stop those writes first:\n  %s", a.command(slices.Concat([]string{"freeze", "add", "repair"}, spanArgs(p.Plan.Spans), filterArgs(filter))...))
+	}
+	if outcome.Listed() > 0 && p.Refusal == nil {
+		a.printf("List the %s:\n  %s --transactions", text.Count(outcome.Listed(), "transaction"), a.previewCommand(p.Plan))
+	}
+	a.printAlternatives(outcome.Alternatives(p))
+}
+
+func (a *app) printWarnings(warnings []client.Warning) {
+	for _, w := range warnings {
 		a.printf("WARNING: %s", w.Message)
 	}
 }

@@ -2,195 +2,132 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strconv"
-	"sync/atomic"
-	"time"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() { register(groupRecover, rewindCommand) }
 
-var rewindStyle = changeStyle{view.Style{Rewind: true}}
+// rewindFlags say what a rewind takes back.
+type rewindFlags struct {
+	spans              spanFlags
+	to                 timeFlag
+	filter             filterFlags
+	leave, leaveRanges namesFlag
+	dependents         dependentsFlag
+	maxDiscards        uint64
+}
 
 func rewindCommand(a *app) *cobra.Command {
-	var (
-		selected spanFlags
-		to       timeFlag
-		onlyTag  nameFlag
-		f        planFlags
-	)
+	var what rewindFlags
+	var how planFlags
 	cmd := &cobra.Command{
-		Use:   "rewind SPANS --to T",
-		Short: "Put keys back as they were at a past time, atomically",
+		Use:   "rewind SPANS [FILTER] --to T",
+		Short: "Put keys back as they were, or take back some writers' transactions",
 		Long: `Put keys back as they were at time T: restore those changed, delete those created and revive
 those deleted since. It shows a preview and asks first. The rewind is new history, so it can be undone.
 
-With --only-tag, only that tag's writes are undone. A key that someone else has written on top of
-them is left alone, and listed as a conflict.
+With a FILTER, only the transactions that it chooses are taken back, each whole or not at all, and
+others' adds stay on top. A later transaction builds on a chosen one if it puts or deletes a key that
+the chosen one wrote. --dependents says what happens then:
 
-` + spansHelp + "\n" + timeHelp,
+  keep   Both stay, so no good write is lost. This is the default.
+  undo   Both are taken back, so no bad write stays.
+  cut    Each key is decided by itself, which can leave part of a transaction.
+
+Name counters and outboxes with --leave, or they tie every transaction to the next.
+
+` + spansHelp + "\n" + filterHelp + "\n" + timeHelp,
 		Example: `  ebb rewind --prefix invoice/ --to 14:01 --dry-run
-  ebb rewind --prefix invoice/ --prefix account/ --to 14:01 --only-tag deploy-4711 --reason INC-88
-  ebb rewind --keys-from conflicts.txt --to 14:01 --yes`,
+  ebb rewind --all --only-tag deploy-4711 --leave counter/ --leave outbox/ --reason INC-88
+  ebb rewind --all --only-user billing --to 14:01 --until 14:04 --dependents undo --max-discards 50`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			spans, err := a.spans(&selected)
-			if err != nil {
-				return err
-			}
-			if !to.given() {
-				return usagef("say what time to go back to, as in --to 14:01 or --to -10m; `ebb activity` helps to find it")
-			}
-			if err := f.check(a); err != nil {
-				return err
-			}
-			at, err := a.fixedInstant(ctx, to)
-			if err != nil {
-				return err
-			}
-			a.noteSince(ctx, at)
-			return a.rewind(ctx, client.RewindPlan{Spans: spans, To: at, OnlyTag: string(onlyTag)}, f)
-		}),
 	}
-	selected.add(cmd)
-	to.add(cmd, "to", "the time `T` to go back to; writes at exactly T are kept")
-	cmd.Flags().Var(&onlyTag, "only-tag", "undo only the writes that have this `tag`")
-	f.add(cmd)
-	return cmd
-}
-
-// planFlags are shared by rewind and undo.
-type planFlags struct {
-	dryRun, yes, noPreview bool
-	reason                 string
-	changeFlags
-}
-
-func (f *planFlags) add(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.BoolVar(&f.dryRun, "dry-run", false, "show the preview and change nothing")
-	flags.BoolVarP(&f.yes, "yes", "y", false, "do not ask")
-	flags.BoolVar(&f.noPreview, "no-preview", false, "with --yes: skip counting the changes, which takes longer than the rewind")
-	flags.StringVar(&f.reason, "reason", "", "why, for the record in ebb rewinds")
-	f.changeFlags.add(cmd, "with --dry-run: ")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "no-preview")
-}
-
-func (f *planFlags) check(a *app) error {
-	switch {
-	case f.wanted() && !f.dryRun:
-		return usagef("--changes and --conflicts list what would happen, so add --dry-run; afterwards, use ebb rewinds ID --changes")
-	case f.noPreview && !f.yes:
-		return usagef("--no-preview needs --yes")
-	case !f.dryRun && !f.yes && !isTerminal(a.stdin):
-		return usagef("there is no terminal to ask on: add --yes to go ahead, or --dry-run to see the preview")
-	default:
-		return nil
-	}
-}
-
-func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
-	plan.Reason = f.reason
-	result := object{}
-	if f.noPreview {
-		if err := a.checkTag(ctx, plan); err != nil {
-			return err
+	cmd.RunE = a.connected(func(ctx context.Context, _ []string) error {
+		plan, err := a.plan(&what, cmd.Flags().Changed)
+		if err == nil {
+			err = how.check(a)
 		}
-	} else {
-		progress := a.busy("Counting what would change")
-		preview, err := a.client.Preview(ctx, plan)
-		progress.stop()
+		if err == nil {
+			plan.To, err = a.fixedInstant(ctx, what.to)
+		}
+		if err == nil {
+			plan.Filter, err = a.filter(ctx, &what.filter)
+		}
 		if err != nil {
 			return err
 		}
-		defer preview.Close() // its pin holds history until the job has its own
-		if f.dryRun {
-			return a.dryRun(ctx, preview, f.changeFlags)
+		if until := plan.Filter.Until; until != 0 && until <= plan.To {
+			return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
 		}
-		if proceed, err := a.approve(ctx, preview, f.yes); !proceed {
-			return err
-		}
-		result["warnings"] = warningsJSON(preview)
-	}
-	if ctx.Err() != nil {
-		return errDeclined
-	}
-	// An interruption here would lose the job's id.
-	job, err := a.client.StartRewind(context.WithoutCancel(ctx), plan)
-	if errors.Is(err, client.ErrUnknownOutcome) {
-		return fmt.Errorf("%w\nThe rewind may have started. Look before you try again: %s", err, a.command("rewinds"))
-	}
-	if err != nil {
-		return err
-	}
-	if job, err = a.follow(ctx, job); err != nil {
-		return err
-	}
-	a.done()
-	return a.reportRewind(ctx, job, result, !f.noPreview)
-}
-
-// follow shows a job's progress until it commits.
-func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, error) {
-	var latest atomic.Pointer[client.Rewind]
-	latest.Store(&job)
-	progress := a.startProgress(func(elapsed time.Duration) string {
-		return fmt.Sprintf("Rewind %d (%.0fs): %s", job.ID, elapsed.Seconds(), view.Phase(*latest.Load()))
+		a.noteSince(ctx, plan.To)
+		return a.rewind(ctx, plan, how)
 	})
-	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
-	progress.stop()
-	if !errors.Is(err, client.ErrUnknownOutcome) {
-		return last, err
-	}
-	id := strconv.FormatUint(job.ID, 10)
-	if a.json {
-		_ = a.printJSON(addRewind(object{}, *latest.Load()))
-	}
-	return last, exitf(exitUnknown, "stopped waiting, but rewind %s carries on in the cluster and may still commit. Last seen: %s\n  Follow it: %s\n  Cancel it: %s",
-		id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
+	what.spans.add(cmd)
+	what.to.add(cmd, "to", "the time `T` to go back to; writes at exactly T are kept (default with tags: before their first write)")
+	what.filter.add(cmd)
+	what.filter.until.add(cmd, "until", "only the writes up to time `T`")
+	cmd.Flags().Var(&what.leave, "leave", "never change the keys that start with `P` (repeatable)")
+	cmd.Flags().Var(&what.leaveRanges, "leave-range", "never change the keys in `START..END` (repeatable)")
+	what.dependents.add(cmd, client.KeepDependents, client.UndoDependents, client.CutTransactions)
+	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default: twice the preview's, and 100)")
+	how.add(cmd)
+	return cmd
 }
 
-// reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
-func (a *app) reportRewind(ctx context.Context, job client.Rewind, result object, count bool) error {
-	id := strconv.FormatUint(job.ID, 10)
-	undo := a.command("undo", id)
-	if !a.json {
-		a.printf("Rewind %s committed at %s", id, a.describe(job.At))
-		if job.Attempt > 1 {
-			a.printf("It took %d attempts. To see why: %s", job.Attempt, a.command("rewinds", id))
-		}
+// plan returns as much of a plan as needs no cluster: all but its times and its filter.
+func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.RewindPlan, err error) {
+	if plan.Spans, err = a.spans(&f.spans); err != nil {
+		return plan, err
 	}
-	if count {
-		a.countRewound(ctx, job, result)
+	switch {
+	case !f.to.given() && !view.NamesTags(f.filter.writers()):
+		return plan, usagef("say what time to go back to, as in --to 14:01 or --to -10m; `ebb activity` helps to find it")
+	case f.filter.writers().Empty() && !f.filter.until.given() && (given("dependents") || given("max-discards")):
+		return plan, usagef("without a filter, every write since that time is discarded, so --dependents and --max-discards do not apply; " +
+			"say which writes are bad, as in --only-tag deploy-4711")
 	}
-	if a.json {
-		result["undo"] = undo
-		return a.printJSON(addRewind(result, job))
+	prefixes, err := a.parseSpans("leave", "prefix", f.leave)
+	if err != nil {
+		return plan, err
 	}
-	a.printf("To undo it: %s", undo)
+	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
+	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents.chosen
+	if given("max-discards") {
+		plan.MaxDiscards = &f.maxDiscards
+	}
+	return plan, err
+}
+
+// dependentsFlag is --dependents.
+type dependentsFlag struct {
+	chosen  client.Dependents
+	choices map[string]client.Dependents
+	names   []string
+}
+
+func (d *dependentsFlag) add(cmd *cobra.Command, choices ...client.Dependents) {
+	d.choices = map[string]client.Dependents{}
+	for _, choice := range choices {
+		d.choices[choice.String()], d.names = choice, append(d.names, choice.String())
+	}
+	cmd.Flags().Var(d, "dependents", "what to do with a transaction that a later one builds on")
+	_ = cmd.RegisterFlagCompletionFunc("dependents", cobra.FixedCompletions(d.names, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func (d *dependentsFlag) Type() string   { return strings.Join(d.names, "|") }
+func (d *dependentsFlag) String() string { return d.chosen.String() }
+
+func (d *dependentsFlag) Set(arg string) error {
+	var known bool
+	if d.chosen, known = d.choices[arg]; !known {
+		return fmt.Errorf("type one of %s", strings.Join(d.names, ", "))
+	}
 	return nil
-}
-
-func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
-	id, total := strconv.FormatUint(job.ID, 10), summary.Total
-	a.printf("It changed %s and discarded %s.", view.Effect(total), text.Count(total.Discarded, "write"))
-	if job.OnlyTag == "" && len(summary.Tags) > 1 {
-		a.printTags(summary, rewindStyle)
-		a.printf("")
-	}
-	if total.Keys() > 0 {
-		a.printf("To list them: %s", a.command("rewinds", id, "--changes"))
-	}
-	if total.Conflicts > 0 {
-		a.printf("It left %s alone, because others have written since. To review them, and rewind those that need it:", text.Count(total.Conflicts, "key"))
-		a.printf("  %s > conflicts.txt", a.command("rewinds", id, "--conflicts"))
-		a.printf("  %s", a.command("rewind", "--keys-from", "conflicts.txt", "--to", job.To.String()))
-	}
 }

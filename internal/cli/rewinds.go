@@ -24,12 +24,12 @@ func rewindsCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rewinds [ID]",
 		Short: "List rewinds with who, when and why, or show one and what it changed",
-		Long: `List rewinds, newest first, or show one. The records are kept for ever. A rewind's changes and
-conflicts can be listed while the time it went back to is still readable.`,
+		Long: `List rewinds, newest first, or show one. The records are kept for ever. A rewind's changes,
+conflicts and transactions can be listed while the time it went back to is still readable.`,
 		Example: `  ebb rewinds
   ebb rewinds 12
   ebb rewinds 12 --changes --json > discarded.jsonl
-  ebb rewinds 12 --conflicts > conflicts.txt
+  ebb rewinds 12 --transactions
   ebb rewinds cancel 13`,
 		Args: arguments(0, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
@@ -89,7 +89,10 @@ func parseRewindID(arg string) (uint64, error) {
 
 func addRewind(o object, r client.Rewind) object {
 	o["id"], o["phase"], o["to"], o["requested"] = r.ID, r.Phase.String(), r.To, r.Requested
-	o["user"], o["reason"], o["only_tag"] = r.User, r.Reason, r.OnlyTag
+	o["user"], o["reason"], o["partial"] = r.User, r.Reason, r.Partial
+	plan := view.PlanOf(r)
+	plan.MaxDiscards = r.MaxDiscards
+	addAccount(addPlan(o, plan, r.OnlyTag), r.Account)
 	o["spans"], o["span_count"], o["ranges"] = spansJSON(r.Spans), r.SpanCount, r.Ranges
 	if r.Committed() {
 		o["at"] = r.At
@@ -129,7 +132,7 @@ func (a *app) listRewinds(ctx context.Context, limit int) error {
 		}
 	}
 	if n == 0 {
-		a.notef("There have been no rewinds.")
+		a.notef("There have been no rewinds of keys whose history you may read.")
 	}
 	return nil
 }
@@ -138,9 +141,10 @@ func (a *app) showPlan(r client.Rewind) string {
 	if r.Undoes != 0 {
 		return fmt.Sprintf("undo of %d", r.Undoes)
 	}
-	s := view.Spans(r.Spans[:min(len(r.Spans), 2)], r.SpanCount) + " to " + a.showTime(r.To)
-	if r.OnlyTag != "" {
-		s += ", only " + view.Tag(r.OnlyTag)
+	r.Spans = r.Spans[:min(len(r.Spans), 2)]
+	s := view.Scope(r) + " to " + a.showTime(r.To)
+	if !r.Filter.Empty() {
+		s += ", only " + view.Chosen(r.Filter, a.showTime)
 	}
 	return s
 }
@@ -158,12 +162,19 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 	if f.wanted() {
 		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
 			return a.client.RewindChanges(ctx, id, opts)
-		})
+		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{}))
 	}
 	result := addRewind(object{}, job)
 	if !a.json {
 		_, _ = a.syncClock(ctx) // without it there are just no ages
 		a.printRewind(job)
+		if job.Committed() {
+			undos, _ := view.Undos(ctx, a.client, job) // `ebb rewinds` has them too
+			for _, undo := range undos {
+				a.printf("Rewind %d has since undone rewind %d.", undo.ID, undo.Undoes)
+			}
+			a.printAccount(job, view.PlanOf(job))
+		}
 	}
 	if job.Committed() {
 		a.countRewound(ctx, job, result)
@@ -200,10 +211,16 @@ func (a *app) printRewind(r client.Rewind) {
 	if r.Undoes != 0 {
 		t.row("Undoes", r.Undoes)
 	}
-	t.row("Spans", view.Spans(r.Spans, r.SpanCount)+", in "+text.Count(r.Ranges, "range"))
+	t.row("Spans", view.Scope(r)+", in "+text.Count(r.Ranges, "range"))
+	if len(r.Leave) > 0 {
+		t.row("Leaving", view.Spans(r.Leave, len(r.Leave)))
+	}
 	t.row("To", a.describe(r.To))
-	if r.OnlyTag != "" {
-		t.row("Only tag", view.Tag(r.OnlyTag))
+	if !r.Filter.Empty() {
+		t.row("Only", view.Chosen(r.Filter, a.describe))
+	}
+	if !r.Filter.Empty() || r.Undoes != 0 {
+		t.row("Dependents", r.Dependents)
 	}
 	if r.Committed() {
 		t.row("Committed", a.describe(r.At))

@@ -90,7 +90,30 @@ func appendVersionJSON(dst []byte, v client.Version) []byte {
 	if v.Exists {
 		dst = text.AppendJSONField(append(dst, ','), "value", v.Value)
 	}
-	return append(appendTagJSON(appendAtJSON(dst, v.At), v.Tag), '}')
+	return append(appendWriterJSON(appendAmountJSON(dst, v), v), '}')
+}
+
+// appendAmountJSON writes an amount as a string, like a timestamp, since JavaScript would round it.
+func appendAmountJSON(dst []byte, v client.Version) []byte {
+	if !v.Added {
+		return dst
+	}
+	return append(strconv.AppendInt(append(dst, `,"amount":"`...), v.Amount, 10), '"')
+}
+
+// appendWriterJSON appends the members that say when a version was written, and by whom.
+func appendWriterJSON(dst []byte, v client.Version) []byte {
+	if dst = appendTagJSON(appendAtJSON(dst, v.At), v.Tag); v.User == "" {
+		return dst
+	}
+	return text.AppendJSONField(append(dst, ','), "user", []byte(v.User))
+}
+
+func appendAmount(dst []byte, v client.Version) []byte {
+	if !v.Added {
+		return dst
+	}
+	return fmt.Appendf(dst, " (add %+d)", v.Amount)
 }
 
 func appendVersionValue(dst []byte, v client.Version) []byte {
@@ -113,6 +136,12 @@ func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
 	dst = append(append(dst, `,"change":"`...), s.Kind(c)...)
 	dst = appendVersionJSON(append(dst, `","before":{`...), c.Before)
 	dst = appendVersionJSON(append(dst, `,"after":{`...), c.After)
+	if c.Negative {
+		dst = append(dst, `,"negative":true`...)
+	}
+	if c.AddsOnly {
+		dst = append(dst, `,"adds_only":true`...)
+	}
 	separator := `,"discarded":[{`
 	for _, v := range c.Discarded {
 		dst, separator = appendVersionJSON(append(dst, separator...), v), ",{"
@@ -136,7 +165,7 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)
 		dst = append(append(dst, '\t'), view.Tag(style.Tag(c))...)
 		for _, v := range c.Discarded {
-			dst = appendVersionValue(append(dst, "\n"+discardedPrefix...), v)
+			dst = appendAmount(appendVersionValue(append(dst, "\n"+discardedPrefix...), v), v)
 			dst = append(append(dst, '\t'), a.showTime(v.At)...)
 			dst = append(append(dst, '\t'), view.Tag(v.Tag)...)
 		}

@@ -1,17 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -56,14 +52,11 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 	}
 	var spans []client.Span
 	for i, args := range [][]string{s.prefixes, s.ranges, s.keys} {
-		for _, arg := range args {
-			kind := spanKinds[i]
-			span, err := parseSpan(kind, arg, a.quoted)
-			if err != nil {
-				return nil, usagef("--%s: %w", kind, err)
-			}
-			spans = append(spans, span)
+		more, err := a.parseSpans(spanKinds[i], spanKinds[i], args)
+		if err != nil {
+			return nil, err
 		}
+		spans = append(spans, more...)
 	}
 	keys, err := a.readKeys(s.keysFrom, s.noVerify)
 	if err != nil {
@@ -87,70 +80,29 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 	return spans, nil
 }
 
+// parseSpans reads the values of a flag that names spans of one kind.
+func (a *app) parseSpans(flag, kind string, args []string) (spans []client.Span, _ error) {
+	for _, arg := range args {
+		span, err := view.ParseSpan(kind, arg, a.quoted)
+		if err != nil {
+			return nil, usagef("--%s: %w", flag, err)
+		}
+		spans = append(spans, span)
+	}
+	return spans, nil
+}
+
 var spanKinds = []string{"prefix", "range", "key"}
 
 // parseSpanLine reads what view.Span shows, and a bare START..END.
 func parseSpanLine(line string) (client.Span, error) {
 	if kind, arg, _ := strings.Cut(line, " "); slices.Contains(spanKinds, kind) {
-		return parseSpan(kind, arg, true)
+		return view.ParseSpan(kind, arg, true)
 	}
 	if !strings.Contains(line, "..") {
 		return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
 	}
-	return parseSpan("range", line, true)
-}
-
-// parseSpan reads a prefix, range or key. If quoted is set, double quotes are as Ebb prints them.
-func parseSpan(kind, arg string, quoted bool) (client.Span, error) {
-	if kind == "range" {
-		return parseRange(arg, quoted)
-	}
-	b, err := unquoteIf(quoted, arg)
-	switch {
-	case err != nil:
-		return client.Span{}, err
-	case len(b) == 0:
-		return client.Span{}, fmt.Errorf("the %s is empty; to mean every key, type --all", kind)
-	case kind == "key":
-		return client.Key(b), nil
-	default:
-		return client.Prefix(b), nil
-	}
-}
-
-func unquoteIf(quoted bool, s string) ([]byte, error) {
-	if !quoted {
-		return []byte(s), nil
-	}
-	if strings.TrimSpace(s) != s {
-		return nil, fmt.Errorf("%q starts or ends with a space; remove it, or put the key in double quotes", s)
-	}
-	return text.Unquote(s)
-}
-
-func parseRange(arg string, quoted bool) (span client.Span, err error) {
-	cut := strings.Index(arg, "..")
-	if start, err := strconv.QuotedPrefix(arg); quoted && err == nil && arg[0] == '"' {
-		cut = len(start)
-	} else if cut != strings.LastIndex(arg, "..") && (!quoted || !strings.HasPrefix(arg[cut:], `.."`)) {
-		return span, fmt.Errorf(`%q can be divided in more than one way; type --quoted --range '"START".."END"'`, arg)
-	}
-	if cut < 0 || !strings.HasPrefix(arg[cut:], "..") {
-		return span, fmt.Errorf("%q has no two dots; type START..END, or START.. to go to the last key", arg)
-	}
-	if span.Start, err = unquoteIf(quoted, arg[:cut]); err != nil {
-		return span, err
-	}
-	if span.End, err = unquoteIf(quoted, arg[cut+2:]); err != nil {
-		return span, err
-	}
-	switch {
-	case len(span.Start)+len(span.End) == 0:
-		return span, errors.New("both ends are empty; to mean every key, type --all")
-	case len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0:
-		return span, fmt.Errorf("%q holds no key, since END is left out and must sort after START, byte by byte", arg)
-	}
-	return span, nil
+	return view.ParseSpan("range", line, true)
 }
 
 // spanArgs returns the flags that name spans on a command line.
@@ -162,8 +114,10 @@ func spanArgs(spans []client.Span) []string {
 			args = append(args, arg)
 		}
 	}
-	if slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, `"`) }) {
+	if slices.ContainsFunc(args, needsQuoted) {
 		args = append(args, "--quoted")
 	}
 	return args
 }
+
+func needsQuoted(arg string) bool { return strings.Contains(arg, `"`) }

@@ -78,9 +78,10 @@ func (a *app) printSamples(samples []client.Change, style changeStyle) {
 	t := a.table()
 	for _, c := range samples[:min(len(samples), shownSamples)] {
 		before, after := showDifference(c.Before, c.After)
-		if c.Conflict {
+		if c.Conflict && !c.Rewound {
 			t.row("  "+text.Short(c.Key, 60), style.Kind(c), "stays "+before)
 		} else {
+			c.Conflict = false
 			t.row("  "+text.Short(c.Key, 60), style.Kind(c), before+" -> "+after)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() { register(groupData, txnCommand) }
@@ -155,15 +156,15 @@ type txnOperandValues struct {
 func (o *txnOperandValues) set(operand, word string, quoted bool) (err error) {
 	switch operand {
 	case "K":
-		o.key, err = unquoteIf(quoted, word)
+		o.key, err = view.Unquote(quoted, word)
 	case "V":
-		o.value, err = unquoteIf(quoted, word)
+		o.value, err = view.Unquote(quoted, word)
 	case "N":
 		o.number, err = parseNumber(word)
 	case "P":
-		o.span, err = parseSpan("prefix", word, quoted)
+		o.span, err = view.ParseSpan("prefix", word, quoted)
 	case "START..END":
-		o.span, err = parseRange(word, quoted)
+		o.span, err = view.ParseSpan("range", word, quoted)
 	case "TIMESTAMP":
 		if o.at, err = strconv.ParseInt(word, 10, 64); err != nil || word != "0" && len(word) != 16 {
 			err = fmt.Errorf(`%q is not a timestamp in microseconds, such as the "at" of ebb get --json`, word)

@@ -12,10 +12,12 @@ func init() { register(groupRecover, undoCommand) }
 
 func undoCommand(a *app) *cobra.Command {
 	var f planFlags
+	var dependents dependentsFlag
 	cmd := &cobra.Command{
 		Use:   "undo ID",
 		Short: "Put back what a rewind changed",
-		Long: `Put back what a rewind changed. Keys written since are kept, and listed as conflicts.
+		Long: `Put back what a rewind changed. A transaction stays as the rewind left it, whole, if any of its keys has
+been put or deleted since. With --dependents cut, each key is decided by itself.
 An undo is itself a rewind, with an id of its own, so it can be undone too.
 A rewind can be undone for as long as the retention window reaches back to it.`,
 		Example: `  ebb rewinds
@@ -33,9 +35,10 @@ A rewind can be undone for as long as the retention window reaches back to it.`,
 			if _, err := a.syncClock(ctx); err != nil {
 				return err
 			}
-			return a.rewind(ctx, client.RewindPlan{Undo: id}, f)
+			return a.rewind(ctx, client.RewindPlan{Undo: id, Dependents: dependents.chosen}, f)
 		}),
 	}
+	dependents.add(cmd, client.KeepDependents, client.CutTransactions)
 	f.add(cmd)
 	return cmd
 }

@@ -49,3 +49,34 @@ export async function openConsole(t, browser, url, { timezoneId = "Europe/Berlin
 export async function screenshot(page, name) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
 }
+
+/** @typedef {import("playwright-core").Page} Page */
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export const press = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).first().click();
+
+/**
+ * @param {Page} page
+ * @param {string | RegExp} text
+ */
+export const see = (page, text) => page.getByText(text).first().waitFor();
+
+/** @param {Page} page */
+export async function figures(page) {
+  await page.locator(".figures").waitFor();
+  return (await page.locator(".figures").innerText()).toLowerCase().replace(/\s+/g, " ");
+}
+
+/**
+ * @param {Page} page
+ * @param {string} reason
+ * @param {string} phrase
+ */
+export async function confirm(page, reason, phrase) {
+  await page.getByLabel("Reason").fill(reason);
+  await page.getByLabel("to confirm").fill(phrase);
+  await page.keyboard.press("Enter");
+}

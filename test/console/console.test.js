@@ -4,10 +4,8 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { openConsole, reboundHost, screenshot, startBrowser } from "./browser.js";
+import { confirm, figures, openConsole, press, reboundHost, screenshot, see, startBrowser } from "./browser.js";
 import { startCluster, startSecureCluster } from "./cluster.js";
-
-/** @typedef {import("playwright-core").Page} Page */
 
 const browser = await startBrowser();
 const cluster = await startCluster(5);
@@ -36,35 +34,6 @@ function write(tag, from, to, valueOf) {
 
 /** @param {string[]} flags */
 const invoices = (...flags) => Object.fromEntries(cluster.json("scan", "--prefix", "invoice/", ...flags).map((row) => [row.key, row.value]));
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-const press = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).first().click();
-
-/**
- * @param {Page} page
- * @param {string | RegExp} text
- */
-const see = (page, text) => page.getByText(text).first().waitFor();
-
-/** @param {Page} page */
-async function figures(page) {
-  await page.locator(".figures").waitFor();
-  return (await page.locator(".figures").innerText()).toLowerCase().replace(/\s+/g, " ");
-}
-
-/**
- * @param {Page} page
- * @param {string} reason
- * @param {string} phrase
- */
-async function confirm(page, reason, phrase) {
-  await page.getByLabel("Reason").fill(reason);
-  await page.getByLabel("to confirm").fill(phrase);
-  await page.keyboard.press("Enter");
-}
 
 // Billing issues invoices and customers pay them. Then a deploy multiplies 240 totals by a hundred,
 // deletes one invoice and makes up two, and customers pay three of the damaged ones.
@@ -283,7 +252,7 @@ test("logs a user in over TLS, and rewinds in their name", async (t) => {
 });
 
 test("shows what holds a rewind up, cancels it, and follows the next to its end", { timeout: 120_000 }, async (t) => {
-  const plan = `${cluster.url}rewind?prefix=invoice/&tag=rewind:3&at=${cluster.json("rewinds", "1")[0].to}`;
+  const plan = `${cluster.url}rewind?prefix=invoice/&at=${BigInt(cluster.json("rewinds", "3")[0].at) - 1n}`;
   const [first, second, health] = [await openConsole(t, browser, plan), await openConsole(t, browser, plan), await openConsole(t, browser, `${cluster.url}health`)];
   /** @param {RegExp} text */
   const refreshUntil = async (text) => {

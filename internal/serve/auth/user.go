@@ -54,6 +54,14 @@ func newUser(record *pb.User, secret []byte) *User {
 	return u
 }
 
+// Keys returns the set of keys over which u has a right.
+func (u *User) Keys(right pb.Grant_Right) []*pb.Span {
+	if u.node {
+		return []*pb.Span{keys.All()}
+	}
+	return u.spans[right]
+}
+
 // Can reports whether u has a right over every key of spans.
 func (u *User) Can(right pb.Grant_Right, spans ...*pb.Span) bool { return u.lacks(right, spans) == nil }
 

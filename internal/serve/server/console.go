@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -39,10 +40,14 @@ func (f *front) consoleRoutes() []webRoute {
 	return routes
 }
 
-func (f *front) connect(r *http.Request) (db *client.Client, user string) {
+func (f *front) connect(r *http.Request) console.Login {
 	session := auth.SessionOf(r.Context())
+	login := console.Login{DB: client.Over(sched.Real, f.networkFor(session), client.Options{Endpoints: []string{f.address}})}
 	if u, err := session.User(); err == nil {
-		user = u.Name
+		login.User = u.Name
+		for _, span := range u.Keys(pb.Grant_REWIND) {
+			login.Rewindable = append(login.Rewindable, client.Span{Start: span.Start, End: span.End})
+		}
 	}
-	return client.Over(sched.Real, f.networkFor(session), client.Options{Endpoints: []string{f.address}}), user
+	return login
 }

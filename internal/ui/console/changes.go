@@ -12,37 +12,62 @@ type changeList struct {
 	Heading string
 	Rows    []changeRow
 	Pager   pager
-	// Settle, if set, is a rewind without its keys, to which the conflicts that are ticked are added.
-	Settle *link
-	at     client.Timestamp
+	// Ticks is set if the rows are conflicts that can be ticked.
+	Ticks *ticks
+	at    client.Timestamp
 }
 
 type changeRow struct {
 	Key, Label, Kind, Tag string
 	Conflict              bool
-	History               link
-	Difference            difference
+	// Doubt says what the adds that stay leave the key as, if that is doubtful.
+	Doubt      string
+	History    link
+	Difference difference
+	// Since says what has become of a conflict since its rewind. Settled means that it has been rewound after all.
+	Since           string
+	Settled, Ticked bool
 }
 
-// rowOf links to the key as it was at a timestamp.
-func rowOf(c client.Change, style view.Style, at client.Timestamp) changeRow {
-	return changeRow{text.Value(c.Key), text.Short(c.Key, previewBytes), style.Kind(c), style.Tag(c), c.Conflict, keyLink(c.Key, at), differ(c.Before, c.After)}
+// rowOf links to the key as it was at a timestamp. list is the address of the list that the change is in.
+func (v *visit) rowOf(c client.Change, style view.Style, at client.Timestamp, list link) changeRow {
+	row := changeRow{Key: text.Value(c.Key), Label: text.Short(c.Key, previewBytes), Tag: style.Tag(c), History: v.keyLink(c.Key, at)}
+	before, after := c.Before, c.After
+	// A key can be both changed and a conflict. It is shown as what the list is about.
+	if c.Conflict = c.Conflict && (!c.Rewound || v.Param("conflicts") != ""); c.Conflict && c.Rewound {
+		before, after = c.After, c.Undamaged
+	}
+	row.Kind, row.Conflict = style.Kind(c), c.Conflict
+	row.Difference = v.differ(before, after, list.With("start", row.Key))
+	if c.Negative {
+		row.Doubt = "below zero"
+	} else if c.AddsOnly {
+		row.Doubt = "only adds"
+	}
+	return row
 }
 
 // listChanges returns a page of a listing. Its keys link to their values at a timestamp.
 func (v *visit) listChanges(style view.Style, at client.Timestamp, list func(client.ChangeOptions) *client.Listing[client.Change]) (*changeList, error) {
+	return v.listRows(list, func(c client.Change) changeRow { return v.rowOf(c, style, at, v.Here()) })
+}
+
+func (v *visit) listRows(list func(client.ChangeOptions) *client.Listing[client.Change], convert func(client.Change) changeRow) (*changeList, error) {
 	start, err := v.bytes("start")
 	if err != nil {
 		return nil, err
 	}
-	listing := list(client.ChangeOptions{ConflictsOnly: v.Param("conflicts") != "", Start: start, Limit: pageRows + 1})
-	rows, next, err := paginate(listing, func(c client.Change) changeRow { return rowOf(c, style, at) })
+	opts := client.ChangeOptions{ConflictsOnly: v.Param("conflicts") != "", DoubtfulOnly: v.Param("doubtful") != "", Start: start, Limit: v.rows() + 1}
+	listing := list(opts)
+	rows, next, err := paginate(listing, v.rows(), convert)
 	l := &changeList{Heading: "Keys", Rows: rows, Pager: v.pagerOf("start", ""), at: listing.At()}
 	if next != nil {
-		l.Pager.Next = new(v.Here().With("until", l.at.String()).With("start", text.Value(next.Key)))
+		l.Pager.Next = new(v.Here().Without("whole").With("until", l.at.String()).With("start", text.Value(next.Key)))
 	}
-	if v.Param("conflicts") != "" {
+	if opts.ConflictsOnly {
 		l.Heading = "Conflicts"
+	} else if opts.DoubtfulOnly {
+		l.Heading = "Keys left below zero, or in existence only through adds"
 	}
 	return l, err
 }
@@ -83,6 +108,9 @@ func (v *visit) diff() error {
 		return v.add("hint", "Say since when, or pick a moment on the timeline.")
 	case until != 0 && until < from:
 		return mistakef("the first time must not be after the second")
+	}
+	if err := v.asOf(until); err != nil {
+		return err
 	}
 	err = v.section("interval", "Comparing", func() (any, error) {
 		list, err := v.listChanges(view.Style{}, from, func(o client.ChangeOptions) *client.Listing[client.Change] {

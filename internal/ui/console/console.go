@@ -28,8 +28,18 @@ const (
 //go:embed templates static
 var files embed.FS
 
-// Connect returns a client with the rights of a request's user, and the user's name if there are logins.
-type Connect func(*http.Request) (db *client.Client, user string)
+// Login is whoever has sent a request.
+type Login struct {
+	// DB has their rights.
+	DB *client.Client
+	// User is empty if there are no logins.
+	User string
+	// Rewindable is the keys that they may rewind and freeze, so that a page need not offer what would be refused.
+	Rewindable []client.Span
+}
+
+// Connect returns the login of a request.
+type Connect func(*http.Request) Login
 
 // Route is a pattern for an http.ServeMux, and its handler. The server must have checked the
 // caller's login and the request's Host, and must refuse other origins' POSTs.
@@ -60,11 +70,15 @@ func Routes(connect Connect) []Route {
 		{"GET /console/diff", c.handler(page{"diff", "Changes", "diff", (*visit).diff})},
 		{"GET /console/rewind", c.handler(page{"plan", "Rewind", "rewind", (*visit).preview})},
 		{"GET /console/rewind/keys", c.handler(page{"planned", "What the rewind would change", "rewind", (*visit).planned})},
+		{"GET /console/rewind/transactions", c.handler(page{"planned", "Transactions that the rewind would keep, discard or cut", "rewind", (*visit).plannedTransactions})},
 		{"POST /console/rewinds", c.handler(page{"refusal", "Start a rewind", "rewind", (*visit).start})},
 		{"GET /console/rewinds", c.handler(page{"log", "Rewind log", "log", (*visit).rewinds})},
 		{"GET /console/rewinds/{id}", c.handler(page{"job", "Rewind", "log", (*visit).job})},
 		{"GET /console/rewinds/{id}/progress", c.handler(page{"job", "Rewind", "log", (*visit).progress})},
 		{"POST /console/rewinds/{id}/cancel", c.handler(page{"refusal", "Cancel a rewind", "log", (*visit).cancel})},
+		{"GET /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freezes})},
+		{"POST /console/freezes", c.handler(page{"refusal", "Freeze writes", "freezes", (*visit).freeze})},
+		{"POST /console/freezes/release", c.handler(page{"refusal", "Release a freeze", "freezes", (*visit).unfreeze})},
 		{"GET /console/health", c.handler(page{"health", "Health", "health", (*visit).health})},
 		{"GET /console/static/{file}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			http.ServeFileFS(w, r, files, path.Join("static", path.Base(r.PathValue("file"))))

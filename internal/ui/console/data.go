@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -18,13 +19,13 @@ const (
 type pager struct{ First, Next *link }
 
 // paginate converts a page of items as they arrive, so that large values are not held. The listing
-// must have been asked for pageRows+1: the last is where the next page starts.
-func paginate[T, Row any](listing *client.Listing[T], convert func(T) Row) (rows []Row, next *T, err error) {
+// must have been asked for n+1: the last is where the next page starts.
+func paginate[T, Row any](listing *client.Listing[T], n int, convert func(T) Row) (rows []Row, next *T, err error) {
 	for item, err := range listing.All() {
 		if err != nil {
 			return nil, nil, err
 		}
-		if len(rows) == pageRows {
+		if len(rows) == n {
 			return rows, &item, nil
 		}
 		rows = append(rows, convert(item))
@@ -32,13 +33,21 @@ func paginate[T, Row any](listing *client.Listing[T], convert func(T) Row) (rows
 	return rows, nil, nil
 }
 
+// rows returns how many rows a page of differences has. One that shows every field of a value has room for one.
+func (v *visit) rows() int {
+	if v.Param("whole") != "" {
+		return 1
+	}
+	return pageRows
+}
+
 // pagerOf returns the links of a listing. next is where its next page starts, if it has one.
 func (v *visit) pagerOf(param, next string) (p pager) {
 	if v.Param(param) != "" {
-		p.First = new(v.Here().With(param))
+		p.First = new(v.Here().Without(param, "whole"))
 	}
 	if next != "" {
-		p.Next = new(v.Here().With(param, next))
+		p.Next = new(v.Here().Without("whole").With(param, next))
 	}
 	return p
 }
@@ -49,8 +58,9 @@ type dataRow struct {
 	Written         *moment
 }
 
-func keyLink(key []byte, at client.Timestamp) link {
-	l := link{path: "key"}.With("key", text.Value(key))
+// keyLink leads to a key as it was at a timestamp, or if that is 0 at the moment picked.
+func (v *visit) keyLink(key []byte, at client.Timestamp) link {
+	l := v.Carry("key").With("key", text.Value(key))
 	if at == 0 {
 		return l
 	}
@@ -70,10 +80,13 @@ func (v *visit) data() error {
 	if !ok {
 		return err
 	}
+	if err := v.asOf(at[0]); err != nil {
+		return err
+	}
 	return v.section("rows", "Reading", func() (any, error) {
 		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], client.AsOfNow), Start: start, Limit: pageRows + 1})
-		rows, next, err := paginate(listing, func(r client.Row) dataRow {
-			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, keyLink(r.Key, at[0]), v.moment(r.At)}
+		rows, next, err := paginate(listing, pageRows, func(r client.Row) dataRow {
+			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, at[0]), v.moment(r.At)}
 		})
 		exact := v.Here().With("at", listing.At().String())
 		pages := v.pagerOf("start", "")
@@ -85,8 +98,10 @@ func (v *visit) data() error {
 }
 
 type versionRow struct {
-	Written *moment
-	Tag     string
+	Written   *moment
+	Tag, User string
+	// Amount is set for an add.
+	Amount string
 	// Kind is empty for the oldest version that is kept, since what it replaced is not known.
 	Kind, Value string
 	Difference  difference
@@ -111,14 +126,17 @@ func (v *visit) history() error {
 }
 
 func (v *visit) valueAt(key []byte, at client.Timestamp) (any, error) {
+	if err := v.asOf(at); err != nil {
+		return nil, err
+	}
 	versions, readAt, err := v.db.GetMany(v.ctx, [][]byte{key}, at)
 	if err != nil {
 		return nil, err
 	}
 	held := versions[0]
 	return map[string]any{
-		"At": v.moment(readAt), "Past": at != 0, "Exists": held.Exists, "Written": v.moment(held.At), "Tag": held.Tag,
-		"Size": uint64(len(held.Value)), "Value": whole(held.Value), "Exact": keyLink(key, readAt), "Now": v.Link("key", "key"),
+		"At": v.moment(readAt), "Past": at != 0, "Exists": held.Exists, "Written": v.moment(held.At), "Tag": held.Tag, "User": held.User,
+		"Size": uint64(len(held.Value)), "Value": whole(held.Value), "Exact": v.keyLink(key, readAt), "Now": v.keyLink(key, 0).Without("at"),
 		"Restore": v.Link("rewind", "key", "at"),
 	}, nil
 }
@@ -128,15 +146,15 @@ func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error)
 	var rows []versionRow
 	var newer client.Version
 	next := ""
-	for older, err := range v.db.History(v.ctx, key, client.HistoryOptions{At: from, Limit: pageRows + 1}).All() {
+	for older, err := range v.db.History(v.ctx, key, client.HistoryOptions{At: from, Limit: v.rows() + 1}).All() {
 		if err != nil {
 			return nil, err
 		}
 		if len(rows) > 0 {
 			row := &rows[len(rows)-1]
-			row.Kind, row.Difference = client.Change{Before: older, After: newer}.Kind().String(), differ(older, newer)
+			row.Kind, row.Difference = client.Change{Before: older, After: newer}.Kind().String(), v.differ(older, newer, v.Here().With("from", newer.At.String()))
 		}
-		if len(rows) == pageRows {
+		if len(rows) == v.rows() {
 			next = older.At.String()
 			break
 		}
@@ -145,9 +163,12 @@ func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error)
 			replaced = from + 1
 		}
 		rows = append(rows, versionRow{
-			Written: v.moment(older.At), Tag: older.Tag, Show: v.Here().With("at", older.At.String()),
+			Written: v.moment(older.At), Tag: older.Tag, User: older.User, Show: v.Here().With("at", older.At.String()),
 			InForce: picked >= older.At && (replaced == 0 || picked < replaced),
 		})
+		if older.Added {
+			rows[len(rows)-1].Amount = fmt.Sprintf("%+d", older.Amount)
+		}
 		if newer = older; older.Exists {
 			rows[len(rows)-1].Value = text.Short(older.Value, room(older.Value))
 		}

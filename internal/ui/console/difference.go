@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -15,7 +17,9 @@ import (
 )
 
 const (
+	// A list shows shownFields of a value's differences, and holds the rest of heldFields folded away.
 	shownFields = 12
+	heldFields  = 200
 	// binaryBytes replaces previewBytes for a value that is not text, whose bytes take four characters each.
 	binaryBytes = 24
 	// pathBudget bounds the sum of a document's paths, which grows as the square of its depth.
@@ -29,17 +33,36 @@ const (
 // otherwise one nameless field. It has no fields if nothing did.
 type difference struct {
 	Fields []field
-	More   int
+	// More counts the fields that are left out. Whole shows them too.
+	More  int
+	Whole link
+}
+
+// Shown returns the fields that show at first.
+func (d difference) Shown() []field { return d.Fields[:min(len(d.Fields), shownFields)] }
+
+// Folded returns the others.
+func (d difference) Folded() []field { return d.Fields[len(d.Shown()):] }
+
+// differ compares two versions for a row. list is the address of a list that starts with that row.
+func (v *visit) differ(before, after client.Version, list link) difference {
+	limit := heldFields
+	if v.rows() == 1 {
+		limit = math.MaxInt
+	}
+	d := differ(before, after, limit)
+	d.Whole = list.With("whole", "1")
+	return d
 }
 
 // field is a path and what it held. An absent side is empty, since an empty value shows as "".
 type field struct{ Path, Before, After string }
 
-func differ(before, after client.Version) difference {
+func differ(before, after client.Version, most int) difference {
 	if before.Exists == after.Exists && bytes.Equal(before.Value, after.Value) {
 		return difference{}
 	}
-	if d := differByField(before.Value, after.Value); len(d.Fields) > 0 {
+	if d := differByField(before.Value, after.Value, most); len(d.Fields) > 0 {
 		return d
 	}
 	var f field
@@ -105,7 +128,7 @@ func flatten(document []byte) (leaves, bool) {
 			return l, false
 		}
 		if leaf != nil {
-			path := strings.TrimPrefix(string(dec.StackPointer()), "/")
+			path := pathOf(dec)
 			l.paths, l.values[path] = append(l.paths, path), leaf
 			budget -= len(path)
 		}
@@ -115,6 +138,36 @@ func flatten(document []byte) (leaves, bool) {
 		}
 	}
 	return l, false
+}
+
+// pathOf names the value that has just been read, as in lines[0].total. A name that could be taken
+// for more than a name is quoted, so no two places have one path, and a list differs from an object.
+func pathOf(dec *jsontext.Decoder) string {
+	var path strings.Builder
+	depth := 0
+	for name := range dec.StackPointer().Tokens() {
+		depth++
+		if parent, _ := dec.StackIndex(depth); parent == '[' {
+			path.WriteString("[" + name + "]")
+			continue
+		}
+		if depth > 1 {
+			path.WriteByte('.')
+		}
+		if strings.ContainsAny(name, `.["`) {
+			path.WriteString(strconv.Quote(name))
+		} else {
+			path.WriteString(text.Value(name))
+		}
+	}
+	return path.String()
+}
+
+func shorten(path string) string {
+	if len(path) <= previewBytes {
+		return path
+	}
+	return "…" + strings.ToValidUTF8(path[len(path)-previewBytes:], "")
 }
 
 // nextLeaf reads one token, and returns the leaf that it ends, if any.
@@ -132,7 +185,7 @@ func nextLeaf(dec *jsontext.Decoder) ([]byte, error) {
 	return slices.Clone(value), err
 }
 
-func differByField(before, after []byte) (d difference) {
+func differByField(before, after []byte, most int) (d difference) {
 	old, ok := flatten(before)
 	if !ok {
 		return d
@@ -146,11 +199,11 @@ func differByField(before, after []byte) (d difference) {
 		was, is := old.values[path], fresh.values[path]
 		switch {
 		case bytes.Equal(was, is):
-		case len(d.Fields) == shownFields:
+		case len(d.Fields) == most:
 			d.More++
 		default:
 			skip := commonStart(was, is, previewBytes)
-			d.Fields = append(d.Fields, field{text.Short([]byte(path), previewBytes), showLeaf(was, skip), showLeaf(is, skip)})
+			d.Fields = append(d.Fields, field{shorten(path), showLeaf(was, skip), showLeaf(is, skip)})
 		}
 	}
 	return d

@@ -30,6 +30,7 @@ type health struct {
 	Listed   []nodeRow
 	Matching int
 	Search   string
+	Picks    link
 }
 
 type problemKind struct {
@@ -58,7 +59,7 @@ func (v *visit) health() error {
 			return nil, err
 		}
 		h := healthOf(status, strings.TrimSpace(v.Param("node")))
-		h.From = v.moment(status.Earliest)
+		h.From, h.Picks = v.moment(status.Earliest), v.Carry("")
 		return h, nil
 	})
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // Keys and tags are written in addresses and forms as package text shows them, so whatever a page
@@ -34,6 +36,17 @@ func (l link) With(name string, values ...string) link {
 	return link{l.path, query}
 }
 
+// Without returns the link without some parameters.
+func (l link) Without(names ...string) link {
+	for _, name := range names {
+		l = l.With(name)
+	}
+	return l
+}
+
+// To returns the link with the same parameters to another page.
+func (l link) To(path string) link { return link{path, l.query} }
+
 // Query returns the parameters, for a form to carry.
 func (l link) Query() url.Values { return l.query }
 
@@ -54,6 +67,25 @@ func (v *visit) Link(path string, keep ...string) link {
 	return l
 }
 
+// picks are the parameters that say which keys, moment and writers someone is looking into. Every
+// link and form carries them on, so that what is picked on one page is there on the next.
+var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "upto", "leave", "leaverange", "dependents"}
+
+// Carry returns the address of a page, with what has been picked but for some parameters.
+func (v *visit) Carry(path string, but ...string) link {
+	l := v.Link(path, picks...).Without(but...)
+	if v.Page.Name == "key" { // its key is what it shows, and no pick
+		l = l.Without("key")
+	}
+	if v.Param("undo") != "" { // an undo's choice is not a rewind's
+		l = l.Without("dependents")
+	}
+	if len(v.Params("prefix")) > 0 {
+		l = l.Without("all")
+	}
+	return l
+}
+
 // Here returns this page's address.
 func (v *visit) Here() link {
 	return v.Link(strings.TrimPrefix(v.r.URL.Path, Path), slices.Collect(maps.Keys(v.r.Form))...)
@@ -64,6 +96,21 @@ func (v *visit) Param(name string) string { return v.r.Form.Get(name) }
 
 // Params returns the values of a parameter that are not empty.
 func (v *visit) Params(name string) []string { return given(v.r.Form[name]) }
+
+// inputs is a parameter that may have several values, as a form shows it.
+type inputs struct {
+	Name, Label, Example string
+	Values               []string
+}
+
+// Inputs returns the fields for a parameter: one for each value, or an empty one.
+func (v *visit) Inputs(name, label, example string) inputs {
+	values := v.Params(name)
+	if len(values) == 0 {
+		values = []string{""}
+	}
+	return inputs{name, label, example, values}
+}
 
 func (v *visit) bytes(name string) ([]byte, error) { return unquote(name, v.Param(name)) }
 
@@ -78,23 +125,31 @@ func unquote(name, typed string) ([]byte, error) {
 	return b, nil
 }
 
-// namedSpans returns the prefixes and keys that the page names, which may be none.
-func (v *visit) namedSpans() ([]client.Span, error) {
-	var spans []client.Span
-	for _, kind := range []struct {
-		name string
-		span func([]byte) client.Span
-	}{{"prefix", client.Prefix}, {"key", client.Key}} {
-		for _, typed := range v.Params(kind.name) {
-			b, err := unquote(kind.name, typed)
-			if err != nil {
-				return nil, err
-			}
-			if len(b) == 0 {
-				return nil, mistakef("the %s is empty", kind.name)
-			}
-			spans = append(spans, kind.span(b))
+// spansOf returns the spans that a parameter names, which are of one kind.
+func (v *visit) spansOf(name, kind string) (spans []client.Span, _ error) {
+	for _, typed := range v.Params(name) {
+		if b, err := unquote(kind, typed); kind != "range" && err != nil {
+			return nil, err
+		} else if kind != "range" && len(b) == 0 {
+			return nil, mistakef("the %s is empty", kind)
 		}
+		span, err := view.ParseSpan(kind, typed, true)
+		if err != nil {
+			return nil, mistakef("%v", err)
+		}
+		spans = append(spans, span)
+	}
+	return spans, nil
+}
+
+// namedSpans returns the prefixes, keys and ranges that the page names, which may be none.
+func (v *visit) namedSpans() (spans []client.Span, _ error) {
+	for _, kind := range []string{"prefix", "key", "range"} {
+		more, err := v.spansOf(kind, kind)
+		if err != nil {
+			return nil, err
+		}
+		spans = append(spans, more...)
 	}
 	return spans, nil
 }
@@ -172,8 +227,28 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 	if err != nil {
 		return 0, mistakef("%v", err)
 	}
+	if when.IsDated(typed) {
+		if err := v.db.CheckClocks(v.ctx); err != nil {
+			return 0, fmt.Errorf("%s may name the wrong moment, so pick one on the timeline or type an age: %w", typed, err)
+		}
+	}
+	if ahead := client.Timestamp(at).Time().Sub(v.clock()); ahead > time.Second {
+		return 0, &client.Error{Kind: client.ErrFuture, Message: fmt.Sprintf(
+			"%s is in %s: the cluster's time is %s. A time without a zone is read in %s. For ten minutes ago, type -10m.",
+			v.show(client.Timestamp(at)), when.Rough(ahead), when.FormatSecond(int64(v.now), v.zone), v.zone)}
+	}
 	return client.Timestamp(at), nil
 }
+
+// asOf refuses to show the keys of a time before the cluster: whoever asks has the wrong time or the wrong cluster.
+func (v *visit) asOf(at client.Timestamp) error {
+	if began := view.BeganAfter(v.ctx, v.db, at); began != 0 {
+		return &client.Error{Kind: client.ErrTooOld, Message: fmt.Sprintf("This cluster did not exist at %s. It began at %s.", v.show(at), v.show(began))}
+	}
+	return nil
+}
+
+func (v *visit) show(at client.Timestamp) string { return when.Format(int64(at), v.zone) }
 
 // moment is a timestamp as pages show it. Both forms name the zone.
 type moment struct {

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,48 +15,17 @@ import (
 )
 
 const (
-	shownSamples = 5
+	shownSamples      = 5
+	shownTransactions = 3
 	// previewLife is how long a preview holds history for someone who has yet to confirm. No page stays open to renew it.
 	previewLife = 15 * time.Minute
 	pinTimeout  = time.Second
 )
 
-// planParams are the parameters that say what a rewind is.
-var planParams = []string{"prefix", "key", "all", "at", "tag", "undo"}
-
-// plan reads a rewind. Its time must be a timestamp by now, so that it is the one previewed.
-func (v *visit) plan() (plan client.RewindPlan, err error) {
-	if plan.Spans, err = v.namedSpans(); err != nil {
-		return plan, err
-	}
-	tag, err := v.bytes("tag")
-	if err != nil {
-		return plan, err
-	}
-	plan.OnlyTag = string(tag)
-	switch all := v.Param("all") != ""; {
-	case v.Param("undo") != "":
-		id, err := rewindID(v.Param("undo"))
-		return client.RewindPlan{Undo: id}, err
-	case len(tag) == 0 && v.Param("tag") != "":
-		return plan, mistakef("writes without a tag cannot be rewound by themselves; clear the tag to rewind all writes")
-	case all && len(plan.Spans) > 0:
-		return plan, mistakef("either name prefixes and keys, or tick “Every key”, not both")
-	case all:
-		plan.Spans = []client.Span{client.All()}
-	case len(plan.Spans) == 0:
-		return plan, mistakef("say which keys: type a prefix, or tick “Every key”")
-	}
-	if plan.To.UnmarshalText([]byte(v.Param("at"))) != nil {
-		return plan, mistakef("say what time to go back to, or pick it on the timeline")
-	}
-	return plan, nil
-}
-
 // phrase returns what must be typed to confirm a plan.
-func (v *visit) phrase(plan client.RewindPlan) string {
+func phrase(plan client.RewindPlan) string {
 	if plan.Undo != 0 {
-		return "undo " + v.Param("undo")
+		return fmt.Sprint("undo ", plan.Undo)
 	}
 	if kind, arg := view.SpanWords(plan.Spans[0]); kind != "all" && len(arg) <= 60 {
 		return arg
@@ -63,11 +34,12 @@ func (v *visit) phrase(plan client.RewindPlan) string {
 }
 
 func (v *visit) preview() error {
-	if _, ok, err := v.times("at"); !ok {
+	if _, ok, err := v.times("at", "upto"); !ok {
 		return err
 	}
-	if v.Param("at") == "" && v.Param("undo") == "" {
-		return v.add("hint", "Say which keys and what time to go back to. A preview changes nothing.")
+	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
+	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix").query) == 0) {
+		return v.add("hint", "Say which keys, and which tag or what time to go back to. A preview changes nothing.")
 	}
 	plan, err := v.plan()
 	if err != nil {
@@ -79,67 +51,118 @@ func (v *visit) preview() error {
 			return nil, err
 		}
 		defer p.Close()
-		samples, err := v.samples(p)
-		if err != nil {
-			return nil, err
-		}
-		return map[string]any{
-			"Held": v.hold(p), "Undo": plan.Undo, "Scope": view.Spans(p.Spans, len(p.Spans)), "To": v.moment(p.To), "OnlyTag": p.OnlyTag, "At": v.moment(p.At),
-			"Total": p.Total, "Tally": v.tally(p.Summary, rewindStyle), "Warnings": p.Warnings, "Samples": samples,
-			"Keys": v.Link("rewind/keys", planParams...).With("until", p.At.String()),
-			"Form": v.Link("rewinds", planParams...).With("nonce", rand.Text()), "Phrase": v.phrase(plan),
-		}, nil
+		return v.describePreview(p)
 	})
 }
 
+// previewed is a preview as its page shows it.
+type previewed struct {
+	*client.Preview
+	Outcome      view.Outcome
+	Alternatives []alternative
+	Cautions     []client.Warning
+	Scope        string
+	// Chosen and Dependents are empty for a rewind without a filter.
+	Chosen, Dependents string
+	Back, AsOf         *moment
+	// Began is set if the cluster began after the time to go back to.
+	Began        *moment
+	Tally        tally
+	Examples     []changeRow
+	Transactions []transactionRow
+	// Keys and Listed are the lists of keys and of transactions. Freeze is set if the writers are still at work.
+	Keys, Listed link
+	Freeze       *link
+
+	// Allowed says that the user has the right to start it.
+	Allowed bool
+	Form    link
+	Phrase  string
+	Held    *moment
+}
+
+func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
+	self := planLink(p.Plan)
+	d = previewed{
+		Preview: p, Outcome: view.Outcome{Plan: p.Plan, Account: p.Account}, Scope: view.Spans(p.Spans, len(p.Spans)),
+		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
+		Keys: self.To("rewind/keys").With("until", p.At.String()), Listed: self.To("rewind/transactions").With("until", p.At.String()),
+		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()), Phrase: phrase(p.Plan),
+	}
+	d.Alternatives, d.Cautions = alternatives(d.Outcome.Alternatives(p)), view.Cautions(p)
+	if p.Plan.Undo == 0 {
+		d.Scope = view.Spans(p.Plan.Spans, len(p.Plan.Spans))
+	}
+	if !p.Plan.Filter.Empty() {
+		d.Chosen, d.Dependents = view.Chosen(p.Plan.Filter, v.show), view.Dependents(p.Plan.Dependents)
+	}
+	if _, ok := view.WorthFreezing(p); ok && d.Allowed {
+		d.Freeze = new(self.To("freezes"))
+	}
+	if most := p.Plan.MaxDiscards; most != nil {
+		d.Form = d.Form.With("most", strconv.FormatUint(*most, 10))
+	}
+	if d.Allowed && p.Refusal == nil && p.Total.Keys() > 0 {
+		d.Held = v.hold(p)
+	}
+	if d.Outcome.Listed() > 0 {
+		if d.Transactions, err = v.transactionRows(p.Transactions(v.ctx, client.TransactionOptions{Limit: shownTransactions}), nil); err != nil {
+			return d, err
+		}
+	}
+	// The preview's own samples are cut short, and may differ only after that.
+	changes := p.Changes(v.ctx, client.ChangeOptions{Limit: shownSamples})
+	d.Examples, _, err = paginate(changes, pageRows, func(c client.Change) changeRow { return v.rowOf(c, rewindStyle, p.To, d.Keys) })
+	return d, err
+}
+
 // pinName is the same for every preview of one plan by one user, so that reloading renews a pin and confirming finds it.
-func (v *visit) pinName() string {
-	sum := sha256.Sum256([]byte(v.Link("", planParams...).With("user", v.User).String()))
+func (v *visit) pinName(plan client.RewindPlan) string {
+	sum := sha256.Sum256([]byte(planLink(plan).With("login", v.User).String()))
 	return fmt.Sprintf("preview/console-%x", sum[:8])
 }
 
 // hold pins the history that a preview's rewind needs. It returns when the pin ends, or nil if there is none.
 func (v *visit) hold(p *client.Preview) *moment {
-	if p.Total.Keys() == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
-	pin, err := v.db.Pin(ctx, v.pinName(), p.Spans, p.To, previewLife)
+	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), p.Spans, p.To, previewLife)
 	if err != nil {
 		return nil
 	}
 	return v.moment(pin.Expires)
 }
 
-// samples reads a preview's examples again, since it cuts their values short and they may differ only after that.
-func (v *visit) samples(p *client.Preview) ([]changeRow, error) {
-	plan := client.RewindPlan{To: p.To, OnlyTag: p.OnlyTag}
-	for _, c := range p.Samples[:min(len(p.Samples), shownSamples)] {
-		plan.Spans = append(plan.Spans, client.Key(c.Key))
+// previewedPlan reads a plan and the moment of its preview. It reports false if the page is to go no further.
+func (v *visit) previewedPlan() (plan client.RewindPlan, asOf client.Timestamp, ok bool, err error) {
+	at, ok, err := v.times("until", "at", "upto")
+	if !ok {
+		return plan, 0, false, err
 	}
-	if len(plan.Spans) == 0 {
-		return nil, nil
-	}
-	changes := v.db.PlanChanges(v.ctx, plan, p.At, client.ChangeOptions{})
-	rows, _, err := paginate(changes, func(c client.Change) changeRow { return rowOf(c, rewindStyle, p.To) })
-	return rows, err
+	plan, err = v.plan()
+	return plan, at[0], err == nil, err
 }
 
 // planned lists the keys of a preview, as of the same moment.
 func (v *visit) planned() error {
-	at, ok, err := v.times("at", "until")
+	plan, asOf, ok, err := v.previewedPlan()
 	if !ok {
-		return err
-	}
-	plan, err := v.plan()
-	if err != nil {
 		return err
 	}
 	return v.section("changes", "Listing", func() (any, error) {
 		return v.listChanges(rewindStyle, plan.To, func(o client.ChangeOptions) *client.Listing[client.Change] {
-			return v.db.PlanChanges(v.ctx, plan, at[1], o)
+			return v.db.PlanChanges(v.ctx, plan, asOf, o)
 		})
+	})
+}
+
+func (v *visit) plannedTransactions() error {
+	plan, asOf, ok, err := v.previewedPlan()
+	if !ok {
+		return err
+	}
+	return v.listTransactions(nil, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
+		return v.db.PlanTransactions(v.ctx, plan, asOf, o)
 	})
 }
 
@@ -149,15 +172,15 @@ func (v *visit) start() error {
 		return err
 	}
 	switch plan.Reason = strings.TrimSpace(v.Param("reason")); {
-	case v.Param("nonce") == "":
+	case v.Param("nonce") == "" || plan.Undo == 0 && plan.To == 0:
 		return mistakef("start a rewind from its preview")
 	case plan.Reason == "":
 		return mistakef("give a reason; nothing was changed")
-	case v.Param("confirm") != v.phrase(plan):
-		return mistakef("type %s to confirm; nothing was changed", v.phrase(plan))
+	case v.Param("confirm") != phrase(plan):
+		return mistakef("type %s to confirm; nothing was changed", phrase(plan))
 	}
 	// A form that is sent twice starts one rewind.
-	token := sha256.Sum256([]byte(v.Link("", planParams...).With("nonce", v.Param("nonce")).String()))
+	token := sha256.Sum256([]byte(planLink(plan).With("nonce", v.Param("nonce")).String()))
 	plan.Token = string(token[:])
 	job, err := v.db.StartRewind(v.ctx, plan)
 	if err != nil {
@@ -165,7 +188,7 @@ func (v *visit) start() error {
 	}
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
-	_ = v.db.Unpin(ctx, v.pinName()) // the job has its own, and if this fails the preview's expires
-	v.redirect(jobLink(job.ID))
+	_ = v.db.Unpin(ctx, v.pinName(plan)) // the job has its own, and if this fails the preview's expires
+	v.redirect(v.jobLink(job.ID))
 	return nil
 }

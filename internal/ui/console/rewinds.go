@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"iter"
 	"strconv"
 
 	"github.com/ebbkv/ebb/client"
@@ -12,7 +13,7 @@ import (
 type record struct {
 	client.Rewind
 	Link, UndoesLink       link
-	Scope, State           string
+	Scope, Chosen, State   string
 	Asked, Back, Committed *moment
 	// Running is set while it may yet commit.
 	Running  bool
@@ -24,17 +25,21 @@ type trouble struct {
 	What string
 }
 
-func jobLink(id uint64) link { return link{path: "rewinds/" + strconv.FormatUint(id, 10)} }
+func (v *visit) jobLink(id uint64) link { return v.Carry("rewinds/" + strconv.FormatUint(id, 10)) }
 
 func (v *visit) record(r client.Rewind) record {
 	var troubles []trouble
 	for _, s := range r.Setbacks {
 		troubles = append(troubles, trouble{v.moment(s.At), view.Setback(s)})
 	}
-	return record{
-		Rewind: r, Troubles: troubles, Link: jobLink(r.ID), UndoesLink: jobLink(r.Undoes), Scope: view.Spans(r.Spans, r.SpanCount), State: view.Phase(r),
+	shown := record{
+		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), State: view.Phase(r),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
 	}
+	if !r.Filter.Empty() {
+		shown.Chosen = view.Chosen(r.Filter, v.show)
+	}
+	return shown
 }
 
 func (v *visit) rewinds() (err error) {
@@ -71,37 +76,95 @@ func (v *visit) namedRewind() (client.Rewind, error) {
 	return v.db.GetRewind(v.ctx, id)
 }
 
+// jobHead is the top of a rewind's page.
+type jobHead struct {
+	Job              record
+	Progress, Cancel link
+	// Allowed says that the user has the right to cancel or undo it.
+	Allowed bool
+	// Undos is its undo, that one's undo, and so on. Undone says that the last of them leaves it undone.
+	Undos  []record
+	Undone bool
+	// Undo is the preview that reverses the last of them, or the rewind itself. It works until Deadline.
+	Undo     link
+	Deadline *moment
+	Expired  bool
+	// Again is the preview of a rewind that was refused.
+	Again *link
+}
+
 // job shows a rewind's progress, or its result.
 func (v *visit) job() error {
 	r, err := v.namedRewind()
 	if err != nil {
 		return err
 	}
-	head := map[string]any{"Job": v.record(r), "Undo": link{path: "rewind"}.With("undo", strconv.FormatUint(r.ID, 10))}
-	if !r.Committed() {
-		return v.add("record", head)
+	if v.Param("settle") != "" {
+		return v.previewTicked(r)
 	}
-	if policy, err := v.db.Policy(v.ctx); err == nil {
-		head["Deadline"] = v.moment(r.At.Add(policy.Retention))
-	}
-	if err := v.add("record", head); err != nil {
+	head, err := v.jobHead(r)
+	if err != nil {
 		return err
 	}
-	// Writes go on during a preview, so the result is counted again. The pages of keys need no count.
-	if v.Param("keys") == "" {
-		return v.section("result", "Counting what it changed", func() (any, error) {
-			summary, err := v.db.RewindSummary(v.ctx, r.ID)
-			return map[string]any{"Total": summary.Total, "Tally": v.tally(summary, rewindStyle), "Keys": jobLink(r.ID).With("keys", "1")}, err
+	if err := v.add("record", head); err != nil || !r.Committed() {
+		return err
+	}
+	switch {
+	case v.Param("transactions") != "":
+		var again *client.RewindPlan
+		if head.Allowed && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans {
+			again = new(view.PlanOf(r))
+		}
+		return v.listTransactions(again, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
+			return v.db.RewindTransactions(v.ctx, r.ID, o)
+		})
+	case v.Param("conflicts") != "":
+		return v.section("changes", "Listing", func() (any, error) { return v.conflicts(r) })
+	case v.Param("keys") != "":
+		return v.section("changes", "Listing", func() (any, error) {
+			return v.listChanges(rewindStyle, r.To, func(o client.ChangeOptions) *client.Listing[client.Change] {
+				return v.db.RewindChanges(v.ctx, r.ID, o)
+			})
 		})
 	}
-	return v.section("changes", "Listing", func() (any, error) {
-		list, err := v.listChanges(rewindStyle, r.To, func(o client.ChangeOptions) *client.Listing[client.Change] {
-			return v.db.RewindChanges(v.ctx, r.ID, o)
-		})
-		if err == nil && v.Param("conflicts") != "" {
-			list.Settle = new(link{path: "rewind"}.With("at", r.To.String()))
-		}
-		return list, err
+	return v.result(r, head)
+}
+
+func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
+	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans)}
+	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
+	if r.Phase == client.Failed && !r.Partial && len(r.Spans) <= linkedSpans {
+		h.Again = new(planLink(view.PlanOf(r)))
+	}
+	if !r.Committed() {
+		return h, nil
+	}
+	undos, err := view.Undos(v.ctx, v.db, r)
+	last := r
+	for _, last = range undos {
+		h.Undos, h.Undone = append(h.Undos, v.record(last)), !h.Undone
+	}
+	h.Undo = v.Carry("rewind", "dependents").With("undo", strconv.FormatUint(last.ID, 10))
+	if policy, err := v.db.Policy(v.ctx); err == nil {
+		h.Deadline, h.Expired = v.moment(last.At.Add(policy.Retention)), last.At < policy.Earliest(v.now)
+	}
+	return h, err
+}
+
+// result adds a committed rewind's account, and its counts of keys, which take longer.
+func (v *visit) result(r client.Rewind, head jobHead) error {
+	self := head.Job.Link
+	outcome := view.Outcome{Plan: view.PlanOf(r), Account: r.Account, Done: true}
+	account := map[string]any{"Outcome": outcome, "Listed": self.With("transactions", "1"), "Keys": self.With("keys", "1")}
+	if head.Allowed && !head.Undone {
+		account["Alternatives"] = alternatives(outcome.Alternatives(nil))
+	}
+	if err := v.add("account", account); err != nil {
+		return err
+	}
+	return v.section("result", "Counting what it changed", func() (any, error) {
+		summary, err := v.db.RewindSummary(v.ctx, r.ID)
+		return map[string]any{"Total": summary.Total, "Tally": v.tally(summary, rewindStyle), "Keys": self.With("keys", "1")}, err
 	})
 }
 
@@ -123,7 +186,7 @@ func (v *visit) cancel() error {
 		return err
 	}
 	if _, err = v.db.CancelRewind(v.ctx, id); err == nil {
-		v.redirect(jobLink(id))
+		v.redirect(v.jobLink(id))
 	}
 	return err
 }

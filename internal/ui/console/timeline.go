@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
@@ -38,20 +37,23 @@ type chart struct {
 	Marks       []mark
 	Unmarked    error
 	Picked      *column
-	PickedTag   string
 	Here, Zooms link
-	Closer      string // the length of a chart that is zoomed in
+	// Uncounted says that the writes before the chart could not be counted.
+	Uncounted bool
+	Visit     *visit
+	Closer    string // the length of a chart that is zoomed in
 }
 
 type lane struct {
-	Tag      string
-	Total    uint64
-	Class    string
-	Newest   bool
-	First    *moment
-	Bars     []bar
-	Onset    column // just before its first write
-	FilterBy string
+	Tag            string
+	Total, Earlier uint64
+	Users          string
+	Class          string
+	Newest         bool
+	First          *moment
+	Bars           []bar
+	Onset          column // just before its first write
+	FilterBy       string
 }
 
 type bar struct{ X, Y, Width, Height float64 }
@@ -92,7 +94,7 @@ func (v *visit) timeline() error {
 		if err != nil {
 			return nil, err
 		}
-		c := v.drawChart(activity, at[2])
+		c := v.drawChart(activity, view.FetchEarlier(v.ctx, v.db, spans, activity), at[2])
 		c.Scope = view.Spans(spans, len(spans))
 		// The data can be read while the log cannot, and then the chart is still of use.
 		c.Unmarked = v.markRewinds(c, spans)
@@ -121,14 +123,15 @@ func (v *visit) narrow(window *view.Chart, picked client.Timestamp) error {
 	return nil
 }
 
-func (v *visit) drawChart(a client.Activity, picked client.Timestamp) *chart {
-	c := &chart{From: v.moment(a.From), To: v.moment(a.To), Width: a.Width, Zooms: v.Link("", "prefix", "key")}
+func (v *visit) drawChart(a client.Activity, earlier view.Earlier, picked client.Timestamp) *chart {
+	c := &chart{From: v.moment(a.From), To: v.moment(a.To), Width: a.Width, Zooms: v.Carry(""), Uncounted: earlier.Unknown, Visit: v}
 	c.Here = c.Zooms.With("from", a.From.String()).With("to", a.To.String())
 	c.Closer = when.Duration(max(a.Width*chartColumns/8, time.Second).Round(time.Second))
-	tags := view.Busiest(a, shownTags)
+	n := shownTags
 	if v.Param("more") != "" {
-		tags, c.Here = view.Busiest(a, maxTags), c.Here.With("more", "1")
+		n, c.Here = maxTags, c.Here.With("more", "1")
 	}
+	tags, newest := view.Shown(a, earlier, n)
 	c.HiddenTags = len(a.Tags) - len(tags)
 	for _, tag := range tags {
 		if !isRewind(tag) {
@@ -146,12 +149,11 @@ func (v *visit) drawChart(a client.Activity, picked client.Timestamp) *chart {
 		col.Writes = text.Count(writes, "write")
 		c.Columns = append(c.Columns, col)
 	}
-	newest, _ := view.Newest(tags)
 	for _, tag := range tags {
-		c.Lanes = append(c.Lanes, v.drawLane(c, tag, tag.Tag != "" && tag.Tag == newest.Tag))
+		c.Lanes = append(c.Lanes, v.drawLane(c, tag, earlier, view.HasTag(newest, tag.Tag)))
 	}
 	if picked != 0 {
-		c.Picked, c.PickedTag = new(v.column(c, picked)), v.Param("tag")
+		c.Picked = new(v.column(c, picked))
 	}
 	c.Ticks = v.ticks(c)
 	return c
@@ -169,18 +171,25 @@ func isRewind(tag client.TagActivity) bool { return strings.HasPrefix(tag.Tag, p
 
 // drawLane draws all clients' tags to one scale, so that a burst stands out. A rewind, whose writes
 // are all in one column, may be off that scale. Any write at all leaves a mark.
-func (v *visit) drawLane(c *chart, tag client.TagActivity, newest bool) lane {
-	l := lane{Tag: tag.Tag, Total: tag.Total, Newest: newest, First: v.moment(tag.FirstWrite), Onset: v.column(c, tag.FirstWrite-1)}
+func (v *visit) drawLane(c *chart, tag client.TagActivity, earlier view.Earlier, newest bool) lane {
+	first := earlier.FirstWrite(tag)
+	l := lane{
+		Tag: tag.Tag, Total: tag.Total, Earlier: earlier.Tags[tag.Tag].Total, Users: view.Users(tag),
+		Newest: newest, First: v.moment(first), Onset: v.column(c, first-1),
+	}
 	switch {
 	case newest:
 		l.Class = "newest"
 	case isRewind(tag):
 		l.Class = "rewound"
 	}
-	if tag.Tag != "" {
+	// A rewind is undone from its own page.
+	if l.Onset.Link = l.Onset.Link.Without("tag", "untagged"); tag.Tag == "" {
+		l.Onset.Link = l.Onset.Link.With("untagged", "1")
+	} else if !isRewind(tag) {
 		l.FilterBy = text.Value(tag.Tag)
+		l.Onset.Link = l.Onset.Link.With("tag", l.FilterBy)
 	}
-	l.Onset.Link = l.Onset.Link.With("tag", l.FilterBy)
 	for i, n := range tag.Writes {
 		if n > 0 {
 			height := max(barHeight*float64(n)/float64(max(c.Peak, n)), 4)
@@ -219,7 +228,7 @@ func (v *visit) markRewinds(c *chart, spans []client.Span) error {
 		if err != nil {
 			return err
 		}
-		if r.At > c.From.At && r.At <= c.To.At && (r.SpanCount > len(r.Spans) || overlap(r.Spans, spans)) {
+		if r.At > c.From.At && r.At <= c.To.At && (r.SpanCount > len(r.Spans) || view.Meet(r.Spans, spans)) {
 			c.Marks = append(c.Marks, mark{v.record(r), c.place(r.At), c.place(r.To)})
 		}
 		if searched++; searched == searchedRewinds || len(c.Marks) == shownMarks {
@@ -227,12 +236,4 @@ func (v *visit) markRewinds(c *chart, spans []client.Span) error {
 		}
 	}
 	return nil
-}
-
-func overlap(these, those []client.Span) bool {
-	return slices.ContainsFunc(these, func(a client.Span) bool {
-		return slices.ContainsFunc(those, func(b client.Span) bool {
-			return keys.Overlap(&pb.Span{Start: a.Start, End: a.End}, &pb.Span{Start: b.Start, End: b.End})
-		})
-	})
 }

@@ -20,16 +20,18 @@ import (
 const patience = 150 * time.Millisecond
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"number": number,
-	"bytes":  text.Bytes,
-	"value":  text.Value[string],
-	"prose":  text.Message,
-	"tag":    view.Tag,
-	"effect": view.Effect,
-	"keys":   func(n uint64) string { return text.Count(n, "key") },
-	"writes": func(n uint64) string { return text.Count(n, "write") },
-	"exact":  when.Duration,
-	"words":  func(s string) string { return strings.ReplaceAll(s, "_", " ") },
+	"number":       number,
+	"bytes":        text.Bytes,
+	"value":        text.Value[string],
+	"prose":        text.Message,
+	"tag":          view.Tag,
+	"effect":       view.Effect,
+	"keys":         func(n uint64) string { return text.Count(n, "key") },
+	"writes":       func(n uint64) string { return text.Count(n, "write") },
+	"transactions": func(n uint64) string { return text.Count(n, "transaction") },
+	"spans":        func(spans []client.Span) string { return view.Spans(spans, len(spans)) },
+	"exact":        when.Duration,
+	"words":        func(s string) string { return strings.ReplaceAll(s, "_", " ") },
 }).ParseFS(files, "templates/*.html"))
 
 func number(n any) string {
@@ -42,8 +44,9 @@ func number(n any) string {
 // visit is one request for a page. The page is sent in sections, so that a slow one holds up only
 // those below it.
 type visit struct {
-	Page page
-	User string
+	Page       page
+	User       string
+	Rewindable []client.Span
 
 	ctx  context.Context
 	db   *client.Client
@@ -71,7 +74,8 @@ func (c *console) handler(p page) http.Handler {
 		defer time.AfterFunc(pageTimeout, cancel).Stop()
 		defer cancel()
 		v := &visit{Page: p, ctx: ctx, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
-		v.db, v.User = c.connect(r)
+		login := c.connect(r)
+		v.db, v.User, v.Rewindable = login.DB, login.User, login.Rewindable
 		v.finish(v.serve())
 	})
 }
@@ -174,16 +178,20 @@ func (v *visit) redirect(to link) {
 	http.Redirect(v.w, v.r, to.String(), http.StatusSeeOther)
 }
 
+// mayRewind reports whether the user has the right to rewind and freeze spans.
+func (v *visit) mayRewind(spans []client.Span) bool { return view.Covers(v.Rewindable, spans) }
+
 func mistakef(format string, args ...any) error {
 	return &client.Error{Kind: client.ErrInvalid, Message: fmt.Sprintf(format, args...)}
 }
 
 type failure struct {
-	kind     error
-	status   int
-	Title    string
-	Message  string
-	Earliest *moment
+	kind    error
+	status  int
+	Title   string
+	Message string
+	// Early is a time near the start of the retention window.
+	Early *moment
 	// Mild is set if the user has done nothing wrong.
 	Mild bool
 }
@@ -195,8 +203,9 @@ var failures = []failure{
 	{kind: client.ErrDenied, status: http.StatusForbidden, Title: "You do not have the right to do this"},
 	{kind: client.ErrUnauthenticated, status: http.StatusForbidden, Title: "Your login is no longer valid"},
 	{kind: client.ErrNotFound, status: http.StatusNotFound, Title: "Not found"},
+	{kind: client.ErrRefused, status: http.StatusConflict, Title: "This rewind would be refused"},
 	{kind: client.ErrConflict, status: http.StatusConflict, Title: "That is not possible now"},
-	{kind: client.ErrUnknownOutcome, status: http.StatusGatewayTimeout, Title: "It may or may not have happened; the rewind log will say"},
+	{kind: client.ErrUnknownOutcome, status: http.StatusGatewayTimeout, Title: "It may or may not have happened; the list of rewinds or freezes will say"},
 	{kind: client.ErrUnavailable, status: http.StatusServiceUnavailable, Title: "The cluster could not answer"},
 }
 
@@ -213,7 +222,8 @@ func (v *visit) explain(err error) failure {
 		f.Title, f.Message, f.Mild = "Start with a prefix", "You do not have the right to look at every key. Type a prefix that you have been granted.", true
 	}
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
-		f.Earliest = v.moment(e.Earliest)
+		f.Message = fmt.Sprintf("History is kept from %s, and that edge moves on.", when.FormatSecond(int64(e.Earliest), v.zone))
+		f.Early = v.moment(view.Readable(e.Earliest, v.now))
 	}
 	return f
 }

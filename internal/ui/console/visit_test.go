@@ -19,6 +19,9 @@ type slowStatus struct{ asked, release chan struct{} }
 func (n slowStatus) Send(_ string, req *pb.Request, done func(*pb.Response)) {
 	go func() {
 		resp := &pb.Response{Clock: 1, Result: &pb.Response_Job{Job: &pb.Job{Id: 1, Phase: pb.Job_CANCELLED}}}
+		if req.GetLookup() != nil {
+			resp.Result = &pb.Response_Lookup{Lookup: &pb.LookupResult{Cluster: 1}}
+		}
 		if req.GetGetStatus() != nil {
 			n.asked <- struct{}{}
 			<-n.release
@@ -31,8 +34,8 @@ func (n slowStatus) Send(_ string, req *pb.Request, done func(*pb.Response)) {
 func TestSlowPagesArriveInPartsAndDoNotHoldUpCancelling(t *testing.T) {
 	network := slowStatus{make(chan struct{}, maxVisits+1), make(chan struct{})}
 	mux := http.NewServeMux()
-	for _, route := range Routes(func(*http.Request) (*client.Client, string) {
-		return client.Over(sched.Real, network, client.Options{}), ""
+	for _, route := range Routes(func(*http.Request) Login {
+		return Login{DB: client.Over(sched.Real, network, client.Options{})}
 	}) {
 		mux.Handle(route.Pattern, route.Handler)
 	}

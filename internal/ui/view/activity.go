@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 // recent is how far back a chart looks unless it is told.
@@ -86,18 +87,77 @@ func RoundWidth(span time.Duration, n int) time.Duration {
 	return (span/time.Duration(n) + time.Hour).Truncate(time.Hour)
 }
 
-// Busiest returns the n tags that wrote most, in order of first write.
-func Busiest(activity client.Activity, n int) []client.TagActivity {
-	return slices.SortedStableFunc(slices.Values(activity.Tags[:min(len(activity.Tags), n)]), byOnset)
+// earlierPatience bounds the count of the writes before a chart, which may be many times the chart's own.
+const earlierPatience = 2 * time.Second
+
+// Earlier is the writes in the retention window that lie before a chart, so that a chart which starts in
+// the middle of the damage does not pass for its beginning.
+type Earlier struct {
+	Tags map[string]client.TagActivity
+	// Unknown is set if they could not be counted.
+	Unknown bool
 }
 
-// Newest returns the clients' tag that appeared last, of tags in order of first write. A tag that
-// writes in the first column may have begun before it, and does not count.
-func Newest(tags []client.TagActivity) (client.TagActivity, bool) {
-	for _, tag := range slices.Backward(tags) {
-		if tag.Tag != "" && !strings.HasPrefix(tag.Tag, pb.RewindTagPrefix) && tag.Writes[0] == 0 {
-			return tag, true
+// FetchEarlier counts the writes to spans before a chart.
+func FetchEarlier(ctx context.Context, db *client.Client, spans []client.Span, chart client.Activity) Earlier {
+	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
+	defer cancel()
+	before, err := Chart{Spans: spans, From: 1, To: chart.From, Clip: true, Columns: 1}.Fetch(ctx, db, chart.From)
+	e := Earlier{Tags: map[string]client.TagActivity{}, Unknown: err != nil && !errors.Is(err, client.ErrTooOld)}
+	for _, tag := range before.Tags {
+		e.Tags[tag.Tag] = tag
+	}
+	return e
+}
+
+// FirstWrite returns the first write that is known of one of the chart's tags.
+func (e Earlier) FirstWrite(tag client.TagActivity) client.Timestamp {
+	return cmp.Or(e.Tags[tag.Tag].FirstWrite, tag.FirstWrite)
+}
+
+// Shown returns the n tags that wrote most, with the newest if they are not among them, in order of first write.
+//
+// newest is the clients' tag that appeared last of all, and the others that share its name up to a slash, since
+// one deploy's operations appear in any order. It has the busiest first, and is empty if no tag is known to have
+// appeared within the chart. One that writes in the first column is as old as the chart, or older.
+func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []client.TagActivity) {
+	newest = slices.DeleteFunc(slices.Clone(activity.Tags), func(tag client.TagActivity) bool {
+		return tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || tag.Tag == "" || strings.HasPrefix(tag.Tag, pb.RewindTagPrefix)
+	})
+	if len(newest) > 0 {
+		last := deployOf(slices.MaxFunc(newest, byOnset))
+		newest = slices.DeleteFunc(newest, func(tag client.TagActivity) bool { return deployOf(tag) != last })
+	}
+	for i, tag := range activity.Tags {
+		if i < n || HasTag(newest[:min(len(newest), n)], tag.Tag) {
+			tags = append(tags, tag)
 		}
 	}
-	return client.TagActivity{}, false
+	slices.SortStableFunc(tags, byOnset)
+	return tags, newest
+}
+
+func deployOf(tag client.TagActivity) string {
+	deploy, _, _ := strings.Cut(tag.Tag, "/")
+	return deploy
+}
+
+// HasTag reports whether one of tags has this name.
+func HasTag(tags []client.TagActivity, name string) bool {
+	return slices.ContainsFunc(tags, func(tag client.TagActivity) bool { return tag.Tag == name })
+}
+
+// Users names the busiest of those who wrote under a tag. It is empty if there are no logins.
+func Users(tag client.TagActivity) string {
+	var names []string
+	for _, u := range tag.Users[:min(len(tag.Users), shownNames)] {
+		if u.User == "" && len(tag.Users) == 1 {
+			return ""
+		}
+		names = append(names, text.Value(u.User))
+		if len(tag.Users) > 1 {
+			names[len(names)-1] += " (" + text.Number(u.Total) + ")"
+		}
+	}
+	return some(names, len(tag.Users))
 }

@@ -30,7 +30,7 @@ func TestChartSkipsOnlyBlankTime(t *testing.T) {
 		}
 	}
 	activity, err := view.Chart{Spans: []client.Span{client.All()}, Columns: 100}.Fetch(t.Context(), db, now)
-	tags := view.Busiest(activity, 10)
+	tags, newest := view.Shown(activity, view.Earlier{}, 10)
 	if err != nil || len(tags) != 3 {
 		t.Fatalf("got %+v, %v", activity, err)
 	}
@@ -39,7 +39,7 @@ func TestChartSkipsOnlyBlankTime(t *testing.T) {
 			t.Errorf("%s is not in column %d: %v", tag.Tag, want, tag.Writes)
 		}
 	}
-	if newest, _ := view.Newest(tags); newest.Tag != "a" || tags[0].Writes[0] != 1 {
+	if len(newest) != 1 || newest[0].Tag != "a" || tags[0].Writes[0] != 1 {
 		t.Errorf("got %+v", tags)
 	}
 }

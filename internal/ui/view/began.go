@@ -20,3 +20,9 @@ func BeganAfter(ctx context.Context, db *client.Client, at client.Timestamp) cli
 	}
 	return 0
 }
+
+// Readable returns a time near the start of the retention window that will still be in it when someone has
+// typed it back. earliest itself will not, since the window moves on.
+func Readable(earliest, now client.Timestamp) client.Timestamp {
+	return earliest.Add(min(time.Minute, max(now.Time().Sub(earliest.Time())/2, 0)))
+}

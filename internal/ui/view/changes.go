@@ -18,6 +18,14 @@ func Tag(tag string) string {
 	return text.Value(tag)
 }
 
+// Writer shows the tag of a write, and its user if there are logins.
+func Writer(tag, user string) string {
+	if user == "" {
+		return Tag(tag)
+	}
+	return Tag(tag) + " by " + text.Value(user)
+}
+
 // Phase says how far a rewind has got, and what holds it up.
 func Phase(r client.Rewind) string {
 	s := r.Phase.String()
@@ -83,4 +91,18 @@ func Heaviest(tags []client.TagCounts, n int) []client.TagCounts {
 	weight := func(c client.TagCounts) uint64 { return c.Keys() + c.Conflicts + c.Discarded }
 	tags = slices.SortedStableFunc(slices.Values(tags), func(x, y client.TagCounts) int { return cmp.Compare(weight(y), weight(x)) })
 	return tags[:min(len(tags), n)]
+}
+
+// Op names a write as a step of ebb txn does.
+func Op(w client.TransactionWrite) string {
+	switch {
+	case w.Span != nil:
+		return "del-range"
+	case w.Version.Added:
+		return "add"
+	case w.Version.Exists:
+		return "put"
+	default:
+		return "del"
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -22,9 +24,12 @@ func SpanWords(s client.Span) (kind, arg string) {
 	case len(s.Start) > 0 && bytes.Equal(s.End, client.Prefix(s.Start).End):
 		return "prefix", text.Value(s.Start)
 	default:
-		return "range", showBound(s.Start) + ".." + showBound(s.End)
+		return "range", Range(s)
 	}
 }
+
+// Range shows a span as START..END.
+func Range(s client.Span) string { return showBound(s.Start) + ".." + showBound(s.End) }
 
 func showBound(key []byte) string {
 	switch {
@@ -49,11 +54,40 @@ func Span(s client.Span) string {
 // Spans names the first few of total spans.
 func Spans(spans []client.Span, total int) string {
 	var shown []string
-	for _, s := range spans[:min(len(spans), 3)] {
+	for _, s := range spans[:min(len(spans), shownSpans)] {
 		shown = append(shown, Span(s))
 	}
-	if total > len(shown) {
-		return fmt.Sprintf("%s and %s more", strings.Join(shown, ", "), text.Number(total-len(shown)))
+	return some(shown, total)
+}
+
+// How many things a sentence names. A repair often has four or five prefixes, and whoever confirms it should see them all.
+const (
+	shownNames = 3
+	shownSpans = 6
+)
+
+// some joins the first few names of total.
+func some(names []string, total int) string {
+	if total > len(names) {
+		return fmt.Sprintf("%s and %s more", strings.Join(names, ", "), text.Number(total-len(names)))
 	}
-	return strings.Join(shown, ", ")
+	return strings.Join(names, ", ")
+}
+
+// Meet reports whether two lists of spans have a key in common.
+func Meet(these, those []client.Span) bool { return keys.Meet(wireSpans(these), wireSpans(those)) }
+
+// Covers reports whether every key of those is in these.
+func Covers(these, those []client.Span) bool {
+	return len(keys.Subtract(wireSpans(those), wireSpans(these))) == 0
+}
+
+func wireSpans(spans []client.Span) []*pb.Span {
+	set := make([]*pb.Span, len(spans))
+	for i, s := range spans {
+		if set[i] = (&pb.Span{Start: s.Start, End: s.End}); s.IsAll() {
+			set[i] = keys.All()
+		}
+	}
+	return keys.Normalize(set)
 }

@@ -16,42 +16,83 @@ function hasZone() {
 }
 
 /**
- * Makes a link's moment the one picked, on this page and in the links to the others.
- * @param {HTMLElement | SVGElement} link
+ * Returns what the page's fields say has been picked: the values of each parameter that has a field.
+ * @returns {Map<string, string[]>}
  */
-function pick(link) {
-  const { at = "", exact = "", x = "", tag } = link.dataset;
-  field("#moment").value = exact;
-  if (tag !== undefined) field("#tag").value = tag;
-  document.querySelector("#cursor")?.setAttribute("x", x);
-  document.querySelector("#cursor")?.removeAttribute("visibility");
+function picks() {
+  const all = new Map();
+  for (const input of fields("input[data-pick]")) {
+    const given = input.value !== "" && (input.checked || input.type === "text");
+    all.set(input.name, [...(all.get(input.name) ?? []), ...(given ? [input.value] : [])]);
+  }
+  return all;
+}
 
-  /** @param {string} address */
-  const picked = (address) => {
-    const url = new URL(address, location.href);
-    url.searchParams.set("at", at);
-    url.searchParams.set("tag", field("#tag").value);
-    return url.href;
-  };
-  history.replaceState(null, "", picked(link.getAttribute("href") ?? ""));
-  for (const tab of document.querySelectorAll("a[data-carries]")) {
-    tab.setAttribute("href", picked(tab.getAttribute("href") ?? ""));
+/**
+ * Puts what has been picked in an address's query or a form's data.
+ * @param {URLSearchParams | FormData} params
+ */
+function carry(params) {
+  for (const [name, values] of picks()) {
+    params.delete(name);
+    for (const value of values) params.append(name, value);
   }
 }
 
+/** @param {string} address */
+function withPicks(address) {
+  const url = new URL(address, location.href);
+  carry(url.searchParams);
+  return url.href;
+}
+
+function updateLinks() {
+  for (const link of document.querySelectorAll("a[data-carries]")) link.setAttribute("href", withPicks(link.getAttribute("href") ?? ""));
+}
+
+/**
+ * Makes a link's moment the one picked, and its tag if it has one.
+ * @param {HTMLElement | SVGElement} link
+ */
+function pick(link) {
+  const { at = "", exact = "", x = "", tag, untagged } = link.dataset;
+  fields("#moment")[0].value = exact;
+  if (tag !== undefined) {
+    fields(".moment [name=tag]").forEach((input, i) => (input.value = i === 0 ? tag : ""));
+    fields(".moment [name=untagged]")[0].checked = untagged !== undefined;
+  }
+  document.querySelector("#cursor")?.setAttribute("x", x);
+  document.querySelector("#cursor")?.removeAttribute("visibility");
+  const here = new URL(withPicks(link.getAttribute("href") ?? ""));
+  here.searchParams.set("at", at);
+  history.replaceState(null, "", here);
+  updateLinks();
+}
+
 /** @param {string} selector */
-function field(selector) {
-  return /** @type {HTMLInputElement} */ (document.querySelector(selector));
+function fields(selector) {
+  return /** @type {HTMLInputElement[]} */ ([...document.querySelectorAll(selector)]);
+}
+
+/**
+ * Confirming starts the plan that was previewed, so it must not seem to start another that the form above it
+ * shows: one that has been edited, or that the browser has filled in after Back. Reports whether it does.
+ */
+function checkStale() {
+  const stale = fields("#plan input").some((input) => input.value !== input.defaultValue || input.checked !== input.defaultChecked);
+  document.querySelector(".confirm button")?.toggleAttribute("disabled", stale);
+  document.querySelector("#stale")?.toggleAttribute("hidden", !stale);
+  return stale;
 }
 
 /** @type {Record<string, (control: HTMLElement) => unknown>} */
 const actions = {
   zone: () => showTimesIn(shownZone === "UTC" ? localZone : "UTC"),
   back: () => history.back(),
-  prefix(button) {
+  another(button) {
     const label = /** @type {HTMLElement} */ (button.previousElementSibling?.cloneNode(true));
     const input = /** @type {HTMLInputElement} */ (label.querySelector("input"));
-    input.value = "";
+    input.value = input.defaultValue = "";
     button.before(label);
     input.focus();
   },
@@ -94,11 +135,25 @@ document.addEventListener("input", ({ target }) => {
   if (!(target instanceof HTMLInputElement)) return;
   const { phrase } = target.dataset;
   if (phrase) target.setCustomValidity(target.value === phrase ? "" : `Type ${phrase}`);
-  // Confirming starts the plan that was previewed, so it must not seem to start an edited one.
-  if (target.closest("#plan")) {
-    document.querySelector(".confirm button")?.setAttribute("disabled", "");
-    document.querySelector("#stale")?.removeAttribute("hidden");
-  }
+  if ("ticks" in target.dataset) fields("[name=tick][type=checkbox]").forEach((box) => (box.checked = target.checked));
+  if ("pick" in target.dataset) updateLinks();
+  checkStale();
+});
+
+document.addEventListener("submit", (event) => {
+  if (event.target instanceof Element && event.target.matches(".confirm") && checkStale()) event.preventDefault();
+});
+
+// A page may have two forms, each with some of the picks.
+document.addEventListener("formdata", (event) => {
+  if (event.target instanceof HTMLFormElement && event.target.querySelector("[data-pick]")) carry(/** @type {FormDataEvent} */ (event).formData);
+});
+
+// After Back, the form shows the plan that is previewed beneath it, and not the one that was sent next.
+addEventListener("pageshow", () => {
+  for (const form of document.querySelectorAll("form")) if (form.id === "plan") form.reset();
+  checkStale();
+  updateLinks();
 });
 
 /**
@@ -121,6 +176,7 @@ async function follow(status) {
 }
 
 function start() {
+  checkStale();
   const status = document.querySelector("[data-progress]");
   if (status instanceof HTMLElement) follow(status);
 }

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// blocks returns a page's fenced blocks in one language.
+func blocks(t *testing.T, page, language string) (all []string) {
+	t.Helper()
+	content, err := os.ReadFile("../../docs/" + page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, block := range regexp.MustCompile("(?s)```(\\w*)\n(.*?)```").FindAllStringSubmatch(string(content), -1) {
+		if block[1] == language {
+			all = append(all, block[2])
+		}
+	}
+	return all
+}
+
+// damageLedger runs the recovery guide's incident, and returns the time before it. The bad deploy issues 1042 to 1044.
+// Bob pays his wrong invoice, and Ada pays more than she will owe once hers are gone.
+func damageLedger(s *shell) (before string) {
+	issue := func(tag string, n int, customer string, total int) {
+		s.run("ebb txn --tag %s/issue put counter/invoice %d put invoice/%[2]d %[4]d add account/%[3]s %[4]d", tag, n, customer, total)
+	}
+	issue("deploy-4710", 1041, "ada", 10)
+	s.run("ebb add --tag deploy-4711/pay account/ada -1; sleep 0.1")
+	before = s.now()
+	issue("deploy-4711", 1042, "ada", 2000)
+	issue("deploy-4711", 1043, "bob", 3000)
+	issue("deploy-4711", 1044, "ada", 4000)
+	s.run("ebb txn --tag deploy-4711/pay put invoice/1043 paid add account/bob -3000; ebb add --tag deploy-4711/pay account/ada -15")
+	issue("deploy-4710", 1045, "bob", 50)
+	return before
+}
+
+const (
+	damagedLedger = "account/ada=5994 account/bob=50 counter/invoice=1045 invoice/1041=10 invoice/1042=2000 invoice/1043=paid invoice/1044=4000 invoice/1045=50 "
+	keptLedger    = "account/ada=-6 account/bob=50 counter/invoice=1045 invoice/1041=10 invoice/1043=paid invoice/1045=50 "
+	cleanLedger   = "account/ada=-6 account/bob=50 counter/invoice=1045 invoice/1041=10 invoice/1045=50 "
+)
+
+func TestRecoveryGuide(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "counter/", "invoice/", "invoice/1044")
+	before, _ := strconv.ParseInt(damageLedger(s), 10, 64)
+	clock := time.UnixMicro(before).UTC().Format("15:04:05.000000")
+	steps := []struct {
+		says []string
+		data string
+	}{
+		{[]string{"Pinned all keys", "appeared last has 2 tags", "--only-tag deploy-4711/issue --to", fmt.Sprintf("%-26s2000", "deploy-4711/issue")}, damagedLedger},
+		{[]string{"Froze all keys"}, damagedLedger},
+		{[]string{"9\nRead as of", "invoice/1042"}, damagedLedger},
+		{[]string{"takes back 0 of 3 chosen transactions", "later writes in counter/", "--leave counter/ --dry-run"}, damagedLedger},
+		{[]string{"Rewind 1 committed, all but 1 transaction", "took back 2 of 3", "1 key below zero: account/ada", "To undo it: ebb undo 1"}, keptLedger},
+		{[]string{"\tkept\tdeploy-4711/issue\t", "and discard 1 other transaction?", "Rewind 2 committed"}, cleanLedger},
+		{[]string{"account/ada\trestored\t5994\t->\t-6"}, cleanLedger},
+		{[]string{"Rewind 3 committed", "put back all 2 transactions", "Released INC-88"}, keptLedger},
+	}
+	guide := blocks(t, "recovery.md", "sh")
+	if len(guide) != len(steps) {
+		t.Fatalf("the guide has %d blocks of commands, and this test knows %d", len(guide), len(steps))
+	}
+	for i, block := range guide {
+		all := result{t: t, line: block}
+		for line := range strings.Lines(strings.ReplaceAll(block, "14:01", clock)) {
+			all.stdout += s.onTerminal("%s", line).answer("", "y\n").exits(0).stdout
+		}
+		all.says(steps[i].says...)
+		s.run(everything).prints(steps[i].data)
+	}
+	s.run("cat discarded.jsonl").has("fate", "discarded").has("tag", "deploy-4711/pay").
+		has("writes.0.op", "add").has("writes.0.amount", "-3000").has("writes.1.value", "paid").has("writes.1.cause.tag", "deploy-4711/issue")
+	s.run("cat changes.jsonl").has("key", "account/ada invoice/1042 invoice/1044").
+		has("change", "restored deleted deleted").has("discarded.0.amount", "4000 <nil> <nil>")
+}
+
+func TestLedgerPage(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "counter/", "invoice/")
+	example := s.run("%s", strings.Join(blocks(t, "ledger.md", "sh"), "")+"pay v3 r3 ada 30 > /dev/null || test $? = 6")
+	if want := blocks(t, "ledger.md", "")[0]; !strings.HasSuffix(example.stdout, want) {
+		t.Errorf("the example printed\n%s\nand should end with\n%s", example.stdout, want)
+	}
+}

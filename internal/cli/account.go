@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// spelledSpans is the most spans that a printed command spells out. For more it has the word SPANS.
+const spelledSpans = 20
+
+// planArgs returns the arguments of the command that runs a plan.
+func planArgs(plan client.RewindPlan) []string {
+	var args []string
+	switch {
+	case plan.Undo != 0:
+		args = []string{"undo", strconv.FormatUint(plan.Undo, 10)}
+	case len(plan.Spans) > spelledSpans:
+		args = []string{"rewind", "SPANS"}
+	default:
+		args = append([]string{"rewind"}, spanArgs(plan.Spans)...)
+	}
+	if plan.Undo == 0 {
+		args = slices.Concat(args, filterArgs(plan.Filter), []string{"--to", plan.To.String()})
+	}
+	for _, span := range plan.Leave {
+		flag := "--leave"
+		kind, arg := view.SpanWords(span)
+		if kind != "prefix" { // as a Go program may give, or two prefixes become when they touch
+			flag, arg = "--leave-range", view.Range(span)
+		}
+		if args = append(args, flag, arg); needsQuoted(arg) && !slices.Contains(args, "--quoted") {
+			args = append(args, "--quoted")
+		}
+	}
+	if plan.Dependents != client.KeepDependents {
+		args = append(args, "--dependents", plan.Dependents.String())
+	}
+	return args
+}
+
+func (a *app) previewCommand(plan client.RewindPlan) string {
+	return a.command(append(planArgs(plan), "--dry-run")...)
+}
+
+func (a *app) printAlternatives(alternatives []view.Alternative) {
+	for _, alt := range alternatives {
+		a.printf("%s:\n  %s", alt.Why, a.previewCommand(alt.Plan))
+	}
+}
+
+// addPlan adds the members that say which transactions a rewind is for.
+func addPlan(o object, plan client.RewindPlan, onlyTag string) object {
+	o["only_tag"], o["leave"], o["dependents"] = onlyTag, spansJSON(plan.Leave), plan.Dependents.String()
+	if plan.MaxDiscards != nil {
+		o["max_discards"] = *plan.MaxDiscards
+	}
+	return withFilter(o, plan.Filter)
+}
+
+// addAccount adds the members that say what became of them.
+func addAccount(o object, account client.Account) object {
+	o["transactions_undone"], o["transactions_kept"], o["transactions_cut"] = account.Undone, account.Kept, account.Cut
+	o["transactions_discarded"], o["transactions_outside"] = account.Discarded, account.Outside
+	o["holding"], o["outside"] = prefixesJSON(account.Holding), prefixesJSON(account.OutsidePrefixes)
+	o["negative"], o["negative_keys"] = account.Negative, keysJSON(account.NegativeKeys)
+	o["adds_only"], o["adds_only_keys"] = account.AddsOnly, keysJSON(account.AddsOnlyKeys)
+	return o
+}
+
+func prefixesJSON(counts []client.PrefixCount) []json.RawMessage {
+	all := make([]json.RawMessage, len(counts))
+	for i, c := range counts {
+		all[i] = fmt.Appendf(text.AppendJSONField([]byte("{"), "prefix", c.Prefix), `,"count":%d}`, c.Count)
+	}
+	return all
+}
+
+func keysJSON(keys [][]byte) []json.RawMessage {
+	all := make([]json.RawMessage, len(keys))
+	for i, key := range keys {
+		all[i] = append(text.AppendJSONField([]byte("{"), "key", key), '}')
+	}
+	return all
+}
+
+// printAccount says what a committed rewind did to transactions, starting with whatever still needs a person.
+func (a *app) printAccount(job client.Rewind, plan client.RewindPlan) {
+	id := strconv.FormatUint(job.ID, 10)
+	outcome := view.Outcome{Plan: plan, Account: job.Account, Done: true}
+	if outcome.Listed() > 0 {
+		a.printf("%s", strings.Join(outcome.Exceptions(), "\n"))
+		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
+		if !job.Partial {
+			a.printAlternatives(outcome.Alternatives(nil))
+		}
+	}
+	if doubts := outcome.Doubts(); len(doubts) > 0 {
+		a.printf("%s\nTo list them: %s", strings.Join(doubts, "\n"), a.command("rewinds", id, "--doubtful"))
+	}
+	if outcome.Counted() {
+		a.printf("%s", outcome.Result())
+	}
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// This file carries out a plan, for rewind and undo.
+
+var rewindStyle = changeStyle{view.Style{Rewind: true}}
+
+// planFlags are shared by rewind and undo.
+type planFlags struct {
+	dryRun, yes, noPreview bool
+	reason                 string
+	changeFlags
+}
+
+func (f *planFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the preview and change nothing")
+	flags.BoolVarP(&f.yes, "yes", "y", false, "do not ask")
+	flags.BoolVar(&f.noPreview, "no-preview", false, "with --yes: skip counting the changes, which takes longer than the rewind")
+	flags.StringVar(&f.reason, "reason", "", "why, for the record in ebb rewinds")
+	f.changeFlags.add(cmd, "with --dry-run: ")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "no-preview")
+}
+
+func (f *planFlags) check(a *app) error {
+	switch {
+	case f.wanted() && !f.dryRun:
+		return usagef("--%s lists what would happen, so add --dry-run; afterwards, use ebb rewinds ID --%[1]s", f.name())
+	case f.noPreview && !f.yes:
+		return usagef("--no-preview needs --yes")
+	case !f.dryRun && !f.yes && !isTerminal(a.stdin):
+		return usagef("there is no terminal to ask on: add --yes to go ahead, or --dry-run to see the preview")
+	default:
+		return nil
+	}
+}
+
+func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
+	plan.Reason = f.reason
+	result := object{}
+	if !f.noPreview {
+		progress := a.busy("Counting what would change")
+		preview, err := a.client.Preview(ctx, plan)
+		progress.stop()
+		if err != nil {
+			return a.explainNoMatch(err, plan)
+		}
+		defer preview.Close() // its pin holds history until the job has its own
+		if f.dryRun {
+			return a.dryRun(ctx, preview, f.changeFlags)
+		}
+		if proceed, err := a.approve(ctx, preview, f.yes); !proceed {
+			return err
+		}
+		result["warnings"], plan = warningsJSON(preview), preview.Plan // which bounds the discards by what was shown
+	}
+	if ctx.Err() != nil {
+		return errDeclined
+	}
+	// An interruption here would lose the job's id.
+	job, err := a.client.StartRewind(context.WithoutCancel(ctx), plan)
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return fmt.Errorf("%w\nThe rewind may have started. Look before you try again: %s", err, a.command("rewinds"))
+	}
+	if err != nil {
+		return a.explainNoMatch(err, plan)
+	}
+	plan.To = job.To
+	if job, err = a.follow(ctx, job); errors.Is(err, client.ErrRefused) {
+		return a.reportRefusal(job, plan, err)
+	} else if err != nil {
+		return err
+	}
+	a.done()
+	return a.reportRewind(ctx, job, plan, result, !f.noPreview)
+}
+
+func (a *app) explainNoMatch(err error, plan client.RewindPlan) error {
+	if plan.Undo != 0 || !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	for _, tag := range plan.Filter.Tags {
+		if id, ok := strings.CutPrefix(tag, pb.RewindTagPrefix); ok {
+			return fmt.Errorf("%w\nA filter does not choose a rewind's writes. To take those back: %s", err, a.command("undo", id))
+		}
+	}
+	if plan.Filter.Empty() || len(plan.Spans) > spelledSpans {
+		return fmt.Errorf("%w\nNo rewind was started", err)
+	}
+	return fmt.Errorf("%w\nNo rewind was started. You chose %s. To see who has written: %s",
+		err, view.Chosen(plan.Filter, a.describe), a.command(append([]string{"activity"}, spanArgs(plan.Spans)...)...))
+}
+
+// reportRefusal is for a rewind that its preview, if it had one, did not find fault with.
+func (a *app) reportRefusal(job client.Rewind, plan client.RewindPlan, err error) error {
+	if a.json {
+		_ = a.printJSON(addRewind(object{}, job))
+	}
+	return fmt.Errorf("%w\nTo see why, and what else can be done: %s", err, a.previewCommand(plan))
+}
+
+// follow shows a job's progress until it commits.
+func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, error) {
+	var latest atomic.Pointer[client.Rewind]
+	latest.Store(&job)
+	progress := a.startProgress(func(elapsed time.Duration) string {
+		return fmt.Sprintf("Rewind %d (%.0fs): %s", job.ID, elapsed.Seconds(), view.Phase(*latest.Load()))
+	})
+	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
+	progress.stop()
+	if !errors.Is(err, client.ErrUnknownOutcome) {
+		return last, err
+	}
+	id := strconv.FormatUint(job.ID, 10)
+	if a.json {
+		_ = a.printJSON(addRewind(object{}, *latest.Load()))
+	}
+	return last, exitf(exitUnknown, "stopped waiting, but rewind %s carries on in the cluster and may still commit. Last seen: %s\n  Follow it: %s\n  Cancel it: %s",
+		id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
+}
+
+// reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
+func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, result object, count bool) error {
+	id := strconv.FormatUint(job.ID, 10)
+	undo := a.command("undo", id)
+	switch {
+	case !a.json && job.Account.Kept > 0:
+		a.printf("Rewind %s committed, all but %s, at %s", id, text.Count(job.Account.Kept, "transaction"), a.describe(job.At))
+	case !a.json:
+		a.printf("Rewind %s committed at %s", id, a.describe(job.At))
+	}
+	if !a.json {
+		a.printAccount(job, plan)
+	} else if (view.Outcome{Account: job.Account}).Listed() > 0 {
+		out := a.aside()
+		out.printAccount(job, plan)
+		_ = out.stdout.Flush()
+	}
+	if count {
+		a.countRewound(ctx, job, result)
+	}
+	if a.json {
+		result["undo"] = undo
+		return a.printJSON(addRewind(result, job))
+	}
+	if job.Attempt > 1 {
+		a.printf("It took %d attempts. To see why: %s", job.Attempt, a.command("rewinds", id))
+	}
+	a.printf("To undo it: %s", undo)
+	return nil
+}
+
+func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
+	id, total := strconv.FormatUint(job.ID, 10), summary.Total
+	a.printf("It changed %s and discarded %s.", view.Effect(total), text.Count(total.Discarded, "write"))
+	if job.Undoes == 0 && job.Filter.Empty() && len(summary.Tags) > 1 {
+		a.printTags(summary, rewindStyle)
+		a.printf("")
+	}
+	if total.Keys() > 0 {
+		a.printf("To list them: %s", a.command("rewinds", id, "--changes"))
+	}
+	if total.Conflicts > 0 {
+		a.printf("It left conflicts in %s. To list them: %s", text.Count(total.Conflicts, "key"), a.command("rewinds", id, "--conflicts"))
+	}
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// listTransactions prints a rewind's transactions, one a line.
+func (a *app) listTransactions(all iter.Seq2[client.Transaction, error]) error {
+	size := func(t client.Transaction) (n int) {
+		for _, w := range t.Writes {
+			n += len(w.Key) + versionSize(w.Version)
+		}
+		return n
+	}
+	appendLine := appendTransaction
+	if a.json {
+		appendLine = appendTransactionJSON
+	}
+	n, err := list(a, all, size, appendLine)
+	if err == nil {
+		a.notef("%s", text.Count(n, "transaction"))
+	}
+	return err
+}
+
+// appendTransaction appends columns for the timestamp, the fate, the writer, the writes as steps of ebb txn, and the reason.
+func appendTransaction(dst []byte, t client.Transaction) []byte {
+	var steps, why []string
+	for _, w := range t.Writes {
+		steps = append(steps, stepOf(w))
+		if w.Cause.At != 0 {
+			why = append(why, fmt.Sprintf("%s was written at %s under %s", stepWord(w.Key), w.Cause.At, view.Writer(w.Cause.Tag, w.Cause.User)))
+		}
+		if t.Fate == client.Cut && w.InForce && w.Span == nil {
+			why = append(why, stepWord(w.Key)+" stays")
+		}
+	}
+	if t.Elsewhere > 0 {
+		why = append(why, "it also wrote "+text.Count(t.Elsewhere, "key")+" outside the spans")
+	}
+	return fmt.Appendf(dst, "%s\t%s\t%s\t%s\t%s", t.At, t.Fate, view.Writer(t.Tag, t.User), strings.Join(steps, " "), strings.Join(why, "; "))
+}
+
+func stepOf(w client.TransactionWrite) string {
+	switch op, v := view.Op(w), w.Version; {
+	case w.Span != nil:
+		return fmt.Sprintf("%s %q..%q", op, w.Span.Start, w.Span.End)
+	case v.Added:
+		return fmt.Sprintf("%s %s %d", op, stepWord(w.Key), v.Amount)
+	case v.Exists:
+		return op + " " + stepWord(w.Key) + " " + stepWord(v.Value)
+	default:
+		return op + " " + stepWord(w.Key)
+	}
+}
+
+// stepWord shows a key or a value as one word.
+func stepWord(b []byte) string {
+	if shown := text.Value(b); !strings.Contains(shown, " ") {
+		return shown
+	}
+	return strconv.Quote(string(b))
+}
+
+func appendTransactionJSON(dst []byte, t client.Transaction) []byte {
+	dst = appendWriterJSON(fmt.Appendf(dst, `{"fate":"%s"`, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
+	dst = fmt.Appendf(dst, `,"elsewhere":%d,"writes":[`, t.Elsewhere)
+	for i, w := range t.Writes {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = fmt.Appendf(dst, `{"op":"%s",`, view.Op(w))
+		if w.Span != nil {
+			dst = append(append(dst, `"span":`...), spansJSON([]client.Span{*w.Span})[0]...)
+		} else {
+			dst = text.AppendJSONField(dst, "key", w.Key)
+		}
+		if w.Version.Exists {
+			dst = appendAmountJSON(text.AppendJSONField(append(dst, ','), "value", w.Version.Value), w.Version)
+		}
+		dst = strconv.AppendBool(append(dst, `,"in_force":`...), w.InForce)
+		if w.Cause.At != 0 {
+			members := appendWriterJSON(nil, w.Cause)
+			dst = append(append(append(dst, `,"cause":{`...), members[len(","):]...), '}')
+		}
+		dst = append(dst, '}')
+	}
+	return append(dst, "]}"...)
+}

@@ -1,0 +1,67 @@
+package console
+
+import (
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+type freezeRow struct {
+	client.Freeze
+	State, Refuses string
+	From, Until    *moment
+	// Release is nil unless the user has the right to.
+	Release *link
+}
+
+func (v *visit) freezes() error {
+	freezes, err := v.db.Freezes(v.ctx)
+	if err != nil {
+		return err
+	}
+	rows := make([]freezeRow, len(freezes))
+	for i, f := range freezes {
+		rows[i] = freezeRow{Freeze: f, State: view.FreezeState(f), Refuses: view.Chosen(f.Filter, v.show), From: v.moment(f.At), Until: v.moment(f.Expires)}
+		if v.mayRewind(f.Spans) {
+			rows[i].Release = new(v.Carry("freezes/release").With("name", text.Value(f.Name)))
+		}
+	}
+	return v.add("freezeList", rows)
+}
+
+func (v *visit) freeze() error {
+	spans, err := v.chosenSpans()
+	if err != nil {
+		return err
+	}
+	filter, err := v.writers()
+	if err != nil {
+		return err
+	}
+	// A field that was left empty must not stop the good writers too.
+	if everyone := v.Param("everyone") != ""; everyone != filter.Empty() {
+		return mistakef("either say whose writes to refuse, or tick “Every writer”")
+	}
+	length, err := when.ParseDuration(v.Param("for"))
+	if err != nil {
+		return mistakef("%v", err)
+	}
+	if _, err = v.db.Freeze(v.ctx, strings.TrimSpace(v.Param("name")), spans, filter, length); err == nil {
+		v.redirect(v.Carry("freezes"))
+	}
+	return err
+}
+
+func (v *visit) unfreeze() error {
+	name, err := v.bytes("name")
+	if err != nil {
+		return err
+	}
+	if err = v.db.Unfreeze(v.ctx, string(name)); err == nil {
+		v.redirect(v.Carry("freezes"))
+	}
+	return err
+}

@@ -1,0 +1,66 @@
+package view
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// ParseSpan reads a prefix, range or key. If quoted is set, double quotes are as Ebb prints them.
+func ParseSpan(kind, arg string, quoted bool) (client.Span, error) {
+	if kind == "range" {
+		return parseRange(arg, quoted)
+	}
+	b, err := Unquote(quoted, arg)
+	switch {
+	case err != nil:
+		return client.Span{}, err
+	case len(b) == 0:
+		return client.Span{}, fmt.Errorf("the %s is empty; to mean every key, type --all", kind)
+	case kind == "key":
+		return client.Key(b), nil
+	default:
+		return client.Prefix(b), nil
+	}
+}
+
+// Unquote returns the bytes that a word names. If quoted is set, double quotes are as Ebb prints them.
+func Unquote(quoted bool, s string) ([]byte, error) {
+	if !quoted {
+		return []byte(s), nil
+	}
+	if strings.TrimSpace(s) != s {
+		return nil, fmt.Errorf("%q starts or ends with a space; remove it, or put the key in double quotes", s)
+	}
+	return text.Unquote(s)
+}
+
+func parseRange(arg string, quoted bool) (span client.Span, err error) {
+	cut := strings.Index(arg, "..")
+	if start, err := strconv.QuotedPrefix(arg); quoted && err == nil && arg[0] == '"' {
+		cut = len(start)
+	} else if cut != strings.LastIndex(arg, "..") && (!quoted || !strings.HasPrefix(arg[cut:], `.."`)) {
+		return span, fmt.Errorf(`%q can be divided in more than one way; type --quoted --range '"START".."END"'`, arg)
+	}
+	if cut < 0 || !strings.HasPrefix(arg[cut:], "..") {
+		return span, fmt.Errorf("%q has no two dots; type START..END, or START.. to go to the last key", arg)
+	}
+	if span.Start, err = Unquote(quoted, arg[:cut]); err != nil {
+		return span, err
+	}
+	if span.End, err = Unquote(quoted, arg[cut+2:]); err != nil {
+		return span, err
+	}
+	switch {
+	case len(span.Start)+len(span.End) == 0:
+		return span, errors.New("both ends are empty; to mean every key, type --all")
+	case len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0:
+		return span, fmt.Errorf("%q holds no key, since END is left out and must sort after START, byte by byte", arg)
+	}
+	return span, nil
+}

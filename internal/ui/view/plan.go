@@ -1,0 +1,274 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// PlanOf returns the plan that a rewind's record shows.
+func PlanOf(r client.Rewind) client.RewindPlan {
+	if r.Undoes != 0 {
+		return client.RewindPlan{Undo: r.Undoes, Dependents: r.Dependents}
+	}
+	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, Dependents: r.Dependents}
+}
+
+// Scope names the keys of a rewind's record.
+func Scope(r client.Rewind) string {
+	if r.Partial {
+		return Spans(r.Spans, r.SpanCount) + ", and keys that you may not see"
+	}
+	return Spans(r.Spans, r.SpanCount)
+}
+
+// Chosen names the writes that a filter chooses. show shows a time.
+func Chosen(f client.Filter, show func(client.Timestamp) string) string {
+	if f.Empty() {
+		return "every write"
+	}
+	var tags, tests []string
+	if len(f.Tags) > 0 {
+		tags = append(tags, "tagged "+either(f.Tags))
+	}
+	if len(f.TagPrefixes) > 0 {
+		tags = append(tags, "whose tag starts with "+either(f.TagPrefixes))
+	}
+	if f.Untagged {
+		tags = append(tags, "without a tag")
+	}
+	if len(tags) > 0 {
+		tests = append(tests, strings.Join(tags, " or "))
+	}
+	if len(f.Users) > 0 {
+		tests = append(tests, "by "+either(f.Users))
+	}
+	if f.Until != 0 {
+		tests = append(tests, "up to "+show(f.Until))
+	}
+	return "the writes " + strings.Join(tests, ", ")
+}
+
+func either(names []string) string {
+	shown := make([]string, len(names))
+	for i, name := range names {
+		shown[i] = text.Value(name)
+	}
+	return strings.Join(shown, " or ")
+}
+
+// Dependents says what a choice does.
+func Dependents(d client.Dependents) string {
+	switch d {
+	case client.UndoDependents:
+		return "taking back the transactions that build on them too"
+	case client.CutTransactions:
+		return "key by key, even if that cuts transactions"
+	default:
+		return "keeping each transaction that a later one builds on"
+	}
+}
+
+// Outcome is what a rewind does to transactions, or would do.
+type Outcome struct {
+	Plan    client.RewindPlan
+	Account client.Account
+	// Done puts the sentences in the past.
+	Done bool
+}
+
+// Counted reports whether the rewind has an account. One without a filter has none.
+func (o Outcome) Counted() bool { return o.Account.Undone+o.Listed() > 0 }
+
+// Listed returns how many transactions the rewind lists.
+func (o Outcome) Listed() uint64 { return o.Account.Kept + o.Account.Discarded + o.Account.Cut }
+
+func (o Outcome) tense(present, past string) string {
+	if o.Done {
+		return past
+	}
+	return present
+}
+
+// Result says how many of the transactions that were asked for are switched.
+func (o Outcome) Result() string {
+	a, verb, what := o.Account, o.tense("takes back", "took back"), "chosen transaction"
+	if o.Plan.Undo != 0 {
+		verb, what = o.tense("puts back", "put back"), "transaction"
+	}
+	if all := a.Undone + a.Kept + a.Cut; all > a.Undone {
+		return fmt.Sprintf("It %s %s of %s.", verb, text.Number(a.Undone), text.Count(all, what))
+	}
+	if a.Undone == 1 {
+		return fmt.Sprintf("It %s the one %s.", verb, what)
+	}
+	return fmt.Sprintf("It %s all %s.", verb, text.Count(a.Undone, what))
+}
+
+// Exceptions has a sentence for each kind of transaction that needs a person afterwards.
+func (o Outcome) Exceptions() (sentences []string) {
+	a := o.Account
+	say := func(format string, args ...any) { sentences = append(sentences, fmt.Sprintf(format, args...)) }
+	where := ""
+	if len(a.Holding) > 0 {
+		where = " in " + Prefixes(a.Holding)
+	}
+	switch {
+	case a.Kept > 0 && o.Plan.Undo != 0:
+		say("It %s %s as that rewind did, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
+	case a.Kept > 0:
+		say("It %s %s in force, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "chosen transaction"), where)
+	}
+	if a.Discarded > 0 {
+		say("It also %s %s, which built on the chosen ones%s.", o.tense("discards", "discarded"), text.Count(a.Discarded, "other transaction"), where)
+	}
+	if a.Cut > 0 {
+		say("It %s %s, so that only part of each is in force.", o.tense("cuts", "cut"), text.Count(a.Cut, "transaction"))
+	}
+	return sentences
+}
+
+// Doubts has a sentence for each kind of key that the adds which stay leave in a doubtful state.
+func (o Outcome) Doubts() (sentences []string) {
+	say := func(n uint64, state string, keys [][]byte) {
+		if n == 0 {
+			return
+		}
+		var names []string
+		for _, key := range keys[:min(len(keys), shownNames)] {
+			names = append(names, text.Short(key, 60))
+		}
+		sentences = append(sentences, fmt.Sprintf("It %s %s %s: %s.", o.tense("leaves", "left"), text.Count(n, "key"), state, some(names, int(n))))
+	}
+	say(o.Account.Negative, "below zero", o.Account.NegativeKeys)
+	say(o.Account.AddsOnly, "in existence only through adds", o.Account.AddsOnlyKeys)
+	return sentences
+}
+
+// Prefixes names the first few prefixes, each with its count.
+func Prefixes(counts []client.PrefixCount) string {
+	var names []string
+	for _, c := range counts[:min(len(counts), shownNames)] {
+		names = append(names, fmt.Sprintf("%s (%s)", text.Value(c.Prefix), text.Number(c.Count)))
+	}
+	return some(names, len(counts))
+}
+
+// Alternative is another plan that is worth a preview.
+type Alternative struct {
+	// Why is a sentence without its full stop.
+	Why  string
+	Plan client.RewindPlan
+}
+
+// Alternatives returns the plans that would answer what the account and the preview have found,
+// the most pressing first. Once the rewind has committed there is no preview, and each repairs what is left.
+func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
+	if o.Plan.Undo != 0 {
+		return nil
+	}
+	offer := func(why string, change func(*client.RewindPlan)) {
+		plan := o.Plan
+		plan.MaxDiscards = nil
+		change(&plan)
+		all = append(all, Alternative{why, plan})
+	}
+	if p != nil && p.Earlier > 0 {
+		offer("Go back to before the first of the chosen writes", func(plan *client.RewindPlan) { plan.To = p.FirstEarlier - 1 })
+	}
+	offerToLeave := func(spans []client.Span) {
+		if len(spans) == 0 || Covers(slices.Concat(o.Plan.Leave, spans), o.Plan.Spans) { // nothing would be left to rewind
+			return
+		}
+		offer(fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or ")),
+			func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
+	}
+	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {
+		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
+		offerToLeave(outside)
+		return all // the rest depends on which
+	}
+	offerToLeave(o.worthLeaving(p))
+	if o.Account.Kept > 0 {
+		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) { plan.Dependents = client.UndoDependents })
+	}
+	return all
+}
+
+// worthLeaving returns the prefixes whose numbers would fall for the first time and, if over a third of the
+// transactions are tied up, those that do most of it. One that ties up only a few is most likely the damaged data itself.
+func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
+	var counts []client.PrefixCount
+	if a := o.Account; a.Kept > max(a.Undone/2, 1) || a.Discarded > a.Undone && !o.Done {
+		counts = slices.DeleteFunc(slices.Clone(a.Holding), func(c client.PrefixCount) bool { return 2*c.Count <= a.Holding[0].Count })
+	}
+	if p != nil {
+		counts = append(counts, p.Lowered...)
+	}
+	return prefixSpans(counts)
+}
+
+func prefixSpans(counts []client.PrefixCount) (spans []client.Span) {
+	for _, c := range counts {
+		if len(c.Prefix) > 0 && !slices.ContainsFunc(spans, func(s client.Span) bool { return s.Contains(c.Prefix) }) {
+			spans = append(spans, client.Prefix(c.Prefix))
+		}
+	}
+	return spans
+}
+
+func prefixNames(spans []client.Span) (names []string) {
+	for _, s := range spans {
+		names = append(names, text.Value(s.Start))
+	}
+	return names
+}
+
+// Cautions returns the warnings of a preview that its Outcome does not give.
+func Cautions(p *client.Preview) []client.Warning {
+	return slices.DeleteFunc(slices.Clone(p.Warnings), func(w client.Warning) bool { return w.Kind == client.DoubtfulKeys })
+}
+
+// WorthFreezing returns the filter of a freeze, if the chosen writers are still at work.
+func WorthFreezing(p *client.Preview) (client.Filter, bool) {
+	f := p.Plan.Filter
+	return f, !f.Empty() && f.Until == 0 && slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.StillWriting })
+}
+
+// FreezeState says whether every range has heard what was last done to a freeze.
+func FreezeState(f client.Freeze) string {
+	switch {
+	case f.Releasing:
+		return "releasing"
+	case f.At == 0:
+		return "adding"
+	}
+	return "frozen"
+}
+
+// NamesTags reports whether a filter chooses only tags that it names, so that their first write can stand for a time.
+func NamesTags(f client.Filter) bool { return len(f.Tags)+len(f.TagPrefixes) > 0 && !f.Untagged }
+
+// Undos returns the committed undo of a rewind, the undo of that, and so on.
+func Undos(ctx context.Context, db *client.Client, r client.Rewind) (chain []client.Rewind, _ error) {
+	latest := map[uint64]client.Rewind{}
+	for later, err := range db.Rewinds(ctx) { // newest first
+		if err != nil {
+			return nil, err
+		}
+		if later.ID <= r.ID {
+			break
+		}
+		if later.Undoes != 0 && later.At > latest[later.Undoes].At {
+			latest[later.Undoes] = later
+		}
+	}
+	for undo, ok := latest[r.ID]; ok; undo, ok = latest[undo.ID] {
+		chain = append(chain, undo)
+	}
+	return chain, nil
+}
