@@ -87,7 +87,7 @@ type TransactionWrite struct {
 	// InForce says that the write counts after the rewind.
 	InForce bool
 	// Cause, unless its At is 0, is another write to the key that is why the transaction is kept or
-	// discarded. It has no Value.
+	// discarded. It has no Value. No write has one if the reason is a later add that could not otherwise be replayed.
 	Cause Version
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -114,8 +115,8 @@ type Summary struct {
 	Tags []TagCounts
 	// Samples holds the first few changes, with long values cut short.
 	Samples []Change
-	// Lowered counts the keys whose number only ever rose and that a filtered rewind lowers, the most first.
-	// If they are counters, they belong in Leave.
+	// Lowered has the prefixes where a filtered rewind lowers what look like counters, the most first: numbers that
+	// only ever rose, by equal steps, among none that fell. If they are counters, they belong in Leave.
 	Lowered []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
@@ -132,6 +133,9 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 		s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
 		s.Total.add(counts)
 	}
+	sum.Lowered = slices.DeleteFunc(sum.Lowered, func(lowered *pb.PrefixCount) bool {
+		return slices.ContainsFunc(sum.Fallen, func(fallen *pb.PrefixCount) bool { return bytes.Equal(fallen.Prefix, lowered.Prefix) })
+	})
 	s.Samples, s.Lowered, s.BroughtBack = each(sum.Samples, changeOf), each(sum.Lowered, prefixCountOf), sum.BroughtBack
 	slices.SortStableFunc(s.Lowered, func(a, b PrefixCount) int { return cmp.Compare(b.Count, a.Count) })
 	return s, nil

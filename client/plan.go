@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // RewindPlan says what to rewind. Everything that a rewind changes becomes visible together, at one new
@@ -79,59 +80,75 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 
 func (f Filter) namesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 }
 
-// complete checks a plan, and gives it its To if it has none.
-func (c *Client) complete(ctx context.Context, plan RewindPlan) (RewindPlan, *pb.StartRewind, error) {
+// complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
+// pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
+func (c *Client) complete(ctx context.Context, plan RewindPlan) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
 	find := plan.To == 0 && plan.Undo == 0 && plan.filter().namesTags()
 	if find {
 		plan.To = 1
 	}
 	start, err := plan.start()
 	if err != nil || !find {
-		return plan, start, failure(ctx, err)
+		return plan, start, nil, failure(ctx, err)
 	}
-	_, first, err := c.chosenUpTo(ctx, plan.Spans, start.Filter, AsOfNow)
+	var first Timestamp
+	err = c.fromEarliest(ctx, start.Spans, func(from Timestamp) (err error) {
+		pin.Release()
+		// Without a pin for any other reason, the ranges decide.
+		if pin, err = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) {
+			return failure(ctx, err)
+		}
+		upTo, err := c.instant(ctx, plan.Spans, AsOfNow, from)
+		if err == nil {
+			_, first, err = c.chosen(ctx, query{spans: plan.Spans, at: upTo, opts: route.ReadOptions{Pinned: pin.Held()}}, from, start.Filter)
+		}
+		return err
+	})
 	if err == nil && first == 0 {
-		err = errorf(ErrNotFound, "the filter chooses no write in the spans within the retention window")
+		err = errorf(ErrNotFound, "the spans have had no write %s within the retention window", keys.FormatFilter(start.Filter))
 	}
 	plan.To, start.To = first-1, int64(first-1)
-	return plan, start, err
+	return plan, start, pin, err
 }
 
 // windowMargin is how far inside the retention window a search starts, since the window moves while it is on its way.
 const windowMargin = 50 * time.Millisecond
 
-// chosenUpTo counts the writes that a filter chooses, from as far back as history is kept, and finds the first.
-func (c *Client) chosenUpTo(ctx context.Context, spans []Span, filter *pb.Filter, upTo Timestamp) (n uint64, first Timestamp, err error) {
-	set, _ := wireSpans(spans) // they have been checked
+// fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
+func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func(from Timestamp) error) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
 	from := policy.Earliest(Timestamp(c.router.Seen()))
 	if from > policy.Began {
 		from = from.Add(windowMargin)
 	}
 	for _, pin := range policy.Pins {
-		if pinned, _ := wireSpans(pin.Spans); len(keys.Subtract(set, pinned)) == 0 {
+		if pinned, _ := wireSpans(pin.Spans); len(keys.Subtract(spans, pinned)) == 0 {
 			from = min(from, pin.At)
 		}
 	}
-	if upTo, err = c.instant(ctx, spans, upTo, 0); err != nil {
-		return 0, 0, err
-	}
-	for margin := windowMargin; from < upTo; margin *= 2 {
-		n, first = 0, 0
-		kind := &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(max(from, 1)), Filter: filter}}}
-		_, err = total(c.pages(ctx, query{spans: spans, at: upTo, kind: kind}), func(page *pb.PageResult) {
-			n, first = n+page.Count, Timestamp(rows.Earlier(int64(first), page.FirstWrite))
-		})
+	for margin := windowMargin; ; margin *= 2 {
+		err := search(max(from, 1))
 		tooOld, _ := errors.AsType[*Error](err)
-		if !errors.Is(err, ErrTooOld) {
-			return n, first, err
+		if !errors.Is(err, ErrTooOld) || margin > time.Minute {
+			return err
 		}
 		from = max(from, tooOld.Earliest).Add(margin)
 	}
-	return 0, 0, nil
+}
+
+// chosen counts the writes after from that a filter chooses, and finds the first.
+func (c *Client) chosen(ctx context.Context, q query, from Timestamp, filter *pb.Filter) (n uint64, first Timestamp, err error) {
+	if from >= q.at {
+		return 0, 0, nil
+	}
+	q.kind = &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(from), Filter: filter}}}
+	_, err = total(c.pages(ctx, q), func(page *pb.PageResult) {
+		n, first = n+page.Count, Timestamp(rows.Earlier(int64(first), page.FirstWrite))
+	})
+	return n, first, err
 }
 
 // rewinding is what a plan or a job does, in the terms of the nodes.

@@ -88,7 +88,8 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 // the error is ErrNotFound.
 func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	foundTo := plan.To == 0
-	plan, start, err := c.complete(ctx, plan)
+	plan, start, pin, err := c.complete(ctx, plan)
+	defer pin.Release()
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +131,10 @@ func (p *Preview) compute(ctx context.Context, countEarlier bool) (err error) {
 			q.opts.Pinned = p.pin.Held()
 			p.Summary, errs[i] = summarize(c.pages(ctx, q))
 		case i == 2 && countEarlier:
-			p.Earlier, p.FirstEarlier, errs[i] = c.chosenUpTo(ctx, each(meant.switched, spanOf), meant.Rule.Filter, p.To)
+			errs[i] = c.fromEarliest(ctx, meant.switched, func(from Timestamp) (err error) {
+				p.Earlier, p.FirstEarlier, err = c.chosen(ctx, query{spans: each(meant.switched, spanOf), at: p.To}, from, meant.Rule.Filter)
+				return err
+			})
 		}
 	})
 	if err = cmp.Or(errs[:]...); err == nil {
@@ -190,13 +194,12 @@ func (p *Preview) checkChosen(ctx context.Context) error {
 	if a := p.Account; p.Filter.Empty() || a.Undone+a.Kept+a.Cut > 0 {
 		return nil
 	}
-	kind := &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: p.meant.To, Filter: p.meant.Rule.Filter}}}
-	for page, err := range p.client.pages(ctx, query{spans: p.Spans, at: p.At, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}, kind: kind}) {
-		if err != nil || page.FirstWrite != 0 {
-			return err
-		}
+	q := query{spans: p.Spans, at: p.At, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}
+	_, first, err := p.client.chosen(ctx, q, p.To, p.meant.Rule.Filter)
+	if err != nil || first != 0 {
+		return err
 	}
-	err := keys.NothingToRewind(p.meant.Rule.Filter)
+	err = keys.NothingToRewind(p.meant.Rule.Filter)
 	if p.Earlier > 0 {
 		return errorf(ErrNotFound, "%v, but %s came earlier: go further back", err, text.Count(p.Earlier, "such write"))
 	}
@@ -226,7 +229,8 @@ func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp,
 
 // reopen returns what a plan does, and the timestamp to preview it at.
 func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
-	_, start, err := c.complete(ctx, plan)
+	_, start, pin, err := c.complete(ctx, plan)
+	defer pin.Release()
 	if err == nil {
 		meant, err = c.meaning(ctx, start)
 	}

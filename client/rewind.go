@@ -145,7 +145,8 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 // If the plan's spans or filter match nothing, the error is ErrNotFound.
 // After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
-	plan, start, err := c.complete(ctx, plan)
+	plan, start, pin, err := c.complete(ctx, plan)
+	defer pin.Release()
 	if err != nil {
 		return Rewind{}, err
 	}

@@ -2,8 +2,11 @@ package keys
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -70,10 +73,30 @@ func NothingToRewind(f *pb.Filter) error {
 		return pb.Errorf(pb.Code_NOT_FOUND, "the spans had no key at that time, and have had no write since")
 	case len(tags) == 1 && strings.HasPrefix(tags[0], pb.RewindTagPrefix):
 		return pb.Errorf(pb.Code_NOT_FOUND, "%q is the tag of a rewind, which is not a write: undo that rewind instead", tags[0])
-	case len(tags) == 1 && len(f.TagPrefixes)+len(f.Users) == 0 && !f.Untagged && f.Until == 0:
-		return pb.Errorf(pb.Code_NOT_FOUND, "no write in the spans since that time has the tag %q", tags[0])
 	}
-	return pb.Errorf(pb.Code_NOT_FOUND, "the filter chooses no write in the spans since that time")
+	return pb.Errorf(pb.Code_NOT_FOUND, "the spans have had no write %s since that time", FormatFilter(f))
+}
+
+// FormatFilter shows in a message which writes a filter chooses.
+func FormatFilter(f *pb.Filter) string {
+	quoted := func(lead string, names []string) (phrases []string) {
+		for _, name := range names[:min(len(names), 3)] {
+			phrases = append(phrases, fmt.Sprintf("%s %q", lead, name))
+		}
+		if len(names) > len(phrases) {
+			phrases = append(phrases, fmt.Sprintf("%d more", len(names)-len(phrases)))
+		}
+		return phrases
+	}
+	tags := slices.Concat(quoted("tagged", f.GetTags()), quoted("with a tag that starts with", f.GetTagPrefixes()))
+	if f.GetUntagged() {
+		tags = append(tags, "without a tag")
+	}
+	tests := []string{strings.Join(tags, " or "), strings.Join(quoted("by", f.GetUsers()), " or ")}
+	if f.GetUntil() != 0 {
+		tests = append(tests, "up to "+hlc.Format(f.Until))
+	}
+	return strings.Join(slices.DeleteFunc(tests, func(test string) bool { return test == "" }), ", ")
 }
 
 // Oldest returns the time that a page looks back to, or 0 if it reads only as of its own.

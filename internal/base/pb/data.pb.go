@@ -2761,8 +2761,10 @@ type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
 	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
-	// The keys whose number only ever rose, and that a rewind lowers, by prefix.
+	// The keys that a rewind lowers and whose number only ever rose, by equal steps; and those that it changes
+	// and whose number has fallen. A prefix with only the first kind most likely holds counters.
 	Lowered []*PrefixCount `protobuf:"bytes,4,rep,name=lowered,proto3" json:"lowered,omitempty"`
+	Fallen  []*PrefixCount `protobuf:"bytes,6,rep,name=fallen,proto3" json:"fallen,omitempty"`
 	// How many writes it brings back that an earlier rewind took back.
 	BroughtBack   uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2816,6 +2818,13 @@ func (x *Summary) GetSamples() []*Change {
 func (x *Summary) GetLowered() []*PrefixCount {
 	if x != nil {
 		return x.Lowered
+	}
+	return nil
+}
+
+func (x *Summary) GetFallen() []*PrefixCount {
+	if x != nil {
+		return x.Fallen
 	}
 	return nil
 }
@@ -3236,11 +3245,12 @@ const file_data_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb3\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe0\x01\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12-\n" +
-	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12!\n" +
+	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12+\n" +
+	"\x06fallen\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x06fallen\x12!\n" +
 	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\xe8\x01\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
@@ -3395,11 +3405,12 @@ var file_data_proto_depIdxs = []int32{
 	35, // 42: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
 	31, // 43: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
 	33, // 44: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 45: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

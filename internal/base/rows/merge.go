@@ -27,6 +27,7 @@ func AddPrefixes(into, from []*pb.PrefixCount) []*pb.PrefixCount {
 func AddSummary(into, from *pb.Summary) {
 	into.BroughtBack += from.GetBroughtBack()
 	into.Lowered = AddPrefixes(into.Lowered, from.GetLowered())
+	into.Fallen = AddPrefixes(into.Fallen, from.GetFallen())
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{
 			Tag: a.Tag, Changed: a.Changed + b.Changed, Created: a.Created + b.Created, Deleted: a.Deleted + b.Deleted,

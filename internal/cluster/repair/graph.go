@@ -11,7 +11,8 @@ import (
 type graph struct {
 	nodes list[node]
 	edges list[edge]
-	// index finds a node by its transaction. It is an open hash table, at most half full, in which root marks a free slot.
+	// index finds a node by its transaction. It is an open hash table, at most half full, in which 0 marks a free slot.
+	// Beside its node a slot has a few bits of the transaction, so that a search seldom looks at another's node.
 	index []uint32
 
 	// firm has the nodes that can be reached from root. It only grows.
@@ -31,6 +32,8 @@ type graph struct {
 	// holding counts the firm nodes by the prefix through which each was first reached.
 	holding []uint64
 	stack   []edge
+	// fetched keeps the compiler from dropping prefetch's loads.
+	fetched int64
 }
 
 // root stands for every write that stays whatever happens.
@@ -75,23 +78,33 @@ func (g *graph) add(n node) uint32 {
 // home returns where the search of the index for a transaction starts.
 func (g *graph) home(txn uint64) int { return int(txn>>1) & (len(g.index) - 1) }
 
-// slot returns where the index has a transaction, or would.
-func (g *graph) slot(txn uint64, at int64) *uint32 {
-	for i := g.home(txn); ; i = (i + 1) & (len(g.index) - 1) {
-		if n := g.nodes.at(g.index[i]); g.index[i] == root || n.txn == txn && n.at == at {
-			return &g.index[i]
+const (
+	nodeBits = 27
+	nodeMask = 1<<nodeBits - 1
+	// maxMemory keeps a plan's nodes below nodeMask.
+	maxMemory = nodeMask * int64(unsafe.Sizeof(node{}))
+)
+
+func slotOf(txn uint64, n uint32) uint32 { return uint32(txn>>32)&^nodeMask | n }
+
+// find returns a transaction's node, or else root and the free slot of the index where it belongs.
+func (g *graph) find(txn uint64, at int64) (n uint32, slot int) {
+	for slot = g.home(txn); g.index[slot] != 0; slot = (slot + 1) & (len(g.index) - 1) {
+		if n = g.index[slot] & nodeMask; g.index[slot] == slotOf(txn, n) && g.nodes.at(n).txn == txn && g.nodes.at(n).at == at {
+			return n, slot
 		}
 	}
+	return root, slot
 }
 
 // intern returns a transaction's node, and whether it is new.
 func (g *graph) intern(txn uint64, at int64) (n uint32, isNew bool) {
-	slot := g.slot(txn, at)
-	if *slot != root {
-		return *slot, false
+	n, slot := g.find(txn, at)
+	if n != root {
+		return n, false
 	}
 	n = g.add(node{txn: txn, at: at})
-	if *slot = n; 2*g.nodes.len > len(g.index) {
+	if g.index[slot] = slotOf(txn, n); 2*g.nodes.len > len(g.index) {
 		g.growIndex()
 	}
 	return n, true
@@ -100,13 +113,28 @@ func (g *graph) intern(txn uint64, at int64) (n uint32, isNew bool) {
 func (g *graph) growIndex() {
 	g.index = make([]uint32, 2*len(g.index))
 	for n := uint32(1); int(n) < g.nodes.len; n++ {
-		i := g.home(g.nodes.at(n).txn)
-		for g.index[i] != root {
-			i = (i + 1) & (len(g.index) - 1)
+		txn := g.nodes.at(n).txn
+		slot := g.home(txn)
+		for g.index[slot] != 0 {
+			slot = (slot + 1) & (len(g.index) - 1)
 		}
-		g.index[i] = n
+		g.index[slot] = slotOf(txn, n)
 	}
 }
+
+// prefetch has the processor fetch the nodes of some writes. Looking them up one by one would wait for memory twice
+// each, which was most of the planner's time. A loop of loads that do not depend on each other waits once for many.
+func (g *graph) prefetch(writes []chain.Write) {
+	var slots [prefetched]uint32
+	for i := range writes {
+		slots[i] = g.index[g.home(writes[i].Txn)]
+	}
+	for _, slot := range slots[:len(writes)] {
+		g.fetched += g.nodes.at(slot & nodeMask).at
+	}
+}
+
+const prefetched = 128
 
 // count notes a write of a transaction, and returns its node.
 func (g *graph) count(w *chain.Write) uint32 {

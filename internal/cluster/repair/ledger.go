@@ -66,7 +66,7 @@ const (
 )
 
 // open starts on a chain.
-func (ls *ledgers) open(in *chain.Unpacker) *ledger {
+func (ls *ledgers) open(in *chain.Head) *ledger {
 	if l := ls.byKey[string(in.Key)]; l != nil && in.Form&chain.Continued != 0 {
 		ls.bytes -= int64(cap(l.steps) * stepBytes)
 		return l

@@ -97,17 +97,18 @@ func (p *Plan) search(ctx context.Context, first, last int64) error {
 	if len(others) == 0 {
 		return nil
 	}
-	return p.readChains(ctx, Reading{others, last}, &pb.ChainsQuery{To: first - 1, Tally: true}, func(_ *part, _ *pb.ChainsQuery, in *chain.Unpacker) error {
-		var w chain.Write
-		for in.Next() {
-			for in.Write(&w) {
-				if n := *p.slot(w.Txn, w.At); n != root {
+	return p.readChains(ctx, Reading{others, last}, &pb.ChainsQuery{To: first - 1, Tally: true}, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+		start := 0
+		for _, head := range page.Chains {
+			for _, w := range page.Writes[start:head.End] {
+				if n, _ := p.find(w.Txn, w.At); n != root {
 					if p.short.set(n, true); len(p.found) < maxFound {
-						p.found = append(p.found, edge{to: n, prefix: p.prefixes.of(in.Key)})
+						p.found = append(p.found, edge{to: n, prefix: p.prefixes.of(head.Key)})
 					}
 				}
 			}
+			start = head.End
 		}
-		return in.Err()
+		return nil
 	})
 }

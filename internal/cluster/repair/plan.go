@@ -23,6 +23,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // Router reaches the ranges. *route.Router is one.
@@ -65,11 +66,16 @@ type Plan struct {
 	read     []Reading
 	leftRead int64
 
-	// mu orders the pages of one reading.
+	// One page is unpacked, under unpacking, while the other is taken in, under mu.
+	unpacking sync.Mutex
+	unpacked  [2]chain.Page
+	turn      int
+
 	mu sync.Mutex
 	graph
 	ledgers
-	parts []*part
+	parts       []*part
+	nodesOfPart []uint32
 	// held is the bytes counted in Env.used, and located those of the parts.
 	held, located int64
 	outside
@@ -82,12 +88,11 @@ type Plan struct {
 	staging
 }
 
-// part is a stretch of keys that one page covered.
+// part is a stretch of keys that one page covered, and in which the rewind concerns some write.
 type part struct {
 	span *pb.Span
-	// nodes has the transactions whose fate the stretch needs to know, and concerned says that it has a write of any.
-	nodes     []uint32
-	concerned bool
+	// nodes has the transactions whose fate the stretch needs to know.
+	nodes []uint32
 }
 
 // New returns a plan that has read nothing.

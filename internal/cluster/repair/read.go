@@ -2,7 +2,9 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -78,7 +80,7 @@ func (e *Env) do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 }
 
 // readChains completes a query and reads it. take is called for one page at a time.
-func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, take func(*part, *pb.ChainsQuery, *chain.Unpacker) error) error {
+func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
 	if r.At <= q.Since {
 		return nil
 	}
@@ -103,103 +105,79 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			if page.Count > 0 { // it ends within a key
 				covered.End = keys.Next(page.Resume)
 			}
-			p.mu.Lock()
-			err := take(&part{span: covered}, q, chain.Unpack(page.Chains, q.To))
-			grown := p.graph.bytes() + p.ledgers.bytes + p.located - p.held
-			p.held += grown
-			p.mu.Unlock()
-			if err == nil {
-				err = p.env.charge(grown)
-			} else {
-				p.env.used.Add(grown)
-			}
-			return err
+			return p.inTurn(page.Chains, q.To, func(chains *chain.Page) error { return take(&part{span: covered}, q, chains) })
 		},
 	}.run(ctx, r.Spans, nil)
 }
 
+// inTurn unpacks a page and passes it to take, and counts what the plan has grown by. Only take needs the plan to
+// itself, and is what limits its speed, so the next page is unpacked meanwhile.
+func (p *Plan) inTurn(packed []byte, origin int64, take func(*chain.Page) error) error {
+	p.unpacking.Lock()
+	p.turn = 1 - p.turn
+	page := &p.unpacked[p.turn]
+	err := page.Unpack(packed, origin)
+	p.mu.Lock()
+	if p.unpacking.Unlock(); err == nil {
+		err = take(page)
+	}
+	grown := p.graph.bytes() + p.ledgers.bytes + p.located - p.held
+	p.held += grown
+	p.mu.Unlock()
+	return cmp.Or(err, p.env.charge(grown))
+}
+
 func (e *Env) charge(bytes int64) error {
-	if e.used.Add(bytes) > e.Memory && e.Reclaim != nil {
+	limit := min(e.Memory, maxMemory)
+	if e.used.Add(bytes) > limit && e.Reclaim != nil {
 		e.Reclaim()
 	}
-	if bytes > 0 && e.used.Load() > e.Memory {
+	if bytes > 0 && e.used.Load() > limit {
 		return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: "+
-			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(e.Memory)))
+			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(limit)))
 	}
 	return nil
 }
 
 // take adds a page of chains to the plan.
-func (p *Plan) take(part *part, q *pb.ChainsQuery, in *chain.Unpacker) error {
-	builds := p.Rule.Selective() && !q.Tally
-	var w chain.Write
-	ahead := lookahead{in: *in}
-	for in.Next() {
-		if in.Form&chain.Stale != 0 {
+func (p *Plan) take(part *part, q *pb.ChainsQuery, page *chain.Page) error {
+	builds, concerned, next := p.Rule.Selective() && !q.Tally, false, 0
+	p.nodesOfPart = p.nodesOfPart[:0]
+	for c := range page.Chains {
+		head := &page.Chains[c]
+		if head.Form&chain.Stale != 0 {
 			return ErrStale
 		}
 		var l *ledger
-		if builds && in.Form&chain.Named != 0 {
-			l = p.open(in)
+		if builds && head.Form&chain.Named != 0 {
+			l = p.open(head)
 		}
-		for in.Write(&w) {
-			var n uint32
+		for ; next < head.End; next++ {
+			if next%prefetched == 0 {
+				p.prefetch(page.Writes[next:min(next+prefetched, len(page.Writes))])
+			}
+			w, n := &page.Writes[next], uint32(root)
 			if w.HasTxn() {
-				ahead.step(&p.graph)
-				n, part.concerned = p.count(&w), true
+				n, concerned = p.count(w), true
 			}
 			if !w.Role.Open() || !builds {
 				n = root
-			} else if n = p.unit(n, &w, in.Key, l != nil); n != root {
-				part.nodes = append(part.nodes, n)
+			} else if n = p.unit(n, w, head.Key, l != nil); n != root {
+				p.nodesOfPart = append(p.nodesOfPart, n)
 			}
 			if l != nil {
-				p.follow(l, &w, n, w.At > q.Since || q.Since == 0, w.At > p.To)
+				p.follow(l, w, n, w.At > q.Since, w.At > p.To)
 			}
 		}
 		if l != nil {
 			p.close(l)
 		}
 	}
-	if builds && part.concerned {
-		part.nodes = append([]uint32(nil), part.nodes...) // without the spare room
+	if builds && concerned {
+		part.nodes = slices.Clone(p.nodesOfPart)
 		p.parts, p.located = append(p.parts, part), p.located+int64(4*len(part.nodes)+partBytes)
 	}
-	return in.Err()
-}
-
-// lookahead has the processor fetch the nodes that a page is about to need. Looking them up one by one would wait for
-// memory twice each, and was most of the planner's time. A loop of loads that do not depend on each other waits once for many.
-type lookahead struct {
-	in    chain.Unpacker
-	slots [128]uint32
-	// left is how many of the writes that it has passed are yet to be taken.
-	left int
-	// sum keeps the compiler from dropping the loads.
-	sum int64
-}
-
-func (a *lookahead) step(g *graph) {
-	if a.left == 0 {
-		var w chain.Write
-		for a.left < len(a.slots) {
-			if a.in.Write(&w) {
-				if w.HasTxn() {
-					a.slots[a.left], a.left = uint32(g.home(w.Txn)), a.left+1
-				}
-			} else if !a.in.Next() {
-				break
-			}
-		}
-		slots := a.slots[:a.left]
-		for i, slot := range slots {
-			slots[i] = g.index[slot]
-		}
-		for _, n := range slots {
-			a.sum += g.nodes.at(n).at
-		}
-	}
-	a.left--
+	return nil
 }
 
 const partBytes = 200

@@ -22,6 +22,7 @@ const (
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
 	holding := slices.Clone(p.holding)
+	p.unpacked, p.scratch = [2]chain.Page{}, ledger{} // a long chain may have made them large
 	p.exceptions, p.account, p.listed = slices.Clone(p.firm), &pb.Account{LastChosen: p.lastChosen}, nil
 	if err := p.markAdds(&holding); err != nil {
 		return err

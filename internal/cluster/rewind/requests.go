@@ -102,7 +102,7 @@ func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched
 	if plan.Undoes != 0 || plan.Rule.Selective() && j.previews.finds(specOf(plan, plan.Spans)) {
 		return true, nil
 	}
-	if !j.cfg.Clock.Observe(plan.To) {
+	if !j.cfg.Clock.Await(ctx, plan.To) {
 		return false, nil
 	}
 	ctx, cancel := j.rt.WithTimeout(ctx, min(longestMatch, j.rt.Remaining(ctx)/2))

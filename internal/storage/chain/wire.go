@@ -9,7 +9,7 @@ import (
 
 // A planner reads millions of chains, so a page carries them in one byte string. A chain is
 //
-//	Form | if Named: uvarint length, key | base's kind, uvarint from, varint number | uvarint writes | the writes
+//	Form | if Named: uvarint length, key | base's kind, varint from, varint number | uvarint writes | the writes
 //
 // and a write is
 //
@@ -70,78 +70,47 @@ func Append(buf []byte, form Form, key []byte, base Value, writes []Write, origi
 	return buf
 }
 
-// Unpacker reads what Append has packed: Next for each chain, and then Write for each of its writes.
-type Unpacker struct {
+// Page is what Append has packed. Its writes have the fields that the planner needs.
+type Page struct {
+	Chains []Head
+	Writes []Write
+}
+
+// Head is a chain of a Page. Its writes follow those of the one before, up to End.
+type Head struct {
 	Form Form
-	// Key aliases the page.
+	// Key aliases what was unpacked.
 	Key  []byte
 	Base Value
-
-	rest       []byte
-	origin, at int64
-	left       uint64
-	err        error
+	End  int
 }
 
-// Unpack starts on a page.
-func Unpack(page []byte, origin int64) *Unpacker { return &Unpacker{rest: page, origin: origin} }
-
-// Err reports whether the page was malformed, once Next has returned false.
-func (u *Unpacker) Err() error { return u.err }
-
-// Next moves to the next chain, once all the writes of this one have been read.
-func (u *Unpacker) Next() bool {
-	if len(u.rest) == 0 {
-		return false
-	}
-	u.Form, u.Key, u.Base, u.at = Form(u.take(1)[0]), nil, Value{}, u.origin
-	if u.Form&Named != 0 {
-		var ok bool
-		if u.Key, u.rest, ok = rows.CutField(u.rest); !ok {
-			u.err = errMalformed
+// Unpack overwrites the page, and reuses its memory.
+func (p *Page) Unpack(packed []byte, origin int64) error {
+	p.Chains, p.Writes = p.Chains[:0], p.Writes[:0]
+	in := rows.Fields{Rest: packed}
+	for len(in.Rest) > 0 && !in.Malformed {
+		head := Head{Form: Form(in.Fixed(1)[0])}
+		if head.Form&Named != 0 {
+			head.Key, head.Base = in.Bytes(), Value{Kind: Kind(in.Fixed(1)[0]), From: origin + in.Varint(), Number: in.Varint()}
 		}
-		u.Base = Value{Kind: Kind(u.take(1)[0]), From: u.origin + u.varint(), Number: u.varint()}
+		for left, at := in.Uvarint(), origin; left > 0 && !in.Malformed; left-- {
+			bits := in.Fixed(1)[0]
+			at += in.Varint()
+			p.Writes = append(p.Writes, Write{At: at, Kind: Kind(bits & 7), Role: Role(bits >> roleShift & 7), Moved: bits&movedBit != 0, Counted: bits&countedBit != 0})
+			w := &p.Writes[len(p.Writes)-1]
+			if w.HasTxn() {
+				w.Txn, w.Count = binary.LittleEndian.Uint64(in.Fixed(8)), int32(in.Varint())
+			}
+			if w.hasNumber() {
+				w.Number = in.Varint()
+			}
+		}
+		head.End = len(p.Writes)
+		p.Chains = append(p.Chains, head)
 	}
-	left, n := binary.Uvarint(u.rest)
-	u.left = left
-	u.skip(n)
-	return u.err == nil
-}
-
-// Write overwrites w with the chain's next write. Of its fields it sets those that the planner needs.
-func (u *Unpacker) Write(w *Write) bool {
-	if u.left == 0 || u.err != nil {
-		return false
+	if in.Malformed {
+		return errMalformed
 	}
-	head := u.take(1)[0]
-	u.left, u.at = u.left-1, u.at+u.varint()
-	*w = Write{At: u.at, Kind: Kind(head & 7), Role: Role(head >> roleShift & 7), Moved: head&movedBit != 0, Counted: head&countedBit != 0}
-	if w.HasTxn() {
-		w.Txn, w.Count = binary.LittleEndian.Uint64(u.take(8)), int32(u.varint())
-	}
-	if w.hasNumber() {
-		w.Number = u.varint()
-	}
-	return u.err == nil
-}
-
-func (u *Unpacker) skip(n int) {
-	if n <= 0 || n > len(u.rest) {
-		u.err, n = errMalformed, len(u.rest)
-	}
-	u.rest = u.rest[n:]
-}
-
-func (u *Unpacker) take(n int) []byte {
-	field := u.rest
-	if u.skip(n); u.err != nil {
-		return make([]byte, n)
-	}
-	return field
-}
-
-func (u *Unpacker) varint() int64 {
-	x, n := binary.Varint(u.rest)
-	u.skip(n)
-	return x
+	return nil
 }

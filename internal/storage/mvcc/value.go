@@ -115,81 +115,35 @@ func (v *Stored) appendHeader(b []byte) []byte {
 
 // decode overwrites v. Value and Switched alias buf. Tag and User do not, and are reused when they are the same as before.
 func (v *Stored) decode(buf []byte) bool {
-	in := fields{rest: buf}
-	flags, tag, user := in.uvarint(), v.Tag, v.User
+	in := rows.Fields{Rest: buf}
+	flags, tag, user := in.Uvarint(), v.Tag, v.User
 	*v = Stored{Exists: flags&flagExists != 0, Added: flags&flagAdded != 0, Alone: flags&flagAlone != 0, Format1: flags&flagCount == 0}
 	if flags&flagTag != 0 {
-		v.Tag = in.text(tag)
+		v.Tag = in.Text(tag)
 	}
 	if flags&flagRequest != 0 {
-		v.Client, v.Sequence = binary.LittleEndian.Uint64(in.fixed(8)), in.uvarint()
+		v.Client, v.Sequence = binary.LittleEndian.Uint64(in.Fixed(8)), in.Uvarint()
 	}
 	if flags&flagShare != 0 {
-		v.Share = binary.LittleEndian.Uint32(in.fixed(4))
+		v.Share = binary.LittleEndian.Uint32(in.Fixed(4))
 	}
 	if flags&flagCount != 0 {
-		v.Count = in.uvarint()
+		v.Count = in.Uvarint()
 	}
 	if flags&flagUser != 0 {
-		v.User = in.text(user)
+		v.User = in.Text(user)
 	}
 	if flags&flagAdded != 0 {
-		v.Amount = in.varint()
+		v.Amount = in.Varint()
 	}
 	if flags&flagCreated != 0 {
-		v.Created = int64(in.uvarint())
+		v.Created = int64(in.Uvarint())
 	}
 	if flags&flagRewound != 0 {
-		v.RewoundTo, v.Switched = int64(in.uvarint()), in.bytes()
+		v.RewoundTo, v.Switched = int64(in.Uvarint()), in.Bytes()
 	}
-	v.Value = in.rest
-	return !in.malformed && flags&^knownFlags == 0
-}
-
-// fields reads a version's header. What it returns means nothing once malformed is set.
-type fields struct {
-	rest      []byte
-	malformed bool
-}
-
-func (f *fields) skip(n int) {
-	f.rest, f.malformed = f.rest[max(n, 0):], f.malformed || n <= 0
-}
-
-func (f *fields) uvarint() uint64 {
-	x, n := binary.Uvarint(f.rest)
-	f.skip(n)
-	return x
-}
-
-func (f *fields) varint() int64 {
-	x, n := binary.Varint(f.rest)
-	f.skip(n)
-	return x
-}
-
-func (f *fields) fixed(n int) []byte {
-	field := f.rest
-	if len(field) < n {
-		f.malformed = true
-		return make([]byte, n)
-	}
-	f.skip(n)
-	return field
-}
-
-func (f *fields) bytes() []byte {
-	field, rest, ok := rows.CutField(f.rest)
-	f.rest, f.malformed = rest, f.malformed || !ok
-	return field
-}
-
-// text returns last itself if the field is the same.
-func (f *fields) text(last string) string {
-	if field := f.bytes(); last != string(field) {
-		return string(field)
-	}
-	return last
+	v.Value = in.Rest
+	return !in.Malformed && flags&^knownFlags == 0
 }
 
 // Version returns v as users see it, at a timestamp. It shares v's value.

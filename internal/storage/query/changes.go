@@ -93,13 +93,14 @@ func (c *changes) listDiscarded(change *pb.Change, cursor *mvcc.Cursor, v mvcc.V
 	return listed + versionBytes(discarded)
 }
 
-// lowered counts a key in Summary.Lowered. Keys come in order.
-func (c *changes) lowered(prefix []byte) {
-	if list := c.summary.Lowered; len(list) > 0 && bytes.Equal(list[len(list)-1].Prefix, prefix) {
+// countUnder adds a key to a list of prefixes. Keys come in order.
+func countUnder(list []*pb.PrefixCount, prefix []byte) []*pb.PrefixCount {
+	if len(list) > 0 && bytes.Equal(list[len(list)-1].Prefix, prefix) {
 		list[len(list)-1].Count++
 	} else if len(list) < rows.MaxPrefixes {
-		c.summary.Lowered = rows.AddPrefixes(list, []*pb.PrefixCount{{Prefix: bytes.Clone(prefix), Count: 1}})
+		list = rows.AddPrefixes(list, []*pb.PrefixCount{{Prefix: bytes.Clone(prefix), Count: 1}})
 	}
+	return list
 }
 
 // written returns a tag's totals, having noted that it wrote at the given time.

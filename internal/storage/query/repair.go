@@ -114,21 +114,34 @@ func (r *repair) summarize(writes *chain.Chain, after chain.Value, conflict bool
 		return
 	}
 	r.out.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent)
-	if r.query.Rule.Undoes == 0 && lowersCounter(writes, after) {
-		r.out.lowered(chain.Prefix(writes.Key))
+	if r.query.Rule.Undoes != 0 {
+		return
+	}
+	switch s, t := r.out.summary, trendOf(writes); {
+	case t.fell:
+		s.Fallen = countUnder(s.Fallen, chain.Prefix(writes.Key))
+	case t.steady && t.rises > 1 && after.Number < t.last:
+		s.Lowered = countUnder(s.Lowered, chain.Prefix(writes.Key))
 	}
 }
 
-// lowersCounter reports whether a key's number rose with each of its writes, of which there were several, and is now lowered.
-func lowersCounter(writes *chain.Chain, after chain.Value) bool {
-	v, rises := writes.Base, 0
-	for _, w := range writes.Writes {
-		if last := v; w.On {
-			if v.Apply(w.Kind, w.At, w.Number, false); v.Kind != chain.Number || v.Number <= last.Number {
-				return false
-			}
-			rises++
+// trend is how a key's number has moved. It is steady if every write raised it by the same step.
+type trend struct {
+	fell, steady bool
+	rises        int
+	last         int64
+}
+
+func trendOf(writes *chain.Chain) trend {
+	v, t, step := writes.Base, trend{steady: true}, int64(0)
+	for i := range writes.Writes {
+		if w, before := &writes.Writes[i], v; w.On {
+			v.Apply(w.Kind, w.At, w.Number, false)
+			rose := v.Kind == chain.Number && before.Kind != chain.Text && v.Number > before.Number
+			t.fell = t.fell || v.Kind == chain.Number && before.Kind != chain.Text && v.Number < before.Number
+			t.steady = t.steady && rose && (t.rises == 0 || v.Number-before.Number == step)
+			t.rises, t.last, step = t.rises+1, v.Number, v.Number-before.Number
 		}
 	}
-	return rises > 1 && after.Number < v.Number
+	return t
 }
