@@ -49,7 +49,7 @@ Here a bound in time is not good enough, because an operator looks within second
 | Expire the start before the client's deadline | Wrong if the client is killed, or the meta range's clocks stand still. |
 | Each listing raises a floor, below which no start is accepted | Every listing writes, and a script that polls starves every start. |
 | Record the job, and run it once the client confirms | Exact, but it adds a phase that every listing must explain. |
-| **A ticket** | Chosen (`rewind/ticket.go`). A start first stores a ticket, and then uses it up as it records the job. A listing gives the tickets that are out a second, and then voids them. |
+| **A ticket** | Chosen (`rewind/ticket.go`). A start first stores a ticket, and then uses it up as it records the job. A listing gives the tickets that are out two seconds, and then voids them. |
 
 A listing usually finds no ticket, and writes nothing. A start costs one more request, two more reads and one more write in the meta range.
 

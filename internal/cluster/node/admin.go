@@ -108,7 +108,7 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 	if n == nil {
 		return pb.Errorf(pb.Code_NOT_FOUND, "there is no node %d", id)
 	}
-	if h, _ := m.node.greet(ctx, n.Address); !n.Gone() && (id == m.id || h.GetNode().GetToken() == n.Token) {
+	if !n.Gone() && (id == m.id || m.isRunning(ctx, n)) {
 		return pb.Errorf(pb.Code_CONFLICT, "node %d is running at %s, so it is not lost; decommission it, or stop it first", id, n.Address)
 	}
 	brief, cancel := m.patiently(ctx, metaPatience)
@@ -117,11 +117,22 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 	if !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
 		return m.publish(ctx, err)
 	}
+	if m.router.Expired(ctx) {
+		return err
+	}
 	lost := n.CloneVT()
 	lost.State = pb.Node_LOST
 	m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}})
 	m.control.AskAll(ctx, m.known.Load().Nodes, m.meetRequest())
 	return nil
+}
+
+// isRunning reports whether a node answers, if only through a relay.
+func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
+	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout, m.rt.Remaining(ctx)/2))
+	defer cancel()
+	resp, _ := m.router.Node(ctx, n.Id, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}) // without an answer there is no token
+	return resp.GetHello().GetNode().GetToken() == n.Token
 }
 
 // split returns once the directory has had its chance to hear, so that a listing that follows shows the new range.

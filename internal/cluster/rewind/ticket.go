@@ -19,7 +19,7 @@ import (
 const (
 	ticketPrefix = "rewind/ticket/" // + the ticket: nothing
 	// ticketGrace is how long a listing lets a ticket stand, so that frequent listings cannot starve a start.
-	ticketGrace = time.Second
+	ticketGrace = 2 * time.Second
 	// ticketLife is the age at which an unused ticket is dropped, if no listing has come by.
 	ticketLife = time.Minute
 )

@@ -98,3 +98,14 @@ func TestEachLinkCutInTurn(t *testing.T) {
 		stop()
 	})
 }
+
+func TestNodeBehindACutLinkIsNotDeclaredLost(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		defer c.separate([]string{c.machines[0].address}, []string{c.machines[1].address})()
+		c.driver.Sleep(2 * time.Second)
+		resp := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: c.machines[1].id, State: pb.Node_LOST}}})
+		if resp.Error.GetCode() != pb.Code_CONFLICT {
+			c.fail("scenario", "got %v", resp)
+		}
+	})
+}

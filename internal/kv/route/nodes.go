@@ -175,7 +175,7 @@ func (r *Router) askAll(ctx context.Context, n int, request func(i int) (address
 	}
 }
 
-// Node sends a request to one node, once, and again only if that shows that it must go through a relay.
+// Node sends a request to one node, once, and again only if that shows that it needs a relay or a newer date.
 // Its error may be UNREACHABLE or INTERRUPTED.
 func (r *Router) Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error) {
 	if id != r.cfg.Self && r.dir.node(id) == nil {
@@ -209,6 +209,9 @@ func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Resp
 		if c.bound(); r.awaitRelay(c.ctx, to.node) {
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
+	}
+	if resp.Error.GetCode() == pb.Code_STALE {
+		resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 	}
 	if resp.Error != nil {
 		return nil, resp.Error

@@ -35,6 +35,12 @@ func originOf(ctx context.Context) *Origin {
 
 var errExpired = pb.Errorf(pb.Code_UNAVAILABLE, "the request expired while the node that carried it was held up")
 
+// Expired reports whether ctx's change has expired. It is for a change that a node makes without a try.
+func (r *Router) Expired(ctx context.Context) bool {
+	o := originOf(ctx)
+	return o != nil && r.clock.Now() > o.Expires
+}
+
 // vouch completes a try for its origin, or returns why it must not be sent. A nil origin allows any.
 func (o *Origin) vouch(req *pb.Request) *pb.Error {
 	switch {
