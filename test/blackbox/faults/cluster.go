@@ -29,9 +29,11 @@ type Cluster struct {
 	// Trusted and Declared count the nodes that the operator has trusted, and declared lost.
 	Trusted, Declared atomic.Int64
 
-	network *network
-	volumes Volumes
-	dir     string
+	network     *network
+	volumes     Volumes
+	dir, binary string
+	nodeArgs    func(int) []string
+	login       client.Options
 	// disks holds the number of the disk that each process starts on.
 	disks []int
 	// desk is held while the operator looks at the nodes, and while a disk moves. It guards restored.
@@ -60,7 +62,10 @@ func StartOn(ctx context.Context, options devcluster.Options, volumes Volumes) (
 }
 
 func startAt(ctx context.Context, options devcluster.Options, volumes Volumes, port int) (*Cluster, error) {
-	c := &Cluster{network: newNetwork(), volumes: volumes, dir: options.Dir}
+	c := &Cluster{network: newNetwork(), volumes: volumes, dir: options.Dir, binary: options.Binary, nodeArgs: options.NodeArgs}
+	if c.nodeArgs == nil {
+		c.nodeArgs = func(int) []string { return nil }
+	}
 	var hosts []string
 	for i := range options.Nodes {
 		hosts, c.disks = append(hosts, fmt.Sprintf("127.0.0.%d", 10+i)), append(c.disks, i)
@@ -70,23 +75,20 @@ func startAt(ctx context.Context, options devcluster.Options, volumes Volumes, p
 	if options.Wrap == nil {
 		options.Wrap = OnTwoCores
 	}
-	given := options.NodeArgs
-	options.NodeArgs = func(i int) (args []string) {
-		if given != nil {
-			args = given(i)
-		}
+	options.NodeArgs = func(i int) []string {
 		front, back := net.JoinHostPort("127.0.0.1", strconv.Itoa(port+i)), net.JoinHostPort(hosts[i], strconv.Itoa(port+i))
 		if i == len(c.network.listeners) { // not sooner: devcluster wants to find the address free
 			proxyErr = errors.Join(proxyErr, c.network.serve(i, front, back, hosts))
 		}
-		return append(args, "--data", c.DataDir(i), "--listen", back, "--advertise", front)
+		return append(c.nodeArgs(i), "--data", c.DataDir(i), "--listen", back, "--advertise", front)
 	}
 	var err error
 	if c.Cluster, err = devcluster.Start(ctx, options); err != nil {
 		c.network.close()
 		return nil, errors.Join(err, proxyErr)
 	}
-	if c.Admin, err = client.Open(client.Options{Endpoints: c.Endpoints(), TLS: options.Admin.TLS, Token: options.Admin.Token, Timeout: 2 * time.Second}); err != nil {
+	c.login = client.Options{Endpoints: c.Endpoints(), TLS: options.Admin.TLS, Token: options.Admin.Token, Timeout: 2 * time.Second}
+	if c.Admin, err = client.Open(c.login); err != nil {
 		c.Stop()
 		return nil, err
 	}

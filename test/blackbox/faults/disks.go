@@ -12,6 +12,7 @@ var diskFaults = []fault{
 	{"empty disk", 1, (*lane).wipe},
 	{"old disk, with the witness's address reused", 3, (*lane).rollBackAndSwap},
 	{"two boot without their volumes", 2, (*lane).bootWithoutVolumes},
+	{"a copy runs beside the original", 1, (*lane).clone},
 	{"old disk", 1, (*lane).rollBack},
 	{"old disk, with the only other witness cut off", 3, (*lane).rollBackAlone},
 	{"empty disk, with the only other witness cut off", 3, func(l *lane, nodes []int) error { return l.alone(nodes, (*lane).wipe) }},
@@ -87,8 +88,9 @@ func (l *lane) bootWithoutVolumes(nodes []int) error {
 		if err := each(func(dir string) error { return os.Rename(dir, dir+".aside") }); err != nil {
 			return err
 		}
+		err := c.initAgain(nodes[0])
 		time.Sleep(time.Second + l.upTo(2*RepairAfter))
-		return each(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".aside", dir)) })
+		return errors.Join(err, each(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".aside", dir)) }))
 	})
 }
 
