@@ -64,7 +64,7 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{options: o, out: out, began: time.Now(), checker: check.New(), totals: report.Totals{}}
+	r := &runner{options: o, out: out, began: time.Now(), totals: report.Totals{}}
 	about := fmt.Sprintf("seed %d, began %s, in %s", o.seed, r.began.Format(time.RFC3339Nano), o.dir)
 	fmt.Fprintln(out, about)
 	ctx := context.WithoutCancel(enough)
@@ -93,6 +93,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.began) }
 
 func (r *runner) open(ctx context.Context) (err error) {
 	space := traffic.NewSpace(fmt.Sprintf("blackbox/%d/", r.began.UnixMilli()), r.ranges)
+	r.checker = check.New(space.All())
 	splits, settings := space.SplitKeys(r.seed, r.ranges), client.Settings{Retention: r.retention}
 	if len(r.client.Endpoints) == 0 {
 		settings = client.Settings{Retention: cmp.Or(r.retention, 6*time.Second), RepairAfter: faults.RepairAfter, RangeBytes: 1 << 20}
@@ -109,7 +110,7 @@ func (r *runner) open(ctx context.Context) (err error) {
 		}
 	}
 	r.traffic, err = traffic.Open(ctx, traffic.Config{
-		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, Patience: r.patience, Clock: r.clock,
+		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
 	})
 	if err != nil {
 		return err

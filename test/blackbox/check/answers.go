@@ -37,7 +37,7 @@ func (t *trial) checkAnswer(op *record.Op) {
 			t.violate(WrongRead, op, firstKey(op), "it counted %d rows as of %d, and there were %d", op.Count, op.At, want)
 		}
 	case record.Txn:
-		if t.ledger.asOf(op.ReadAt).holds(op.If) != op.Succeeded {
+		if !t.ledger.asOf(op.ReadAt).allows(op.If, op.Succeeded) {
 			t.violate(WrongCondition, op, firstKey(op), "it reported succeeded=%t, which the state at %d contradicts", op.Succeeded, op.ReadAt)
 		}
 		t.checkRows(op, op.ReadAt)
@@ -47,9 +47,6 @@ func (t *trial) checkAnswer(op *record.Op) {
 	case record.Diff:
 		t.Tally["diffs"]++
 		t.checkChanges(op, t.ledger.diff(op.Spans, op.Since, op.At))
-	case record.Plan:
-		t.Tally["previews and lists of changes"]++
-		t.checkChanges(op, t.ledger.plan(op.Spans, op.Since, op.Tag, op.At))
 	}
 }
 
@@ -58,6 +55,9 @@ func (t *trial) checkAnswer(op *record.Op) {
 func same(op *record.Op, got, want record.Version) bool {
 	if op.Etcd {
 		want.Tag = ""
+	}
+	if op.Etcd || op.Kind == record.Scan || op.Kind == record.Txn {
+		want.User, want.Added, want.Amount = "", false, 0
 	}
 	return got == want || !want.Exists && got == record.Version{}
 }
@@ -116,8 +116,7 @@ func (t *trial) checkHistory(op *record.Op) {
 
 func (t *trial) checkChanges(op *record.Op, changes []record.Change) {
 	got, want, found := mismatch(op.Changes, changes, func(got, want record.Change) bool {
-		return got.Key == want.Key && got.Conflict == want.Conflict && same(op, got.Before, want.Before) &&
-			(want.Conflict || same(op, got.After, want.After))
+		return got.Key == want.Key && same(op, got.Before, want.Before) && same(op, got.After, want.After)
 	})
 	if found {
 		t.violate(WrongChanges, op, slices.Concat(want, got)[0].Key, "from %d to %d it got %+v, and should have got %+v", op.Since, op.At, got, want)

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
 // The keys of the story. c is in another group than a and b.
-const a, b, c record.Key = 0, 1, record.GroupSize
+const a, b, c, d record.Key = 0, 1, record.GroupSize, 2 * record.GroupSize
+
+var allKeys = record.Span{To: 4 * c}
 
 var everything = []record.Span{{From: a, To: c + 1}}
 
@@ -49,8 +52,41 @@ func (s *story) leaveReceipt(v record.Version) record.Version {
 }
 
 func (s *story) rewind(name string, job uint64, to record.Timestamp, onlyTag string, at record.Timestamp) {
-	op := s.add(name, record.Op{Kind: record.Rewind, Spans: everything, Since: to, Tag: onlyTag, At: at, Job: job, Succeeded: true})
+	op := s.add(name, record.Op{Kind: record.Rewind, Spans: everything, Since: to, Dependents: eager.Cut, At: at, Job: job, Succeeded: true})
+	if onlyTag != "" {
+		op.Filter.Tags = []string{onlyTag}
+	}
 	s.Jobs = append(s.Jobs, record.Job{ID: job, Reason: record.Mark(op.ID, true), At: at})
+}
+
+// post adds a transaction that adds to the key d, and commits unless at is 0.
+func (s *story) post(name string, outcome record.Outcome, at record.Timestamp, amount, sum int64) {
+	op := s.add(name, record.Op{Kind: record.Txn, Outcome: outcome, Tag: "bad", Then: []record.Write{{Action: record.Add, Span: record.One(d), Amount: amount}}})
+	if at != 0 {
+		op.At, op.ReadAt, op.Succeeded, op.Sums = at, at-1, true, []int64{sum}
+		s.leaveReceipt(record.Version{Value: record.Mark(op.ID, true), At: at})
+	}
+}
+
+// keepBooks adds, freezes and administers.
+func (s *story) keepBooks() {
+	s.post("deposit", record.OK, 70, 5, 5)
+	s.post("withdrawal", record.OK, 71, -5, 0)
+	s.named["withdrawal"].If = []record.Condition{{Test: record.AtLeast, Span: record.One(d), Number: 5}}
+	spans := []record.Span{record.One(d)}
+	freeze := s.add("freeze", record.Op{Kind: record.Freeze, Spans: spans, Filter: eager.Filter{Tags: []string{"bad"}}, At: 72, Expires: 100})
+	s.post("frozen", record.Frozen, 0, 1, 0)
+	freeze.Release = s.add("release", record.Op{Outcome: record.Failed}).Interval
+	s.post("thawed", record.OK, 80, 1, 1)
+	s.add("mistyped", record.Op{Kind: record.Rewind, Spans: spans, Since: 60, Filter: eager.Filter{Tags: []string{"bda"}}, Outcome: record.NotFound})
+	s.add("grant", record.Op{Kind: record.AddItem, Items: []string{"x"}})
+	s.add("granted", record.Op{Kind: record.ListItems, Items: []string{"x"}})
+	s.add("revoke", record.Op{Kind: record.RemoveItem, Items: []string{"x"}})
+	s.add("revoked", record.Op{Kind: record.ListItems})
+}
+
+func modelled(v record.Version) eager.Version {
+	return eager.Version{At: int64(v.At), Exists: v.Exists, Value: v.Value, Tag: v.Tag}
 }
 
 func (s *story) scan(name string, asOf, at record.Timestamp, versions ...record.Version) {
@@ -82,9 +118,13 @@ func newStory() *story {
 	s.rewind("filtered", 1, 10, "bad", 40)
 	s.scan("rewound", record.Current, 41, restored(good, 1, 40), paid)
 	s.scan("below the rewind", 39, 39, bad, paid, created)
-	s.add("changes", record.Op{Kind: record.Plan, Spans: everything, Since: 10, Tag: "bad", At: 39,
-		Changes: []record.Change{{Key: a, Before: bad, After: good}, {Key: b, Before: paid, Conflict: true}, {Key: c, Before: created}}})
-	s.rewind("undo", 2, 39, record.RewindTag(1), 50)
+	s.Jobs[0].Counts = &eager.Counts{Undone: 1, Cut: 1}
+	s.add("changes", record.Op{Kind: record.Plan, Spans: everything, Job: 1, At: 40, Report: eager.Report{Keys: []eager.KeyReport{
+		{Key: a.Name(), Rewound: true, Before: modelled(bad), After: modelled(good)},
+		{Key: b.Name(), Conflict: true, Before: modelled(paid), Undamaged: modelled(good)},
+		{Key: c.Name(), Rewound: true, Before: modelled(created)}}}})
+	s.rewind("undo", 2, 39, "", 50)
+	s.named["undo"].Undoes = 1
 	s.scan("undone", record.AsOfNow, 51, restored(bad, 2, 50), paid, restored(created, 2, 50))
 	s.rewind("plain", 3, 10, "", 60)
 	s.scan("all back", record.Current, 61, restored(good, 3, 60), restored(good, 3, 60))
@@ -103,6 +143,7 @@ func newStory() *story {
 	for when := time.Duration(0); when < s.named["expired"].Call; when += 100 * time.Millisecond {
 		s.Pulses = append(s.Pulses, record.Pulse{When: when, Now: record.Timestamp(when.Microseconds())})
 	}
+	s.keepBooks()
 	return s
 }
 
@@ -115,8 +156,8 @@ func rules(v *Verdict) []Rule {
 }
 
 func TestARightRecordPasses(t *testing.T) {
-	verdict := New().Check(newStory().Round)
-	if len(verdict.Violations) > 0 || verdict.Tally["transactions committed"] != 4 || verdict.Tally["keys rewound"] != 7 {
+	verdict := New(allKeys).Check(newStory().Round)
+	if len(verdict.Violations) > 0 || verdict.Tally["transactions committed"] != 7 || verdict.Tally["keys rewound"] != 7 {
 		t.Fatalf("%+v", verdict)
 	}
 }
@@ -140,23 +181,37 @@ func TestEachWrongRecordFails(t *testing.T) {
 		"a cancelled rewind commits": {FailureApplied, func(s *story, op ops) {
 			s.Jobs = append(s.Jobs, record.Job{ID: 4, Reason: record.Mark(op["cancelled"].ID, true), At: 900})
 		}},
-		"nobody made a write":         {Phantom, func(s *story, _ ops) { s.leaveReceipt(record.Version{Value: record.Mark(999, true), At: 900}) }},
-		"a false condition holds":     {WrongCondition, func(_ *story, op ops) { op["bad"].If = []record.Condition{{Test: record.Absent, Span: record.One(a)}} }},
-		"a true condition fails":      {WrongCondition, func(_ *story, op ops) { op["condition"].If[0].At = 30 }},
-		"a scan skips a range":        {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["below the rewind"].Rows[:2] }},
-		"a replica answers too early": {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["before it lands"].Rows }},
-		"a rewind changes the past":   {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["rewound"].Rows }},
-		"a rewind skips a range":      {WrongRead, func(_ *story, op ops) { op["all back"].Rows[1] = op["undone"].Rows[1] }},
-		"a filter is ignored":         {WrongRead, func(_ *story, op ops) { op["rewound"].Rows[1].Version = op["rewound"].Rows[0].Version }},
-		"an undo does nothing":        {WrongRead, func(_ *story, op ops) { op["undone"].Rows = op["rewound"].Rows }},
-		"another time is read":        {WrongRead, func(_ *story, op ops) { op["below the rewind"].At = 38 }},
-		"a count is short":            {WrongRead, func(_ *story, op ops) { op["count"].Count-- }},
-		"a diff misses a key":         {WrongChanges, func(_ *story, op ops) { op["diff"].Changes = op["diff"].Changes[1:] }},
-		"a conflict is not flagged":   {WrongChanges, func(_ *story, op ops) { op["changes"].Changes[1].Conflict = false }},
-		"a history has a gap":         {WrongHistory, func(_ *story, op ops) { op["history"].Rows = slices.Delete(op["history"].Rows, 1, 2) }},
-		"pinned history is collected": {WrongHistory, func(_ *story, op ops) { op["history"].Rows = op["history"].Rows[:2] }},
-		"a get is stale":              {NotSerializable, func(_ *story, op ops) { op["lone get"].Rows[0] = op["undone"].Rows[1] }},
-		"a scan is right but stale":   {NotSerializable, func(_ *story, op ops) { op["all back"].At, op["all back"].Rows = 51, op["undone"].Rows }},
+		"nobody made a write":           {Phantom, func(s *story, _ ops) { s.leaveReceipt(record.Version{Value: record.Mark(999, true), At: 900}) }},
+		"a false condition holds":       {WrongCondition, func(_ *story, op ops) { op["bad"].If = []record.Condition{{Test: record.Absent, Span: record.One(a)}} }},
+		"a true condition fails":        {WrongCondition, func(_ *story, op ops) { op["condition"].If[0].At = 30 }},
+		"a scan skips a range":          {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["below the rewind"].Rows[:2] }},
+		"a replica answers too early":   {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["before it lands"].Rows }},
+		"a rewind changes the past":     {WrongRead, func(_ *story, op ops) { op["below the rewind"].Rows = op["rewound"].Rows }},
+		"a rewind skips a range":        {WrongRead, func(_ *story, op ops) { op["all back"].Rows[1] = op["undone"].Rows[1] }},
+		"a filter is ignored":           {WrongRead, func(_ *story, op ops) { op["rewound"].Rows[1].Version = op["rewound"].Rows[0].Version }},
+		"an undo does nothing":          {WrongRead, func(_ *story, op ops) { op["undone"].Rows = op["rewound"].Rows }},
+		"another time is read":          {WrongRead, func(_ *story, op ops) { op["below the rewind"].At = 38 }},
+		"a count is short":              {WrongRead, func(_ *story, op ops) { op["count"].Count-- }},
+		"a diff misses a key":           {WrongChanges, func(_ *story, op ops) { op["diff"].Changes = op["diff"].Changes[1:] }},
+		"a conflict is not flagged":     {WrongAccount, func(_ *story, op ops) { op["changes"].Report.Keys[1].Conflict = false }},
+		"a job miscounts":               {WrongAccount, func(s *story, _ ops) { s.Jobs[0].Counts.Cut = 0 }},
+		"a transaction is cut unasked":  {WrongRead, func(_ *story, op ops) { op["filtered"].Dependents = eager.Keep }},
+		"a tag that wrote is not found": {Groundless, func(_ *story, op ops) { op["mistyped"].Filter.Tags[0] = "bad" }},
+		"a rewind is refused for nothing": {Groundless, func(s *story, op ops) {
+			s.Jobs = append(s.Jobs, record.Job{ID: 4, Reason: record.Mark(op["cancelled"].ID, true), Failed: true})
+		}},
+		"an add misses another":        {WrongSum, func(_ *story, op ops) { op["withdrawal"].Sums[0] = -5 }},
+		"an account is overdrawn":      {WrongCondition, func(_ *story, op ops) { op["withdrawal"].If[0].Number = 6 }},
+		"a number is refused":          {Groundless, func(_ *story, op ops) { op["frozen"].Outcome = record.Invalid }},
+		"a frozen write commits":       {FrozenWrite, func(_ *story, op ops) { op["freeze"].Release = op["revoked"].Interval }},
+		"a released freeze refuses":    {Groundless, func(_ *story, op ops) { op["frozen"].Interval = op["revoked"].Interval }},
+		"a grant is lost":              {LostChange, func(_ *story, op ops) { op["granted"].Items = nil }},
+		"a revoked grant is back":      {LostChange, func(_ *story, op ops) { op["revoked"].Items = op["grant"].Items }},
+		"a write is stamped too early": {WrongTime, func(s *story, _ ops) { s.Epoch = 1 }},
+		"a history has a gap":          {WrongHistory, func(_ *story, op ops) { op["history"].Rows = slices.Delete(op["history"].Rows, 1, 2) }},
+		"pinned history is collected":  {WrongHistory, func(_ *story, op ops) { op["history"].Rows = op["history"].Rows[:2] }},
+		"a get is stale":               {NotSerializable, func(_ *story, op ops) { op["lone get"].Rows[0] = op["undone"].Rows[1] }},
+		"a scan is right but stale":    {NotSerializable, func(_ *story, op ops) { op["all back"].At, op["all back"].Rows = 51, op["undone"].Rows }},
 		"a write is seen, then not": {NotSerializable, func(_ *story, op ops) {
 			op["before it lands"].Interval, op["after it lands"].Interval = op["after it lands"].Interval, op["before it lands"].Interval
 		}},
@@ -191,7 +246,7 @@ func TestEachWrongRecordFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()
 			test.spoil(s, s.named)
-			if broken := rules(New().Check(s.Round)); !slices.Contains(broken, test.breaks) {
+			if broken := rules(New(allKeys).Check(s.Round)); !slices.Contains(broken, test.breaks) {
 				t.Fatalf("it breaks %q, and should break %q", broken, test.breaks)
 			}
 		})
@@ -200,7 +255,7 @@ func TestEachWrongRecordFails(t *testing.T) {
 
 func TestAnUnknownOutcomeMayLandInTheNextRound(t *testing.T) {
 	for name, want := range map[string][]Rule{"unknown, not applied": nil, "failed": {Phantom}} {
-		first, checker := newStory(), New()
+		first, checker := newStory(), New(allKeys)
 		checker.Check(first.Round)
 		next := &story{Round: &record.Round{Number: 2, Start: first.End, End: 2000, AllReceipts: first.AllReceipts}}
 		next.leaveReceipt(record.Version{Value: first.named[name].Then[0].Value, At: 1500})
@@ -219,7 +274,7 @@ func TestTheWindowCatchesUpAfterAnOutage(t *testing.T) {
 		s := newStory()
 		s.named["expired"].Outcome = record.OK
 		s.Pulses = slices.DeleteFunc(s.Pulses, func(p record.Pulse) bool { return outage.Call < p.When && p.When < outage.Return })
-		if broken := rules(New().Check(s.Round)); !slices.Equal(broken, want) {
+		if broken := rules(New(allKeys).Check(s.Round)); !slices.Equal(broken, want) {
 			t.Errorf("after an outage of %v it breaks %q, and should break %q", outage, broken, want)
 		}
 	}
@@ -228,7 +283,7 @@ func TestTheWindowCatchesUpAfterAnOutage(t *testing.T) {
 func TestAStaleReadIsNamed(t *testing.T) {
 	s := newStory()
 	s.named["lone get"].Rows[0] = s.named["undone"].Rows[1]
-	if v := New().Check(s.Round).Violations; len(v) != 1 || v[0].Op != s.named["lone get"] {
+	if v := New(allKeys).Check(s.Round).Violations; len(v) != 1 || v[0].Op != s.named["lone get"] {
 		t.Fatalf("%+v", v)
 	}
 }
@@ -236,7 +291,7 @@ func TestAStaleReadIsNamed(t *testing.T) {
 func TestThePictureShowsTheViolationAndTheFaults(t *testing.T) {
 	s := newStory()
 	s.named["count"].Count--
-	verdict := New().Check(s.Round)
+	verdict := New(allKeys).Check(s.Round)
 	var page bytes.Buffer
 	if err := verdict.Picture(&page, verdict.Violations[0], []record.Fault{{Kind: "kill all"}}); err != nil {
 		t.Fatal(err)

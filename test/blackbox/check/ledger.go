@@ -64,8 +64,17 @@ func (v view) rows(spans []record.Span, reverse bool, limit int) []record.Row {
 	return rows
 }
 
-func (v view) holds(conditions []record.Condition) bool {
-	return !slices.ContainsFunc(conditions, func(c record.Condition) bool { return !v.meets(c) })
+// allows reports whether conditions can come to succeeded. One that lacks a number is neither true nor false.
+func (v view) allows(conditions []record.Condition, succeeded bool) bool {
+	decided, failed := true, false
+	for _, c := range conditions {
+		if _, ok := v(c.Span.From).Number(); !ok && (c.Test == record.AtLeast || c.Test == record.AtMost) {
+			decided = false
+		} else if !v.meets(c) {
+			failed = true
+		}
+	}
+	return succeeded != failed && (decided || failed)
 }
 
 func (v view) meets(c record.Condition) bool {
@@ -79,26 +88,12 @@ func (v view) meets(c record.Condition) bool {
 		return version.Exists && version.Value == c.Value
 	case record.WrittenAt:
 		return version.Exists && version.At == c.At || !version.Exists && c.At == 0
+	case record.AtLeast, record.AtMost:
+		n, _ := version.Number()
+		return n == c.Number || n > c.Number == (c.Test == record.AtLeast)
 	default:
 		return !slices.ContainsFunc(keysOf(c.Span), func(k record.Key) bool { return v(k).At > c.At })
 	}
-}
-
-// written returns the versions that a branch of a transaction makes in this state, without their timestamp and tag.
-func (v view) written(writes []record.Write) map[record.Key]record.Version {
-	versions := map[record.Key]record.Version{}
-	for _, w := range writes {
-		if w.Action != record.DeleteSpan {
-			versions[w.Span.From] = record.Version{Exists: w.Action == record.Put, Value: w.Value}
-			continue
-		}
-		for _, k := range keysOf(w.Span) {
-			if _, taken := versions[k]; !taken && v(k).Exists {
-				versions[k] = record.Version{}
-			}
-		}
-	}
-	return versions
 }
 
 // diff returns the keys whose value or existence differs between two timestamps.
@@ -108,30 +103,6 @@ func (l ledger) diff(spans []record.Span, from, to record.Timestamp) []record.Ch
 		if before, after := l.asOf(from)(k), l.asOf(to)(k); before.Exists != after.Exists || before.Value != after.Value {
 			changes = append(changes, record.Change{Key: k, Before: before, After: after})
 		}
-	}
-	return changes
-}
-
-// plan returns what a rewind to a timestamp does to the state at another. Each key goes back past
-// its newest versions for as long as they are above to and match the filter. If its newest does
-// not match and an older one above to does, it is a conflict, and is left alone.
-func (l ledger) plan(spans []record.Span, to record.Timestamp, onlyTag string, at record.Timestamp) []record.Change {
-	damaged := func(v record.Version) bool { return v.At > to && (onlyTag == "" || v.Tag == onlyTag) }
-	var changes []record.Change
-	for _, k := range keysOf(spans...) {
-		versions := l.upTo(k, at)
-		if !slices.ContainsFunc(versions[len(l.upTo(k, min(to, at))):], damaged) {
-			continue
-		}
-		newest := versions[len(versions)-1]
-		change := record.Change{Key: k, Before: newest, Conflict: !damaged(newest)}
-		for len(versions) > 0 && damaged(versions[len(versions)-1]) {
-			versions = versions[:len(versions)-1]
-		}
-		if len(versions) > 0 && !change.Conflict {
-			change.After = versions[len(versions)-1]
-		}
-		changes = append(changes, change)
 	}
 	return changes
 }

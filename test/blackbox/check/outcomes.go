@@ -26,8 +26,10 @@ func (t *trial) landings() map[int64][]*commit {
 	}
 	for _, row := range t.round.Histories {
 		if !rewound[row.Tag] {
-			add(row.Value, row.At, 0)
 			add(row.Tag, row.At, 0)
+		}
+		if !rewound[row.Tag] && !row.Added {
+			add(row.Value, row.At, 0)
 		}
 	}
 	return found
@@ -91,7 +93,7 @@ func (t *trial) accept(op *record.Op, c *commit) {
 		t.Tally["transactions committed"]++
 	case op.Undoes != 0:
 		t.Tally["rewinds committed: undo"]++
-	case op.Tag != "":
+	case op.Filter.Given():
 		t.Tally["rewinds committed: filtered"]++
 	default:
 		t.Tally["rewinds committed: plain"]++

@@ -34,7 +34,7 @@ type step struct {
 
 func (s *step) apply(from state) (bool, state) {
 	current := view(func(k record.Key) record.Version { return from[k%record.GroupSize] })
-	if s.op.Kind == record.Txn && current.holds(s.op.If) != s.succeeded {
+	if s.op.Kind == record.Txn && !current.allows(s.op.If, s.succeeded) {
 		return false, from
 	}
 	for k, got := range s.reads {

@@ -14,6 +14,8 @@ const (
 	grace = 3 * time.Second
 	// outage is the longest silence of the meta range through which the edge must go on moving.
 	outage = time.Second
+	// slip is how far a timestamp may be from the wall clocks' time during its call.
+	slip = 100 * time.Millisecond
 )
 
 // edge is where the window must have got to by some moment.
@@ -68,6 +70,25 @@ func (t *trial) checkWindow(op *record.Op) {
 		t.violate(NotRefused, op, 0, "it was at least %v outside the window, and nothing pinned it", t.overdue(op))
 	case op.Outcome == record.OK && op.Pinned && known && op.Call-op.Born.Return > retention:
 		t.Tally["served past retention under a pin"]++
+	}
+}
+
+// checkRealTime wants each commit's timestamp to name a moment of its call, where the wall clocks are right.
+func (t *trial) checkRealTime() {
+	for _, c := range t.commits {
+		if t.round.Epoch == 0 {
+			return
+		}
+		named := time.Duration(c.at-t.round.Epoch) * time.Microsecond
+		early, late := c.op.Call-named, named-c.op.Return
+		if c.op.Outcome != record.OK {
+			late = 0
+		}
+		t.Worst["earliest timestamp before its call, in ms"] = max(t.Worst["earliest timestamp before its call, in ms"], int(early.Milliseconds()))
+		t.Worst["latest timestamp after its answer, in ms"] = max(t.Worst["latest timestamp after its answer, in ms"], int(late.Milliseconds()))
+		if max(early, late) > slip {
+			t.violate(WrongTime, c.op, firstKey(c.op), "it was answered at %v, and its timestamp stands for %v", c.op.Return, named)
+		}
 	}
 }
 

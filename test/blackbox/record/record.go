@@ -4,9 +4,12 @@ package record
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
 )
 
 // Key numbers one of the test's keys, in key order.
@@ -19,6 +22,20 @@ const GroupSize = 8
 // Group returns the number of the key's group.
 func (k Key) Group() int { return int(k) / GroupSize }
 
+// ReceiptPrefix starts the names of receipts.
+const ReceiptPrefix = "r/"
+
+// Name returns the key as it is under the run's prefix.
+func (k Key) Name() string { return fmt.Sprintf("k/%05d", k) }
+
+// KeyNamed is the inverse of Name. It returns -1 for any other text.
+func KeyNamed(name string) Key {
+	if n, err := strconv.Atoi(strings.TrimPrefix(name, "k/")); err == nil && Key(n).Name() == name {
+		return Key(n)
+	}
+	return -1
+}
+
 // Span is the keys from From up to but excluding To.
 type Span struct{ From, To Key }
 
@@ -30,6 +47,14 @@ func GroupSpan(group int) Span { return Span{Key(group * GroupSize), Key((group 
 
 // Has reports whether k is in s.
 func (s Span) Has(k Key) bool { return s.From <= k && k < s.To }
+
+// Named returns the span of the keys' names.
+func (s Span) Named() eager.Span {
+	if s == One(s.From) {
+		return eager.Point(s.From.Name())
+	}
+	return eager.Span{Start: s.From.Name(), End: s.To.Name()}
+}
 
 // Timestamp is an instant on the cluster's clock.
 type Timestamp int64
@@ -49,6 +74,20 @@ type Version struct {
 	Value  string    `json:",omitzero"`
 	At     Timestamp `json:",omitzero"`
 	Tag    string    `json:",omitzero"`
+	// Scans and the etcd protocol report none of these.
+	User   string `json:",omitzero"`
+	Added  bool   `json:",omitzero"`
+	Amount int64  `json:",omitzero"`
+}
+
+// VersionOf converts one of the model's versions.
+func VersionOf(v eager.Version) Version {
+	return Version{Exists: v.Exists, Value: v.Value, At: Timestamp(v.At), Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}
+}
+
+// Number returns the number that adds and conditions see.
+func (v Version) Number() (n int64, ok bool) {
+	return eager.Version{Exists: v.Exists, Value: v.Value}.Number()
 }
 
 // Row is a version of a key.
@@ -57,11 +96,10 @@ type Row struct {
 	Version
 }
 
-// Change is one key of a diff or of a rewind.
+// Change is one key of a diff.
 type Change struct {
 	Key           Key
 	Before, After Version
-	Conflict      bool `json:",omitzero"`
 }
 
 // Test is what a condition asks.
@@ -74,14 +112,17 @@ const (
 	ValueIs   Test = "value-is"
 	WrittenAt Test = "written-at"
 	Unchanged Test = "unchanged"
+	AtLeast   Test = "at-least"
+	AtMost    Test = "at-most"
 )
 
 // Condition is something that a transaction requires.
 type Condition struct {
-	Test  Test
-	Span  Span
-	Value string    `json:",omitzero"`
-	At    Timestamp `json:",omitzero"`
+	Test   Test
+	Span   Span
+	Value  string    `json:",omitzero"`
+	At     Timestamp `json:",omitzero"`
+	Number int64     `json:",omitzero"`
 }
 
 // Action is what a write does.
@@ -92,6 +133,7 @@ const (
 	Put        Action = "put"
 	Delete     Action = "delete"
 	DeleteSpan Action = "delete-span"
+	Add        Action = "add"
 )
 
 // Write is one change that a transaction makes.
@@ -99,6 +141,7 @@ type Write struct {
 	Action Action
 	Span   Span
 	Value  string `json:",omitzero"`
+	Amount int64  `json:",omitzero"`
 }
 
 // Kind is a kind of operation.
@@ -114,9 +157,14 @@ const (
 	Diff    Kind = "diff"
 	Now     Kind = "now"
 	Rewind  Kind = "rewind"
-	// Plan lists what a rewind would change if it committed just after At: a preview, or the
-	// changes of a rewind that did.
+	// Plan is a preview of a rewind that would commit just after At, or the account of Job.
 	Plan Kind = "plan"
+	// Freeze holds from At until Expires or its Release. ReadAt, unless it is 0, was read before the release was sent.
+	Freeze Kind = "freeze"
+	// An administrator adds or removes one of Items, or lists those that start with Tag.
+	AddItem    Kind = "add-item"
+	RemoveItem Kind = "remove-item"
+	ListItems  Kind = "list-items"
 	// Expired reads a key that no other call touches or pins, at a time that may have left the window.
 	Expired Kind = "expired"
 )
@@ -127,10 +175,14 @@ type Outcome string
 // The outcomes. A transaction whose conditions failed is OK, with Succeeded unset.
 const (
 	OK Outcome = "ok"
-	// Failed, TooOld and Denied promise that nothing was written.
-	Failed  Outcome = "failed"
-	TooOld  Outcome = "too-old"
-	Denied  Outcome = "denied"
+	// These six promise that nothing was written.
+	Failed   Outcome = "failed"
+	TooOld   Outcome = "too-old"
+	Denied   Outcome = "denied"
+	Frozen   Outcome = "frozen"
+	NotFound Outcome = "not-found"
+	Invalid  Outcome = "invalid"
+
 	Unknown Outcome = "unknown"
 	// Unexpected is an error that no fault excuses.
 	Unexpected Outcome = "unexpected"
@@ -156,13 +208,20 @@ type Op struct {
 	Limit   int       `json:",omitzero"`
 	Reverse bool      `json:",omitzero"`
 	Replica int       `json:",omitzero"`
-	// Tag labels a transaction's writes, or is a rewind's filter.
+	// Tag labels a transaction's writes.
 	Tag        string      `json:",omitzero"`
 	If         []Condition `json:",omitzero"`
 	Then, Else []Write     `json:",omitzero"`
 	// Receipt is set if each branch that writes also writes the transaction's receipt.
-	Receipt bool   `json:",omitzero"`
-	Undoes  uint64 `json:",omitzero"`
+	Receipt bool `json:",omitzero"`
+	Batch   bool `json:",omitzero"`
+	// These are as in a rewind's plan. A freeze has a Filter too.
+	Filter      eager.Filter     `json:",omitzero"`
+	Leave       []string         `json:",omitzero"`
+	Dependents  eager.Dependents `json:",omitzero"`
+	MaxDiscards *int             `json:",omitzero"`
+	Undoes      uint64           `json:",omitzero"`
+	Items       []string         `json:",omitzero"`
 	// Cancel is set if the client tried to cancel its rewind.
 	Cancel bool `json:",omitzero"`
 
@@ -176,13 +235,18 @@ type Op struct {
 	// Earliest is the earliest readable time that a refusal named.
 	Earliest Timestamp `json:",omitzero"`
 	// At is the timestamp that it committed or read at, or 0 if it was not told.
-	At        Timestamp `json:",omitzero"`
-	ReadAt    Timestamp `json:",omitzero"`
-	Succeeded bool      `json:",omitzero"`
-	Rows      []Row     `json:",omitzero"`
-	Count     int       `json:",omitzero"`
-	Changes   []Change  `json:",omitzero"`
-	Job       uint64    `json:",omitzero"`
+	At        Timestamp    `json:",omitzero"`
+	ReadAt    Timestamp    `json:",omitzero"`
+	Succeeded bool         `json:",omitzero"`
+	Rows      []Row        `json:",omitzero"`
+	Count     int          `json:",omitzero"`
+	Changes   []Change     `json:",omitzero"`
+	Job       uint64       `json:",omitzero"`
+	Sums      []int64      `json:",omitzero"`
+	Report    eager.Report `json:",omitzero"`
+	Expires   Timestamp    `json:",omitzero"`
+	// Release has no Return unless it was acknowledged.
+	Release Interval `json:",omitzero"`
 	// Runs counts the runs of an update's function. Pending is set if the last saw a write in flight.
 	Runs    int  `json:",omitzero"`
 	Pending bool `json:",omitzero"`
@@ -196,15 +260,34 @@ func (op *Op) Branch(succeeded bool) []Write {
 	return op.Else
 }
 
+// Counted returns the keys that a transaction needs a number in.
+func (op *Op) Counted() (keys []Key) {
+	for _, c := range op.If {
+		if c.Test == AtLeast || c.Test == AtMost {
+			keys = append(keys, c.Span.From)
+		}
+	}
+	for _, w := range slices.Concat(op.Then, op.Else) {
+		if w.Action == Add {
+			keys = append(keys, w.Span.From)
+		}
+	}
+	return keys
+}
+
 // Mark returns the text by which a branch of operation id is recognised. It is the value that the
-// branch puts, or else the tag of its deletion, and it is a rewind's reason.
-func Mark(id int64, succeeded bool) string { return fmt.Sprintf("%d:%t", id, succeeded) }
+// branch puts, or else the end of its tag, after a slash, and it is a rewind's reason. It is a number, and so can be added to.
+func Mark(id int64, succeeded bool) string {
+	if succeeded {
+		return strconv.FormatInt(2*id+1, 10)
+	}
+	return strconv.FormatInt(2*id, 10)
+}
 
 // ParseMark is the inverse of Mark.
 func ParseMark(text string) (id int64, succeeded, ok bool) {
-	number, branch, _ := strings.Cut(text, ":")
-	id, err := strconv.ParseInt(number, 10, 64)
-	return id, branch == "true", err == nil && (branch == "true" || branch == "false")
+	n, err := strconv.ParseInt(text[strings.LastIndex(text, "/")+1:], 10, 64)
+	return n / 2, n%2 == 1, err == nil
 }
 
 // RewindTag returns the tag of the versions that a rewind makes.
@@ -215,6 +298,8 @@ type Job struct {
 	ID     uint64
 	Reason string
 	At     Timestamp
+	Failed bool
+	Counts *eager.Counts
 }
 
 // Fault is something that was done to the cluster.
@@ -238,9 +323,13 @@ type Round struct {
 	Number     int
 	Start, End Timestamp
 	Retention  time.Duration
-	Ops        []*Op
-	Faults     []Fault
-	Pulses     []Pulse
+	// Admin is the administrator's name, if there are logins.
+	Admin string
+	// Epoch is what the nodes' wall clocks said when the test's own clock said 0, if they are known to be right.
+	Epoch  Timestamp
+	Ops    []*Op
+	Faults []Fault
+	Pulses []Pulse
 
 	// The evidence shows what became of each write, whatever its client was told. A write either
 	// leaves a receipt, which nothing overwrites, or is to keys whose history is pinned from Start.

@@ -27,6 +27,9 @@ func (t Totals) Add(round *record.Round, verdict *check.Verdict) string {
 	for name, n := range verdict.Tally {
 		t[name] += n
 	}
+	for name, n := range verdict.Worst {
+		t[name] = max(t[name], n)
+	}
 	for _, f := range round.Faults {
 		t["faults: "+f.Kind]++
 		if name := "longest time to serve, in ms, " + f.Kind; f.Served > 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
@@ -26,7 +27,7 @@ func insist(ctx context.Context, what string, f func(context.Context) error) err
 		if err == nil {
 			return nil
 		}
-		if o := outcome(err); ctx.Err() != nil || o != record.Failed && o != record.Unknown {
+		if o := outcome(err); ctx.Err() != nil || o != record.Failed && o != record.Unknown && o != record.Frozen {
 			return fmt.Errorf("%s: %w", what, err)
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -62,6 +63,9 @@ func (t *Traffic) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, t.Patience)
 	defer cancel()
 	t.round = &record.Round{}
+	if err := t.learnName(ctx); err != nil {
+		return err
+	}
 	if err := t.hireUsers(ctx); err != nil {
 		return err
 	}
@@ -87,6 +91,19 @@ func (t *Traffic) prepare(ctx context.Context) error {
 		return err
 	}
 	return t.nextRound(ctx)
+}
+
+// learnName finds out who the administrator is, from a write.
+func (t *Traffic) learnName(ctx context.Context) error {
+	key := []byte(t.Space.Prefix + "who")
+	return insist(ctx, "making a first write", func(ctx context.Context) error {
+		if _, err := t.admin().Put(ctx, key, nil); err != nil {
+			return err
+		}
+		v, err := t.admin().Get(ctx, key)
+		t.adminName = v.User
+		return err
+	})
 }
 
 // Finish stops the traffic, demands that every range serves again, and returns the round with its
@@ -131,7 +148,7 @@ func share(workers []*worker, tasks int, do func(w *worker, task int) error) err
 
 // Serve demands, amid a round's traffic, that every group takes a read and a transaction, and all of them a scan and a rewind.
 func (t *Traffic) Serve(ctx context.Context) error {
-	w, all := t.inspectors[0], t.Space.all()
+	w, all := t.inspectors[0], t.Space.All()
 	err := t.useEveryGroup(ctx)
 	if err == nil {
 		_, err = w.insistOn(ctx, func() *record.Op {
@@ -181,9 +198,9 @@ func (t *Traffic) awaitRewinds(ctx context.Context) error {
 			case !job.Ended():
 				return fmt.Errorf("%w: rewind %d is %v: %s", client.ErrUnavailable, job.ID, job.Phase, job.Detail)
 			case job.Committed():
-				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, At: record.Timestamp(job.At)})
+				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, At: record.Timestamp(job.At), Counts: ask.Counts(job.Account)})
 			default:
-				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason})
+				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, Failed: job.Phase == client.Failed})
 			}
 		}
 		return nil
@@ -207,7 +224,7 @@ func (t *Traffic) readJobs(ctx context.Context) error {
 
 // accounted returns the spans of all that the test writes.
 func (t *Traffic) accounted() []client.Span {
-	return append(t.Space.receipts(0), t.Space.span(t.Space.all()))
+	return append(t.Space.receipts(0), t.Space.span(t.Space.All()))
 }
 
 // pinEnd ends the round at a timestamp that covers every answer, and holds it for the audit.
@@ -237,7 +254,7 @@ func (t *Traffic) pinEnd(ctx context.Context) error {
 func (t *Traffic) readReplicas(ctx context.Context) error {
 	return share(t.inspectors, 6, func(w *worker, task int) error {
 		_, err := w.insistOn(ctx, func() *record.Op {
-			op := w.newOp(record.Scan, t.Space.all())
+			op := w.newOp(record.Scan, t.Space.All())
 			if op.AsOf, op.Replica, op.Pinned = t.round.End, 1+task%3, true; task >= 3 {
 				op.AsOf, op.Spans = t.round.Start, []record.Span{t.Space.pinned()}
 			}
@@ -282,7 +299,10 @@ func (t *Traffic) readReceipts(ctx context.Context) error {
 // nextRound moves the pin to where the next round starts, which lets the last one's history be collected.
 func (t *Traffic) nextRound(ctx context.Context) error {
 	last := t.round
-	t.round = &record.Round{Number: last.Number + 1, Start: last.End, Retention: last.Retention}
+	t.round = &record.Round{Number: last.Number + 1, Start: last.End, Retention: last.Retention, Admin: t.adminName}
+	if t.RightClocks {
+		t.round.Epoch = record.Timestamp(time.Now().Add(-t.Clock()).UnixMicro())
+	}
 	t.floor, t.firstIDs = last.Start, [2]int64{t.firstIDs[1], t.lastID.Load()}
 	t.moments = slices.DeleteFunc(t.moments, func(m moment) bool { return m.at < t.floor })
 	t.rewinds = slices.DeleteFunc(t.rewinds, func(op *record.Op) bool { return op.At <= t.floor })
@@ -291,7 +311,7 @@ func (t *Traffic) nextRound(ctx context.Context) error {
 		if _, err := t.admin().Pin(ctx, name, t.Space.spans(t.Space.pinned()), timestamp(last.End), 0); err != nil {
 			return err
 		}
-		return t.releasePins(ctx, name)
+		return t.releasePins(ctx, func(pin string) bool { return pin != name && !strings.HasPrefix(pin, t.Space.items()) })
 	})
 	if err != nil {
 		return err
@@ -299,11 +319,11 @@ func (t *Traffic) nextRound(ctx context.Context) error {
 	return t.revoke(ctx)
 }
 
-// releasePins releases the test's pins, but for one.
-func (t *Traffic) releasePins(ctx context.Context, keep string) error {
+// releasePins releases some of the test's pins.
+func (t *Traffic) releasePins(ctx context.Context, chosen func(name string) bool) error {
 	policy, err := t.admin().Policy(ctx)
 	for _, pin := range policy.Pins {
-		if strings.HasPrefix(pin.Name, t.Space.Prefix) && pin.Name != keep {
+		if strings.HasPrefix(pin.Name, t.Space.Prefix) && chosen(pin.Name) {
 			if err := t.admin().Unpin(ctx, pin.Name); err != nil && !errors.Is(err, client.ErrNotFound) {
 				return err
 			}

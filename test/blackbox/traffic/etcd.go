@@ -82,6 +82,8 @@ func etcdError(err error) error {
 		kind = client.ErrTooOld
 	case errors.Is(err, rpctypes.ErrGRPCNoLeader), errors.Is(err, rpctypes.ErrGRPCFutureRev), code == codes.ResourceExhausted:
 		kind = client.ErrUnavailable
+	case code == codes.FailedPrecondition:
+		kind = client.ErrFrozen
 	case code == codes.PermissionDenied, code == codes.Unauthenticated:
 		kind = client.ErrDenied
 	case code == codes.DataLoss, code == codes.DeadlineExceeded, code == codes.Canceled, code == codes.Unavailable:

@@ -39,7 +39,7 @@ func (w *worker) around(group record.Span) record.Span {
 	case 0:
 		return w.within(group)
 	case 1:
-		return record.Span{From: max(group.From-record.Key(w.rand.IntN(6)), 0), To: min(group.To+record.Key(w.rand.IntN(6)), w.Space.all().To)}
+		return record.Span{From: max(group.From-record.Key(w.rand.IntN(6)), 0), To: min(group.To+record.Key(w.rand.IntN(6)), w.Space.All().To)}
 	}
 	return group
 }
@@ -67,7 +67,9 @@ func (w *worker) work() {
 		w.call(w.someRead(group), w.door.read)
 	case n < 52:
 		w.readPast(group)
-	case n < 70:
+	case n < 56 || n < 88 && keepsBooks(group):
+		w.transfer(group)
+	case n < 72:
 		w.call(w.someWrite(group), w.door.txn)
 	case n < 86:
 		w.readThenWrite(group)
@@ -119,7 +121,7 @@ func (w *worker) readPast(group record.Span) {
 	}
 	op := w.someRead(group)
 	if w.oneIn(100) {
-		op = w.newOp(record.Scan, w.Space.all())
+		op = w.newOp(record.Scan, w.Space.All())
 	} else if w.oneIn(10) {
 		op = w.newOp(record.Count, w.around(group))
 	}
@@ -130,6 +132,9 @@ func (w *worker) readPast(group record.Span) {
 		return
 	case 1:
 		op.AsOf = w.latest() + record.Timestamp(w.rand.IntN(20_000)) // which is not yet closed
+		if w.oneIn(20) {
+			op.AsOf += 200_000 // which must move no clock
+		}
 	default:
 		op.AsOf = w.past(op)
 	}
@@ -164,6 +169,16 @@ func (w *worker) lookAround(group record.Span) {
 func (w *worker) newTxn(group record.Span) *record.Op {
 	op := w.newOp(record.Txn)
 	op.Tag, op.Receipt = deploys[w.rand.IntN(len(deploys))], !w.Space.pinned().Has(group.From)
+	if w.oneIn(20) {
+		op.Tag = ""
+	}
+	return op
+}
+
+// newMarkedTxn returns a transaction that can be recognised by its tag, though it puts nothing.
+func (w *worker) newMarkedTxn(group record.Span) *record.Op {
+	op := w.newTxn(group)
+	op.Tag += "/" + record.Mark(op.ID, true)
 	return op
 }
 
@@ -195,7 +210,8 @@ func (w *worker) someWrite(group record.Span) *record.Op {
 	case n < 5:
 		op.Then = w.puts(op, true, w.someKeys(group, 1))
 	case n < 6:
-		op.Then, op.Tag = []record.Write{{Action: record.Delete, Span: w.someKeys(group, 1)[0]}}, record.Mark(op.ID, true)
+		op = w.newMarkedTxn(group)
+		op.Then = []record.Write{{Action: record.Delete, Span: w.someKeys(group, 1)[0]}}
 	default:
 		op.Then = w.someBranch(op, true, group)
 	}
@@ -237,46 +253,6 @@ func (w *worker) readThenWrite(group record.Span) {
 		op.Spans = []record.Span{w.within(group)}
 	}
 	w.call(op, w.door.txn)
-}
-
-func (w *worker) recentRewind() *record.Op {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.rewinds) == 0 {
-		return nil
-	}
-	return w.rewinds[len(w.rewinds)-1-w.rand.IntN(min(len(w.rewinds), 4))]
-}
-
-// rewindSome rewinds or undoes. It may preview first, try to cancel, and list the changes afterwards.
-func (w *worker) rewindSome() {
-	op := w.newOp(record.Rewind)
-	if old := w.recentRewind(); old != nil && w.oneIn(4) {
-		op.Undoes, op.Spans, op.Since, op.Tag, op.Born = old.Job, old.Spans, old.At-1, record.RewindTag(old.Job), old.Interval
-	} else {
-		for range 1 + w.rand.IntN(4) {
-			op.Spans = append(op.Spans, w.around(w.groupOf(w.rand.IntN(teams))))
-		}
-		if w.oneIn(5) {
-			op.Spans = []record.Span{[]record.Span{w.Space.all(), w.Space.pinned()}[w.rand.IntN(2)]}
-		}
-		if op.Since = w.past(op); w.oneIn(2) {
-			op.Tag = deploys[w.rand.IntN(len(deploys))]
-		}
-	}
-	listing := func() *record.Op {
-		plan := w.newOp(record.Plan, op.Spans...)
-		plan.Undoes, plan.Since, plan.Tag, plan.Born, plan.Pinned = op.Undoes, op.Since, op.Tag, op.Born, op.Pinned
-		return plan
-	}
-	if w.oneIn(4) {
-		w.call(listing(), w.native.plan)
-	}
-	if op.Cancel = w.oneIn(6); w.call(op, w.native.rewind) {
-		changes := listing()
-		changes.Job, changes.AsOf = op.Job, op.At-1
-		w.call(changes, w.native.plan)
-	}
 }
 
 // split splits a range that is busy, at a key or just after one.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
@@ -31,9 +31,7 @@ func timestamp(t record.Timestamp) client.Timestamp {
 	return client.Timestamp(t)
 }
 
-func version(v client.Version) record.Version {
-	return record.Version{Exists: v.Exists, Value: string(v.Value), At: record.Timestamp(v.At), Tag: v.Tag}
-}
+func version(v client.Version) record.Version { return record.VersionOf(ask.Version(v)) }
 
 func rowVersion(r client.Row) record.Version {
 	return version(client.Version{Exists: true, Value: r.Value, At: r.At, Tag: r.Tag})
@@ -90,6 +88,10 @@ func (n native) condition(c record.Condition) client.Condition {
 		return client.ValueIs(key, []byte(c.Value))
 	case record.WrittenAt:
 		return client.WrittenAt(key, timestamp(c.At))
+	case record.AtLeast:
+		return client.AtLeast(key, c.Number)
+	case record.AtMost:
+		return client.AtMost(key, c.Number)
 	default:
 		return client.Unchanged(n.space.span(c.Span), timestamp(c.At))
 	}
@@ -102,6 +104,8 @@ func (n native) branch(op *record.Op, succeeded bool) []client.Write {
 			return client.Put(key, []byte(w.Value))
 		case record.Delete:
 			return client.Delete(key)
+		case record.Add:
+			return client.Add(key, w.Amount)
 		default:
 			return client.DeleteSpan(n.space.span(w.Span))
 		}
@@ -113,6 +117,11 @@ func (n native) branch(op *record.Op, succeeded bool) []client.Write {
 }
 
 func (n native) txn(ctx context.Context, op *record.Op) error {
+	if op.Batch {
+		at, err := n.WithTag(op.Tag).Batch(ctx, n.branch(op, true))
+		op.Succeeded, op.At, op.ReadAt = err == nil, record.Timestamp(at), record.Timestamp(at-1)
+		return err
+	}
 	result, err := n.Txn(ctx, client.Txn{
 		If: convert(op.If, n.condition), Then: n.branch(op, true), Else: n.branch(op, false), Reads: n.space.spans(op.Spans...), Tag: op.Tag,
 	})
@@ -120,7 +129,7 @@ func (n native) txn(ctx context.Context, op *record.Op) error {
 		return err
 	}
 	op.Succeeded, op.At, op.ReadAt = result.Succeeded, record.Timestamp(result.At), record.Timestamp(result.ReadAt)
-	if result.Reads != nil {
+	if op.Sums = result.Sums; result.Reads != nil {
 		rows, err := result.Reads.Collect()
 		if op.Rows = convert(rows, n.row); err != nil {
 			op.Spans = nil // the transaction stands, and its reads are not known
@@ -174,7 +183,7 @@ func (n native) history(ctx context.Context, op *record.Op) error {
 func (n native) changes(op *record.Op, listing *client.Listing[client.Change]) error {
 	changes, err := listing.Collect()
 	op.Changes = convert(changes, func(c client.Change) record.Change {
-		return record.Change{Key: n.space.number(c.Key), Before: version(c.Before), After: version(c.After), Conflict: c.Conflict}
+		return record.Change{Key: n.space.number(c.Key), Before: version(c.Before), After: version(c.After)}
 	})
 	op.At = record.Timestamp(listing.At())
 	return err
@@ -199,42 +208,15 @@ func (n native) expired(ctx context.Context, op *record.Op) (err error) {
 	return err
 }
 
-func (n native) rewindPlan(op *record.Op) client.RewindPlan {
-	if op.Undoes != 0 {
-		return client.RewindPlan{Undo: op.Undoes, Reason: record.Mark(op.ID, true)}
+// outcomeOf is outcome with the errors that only some calls may get. The checker wants a reason for each.
+func outcomeOf(op *record.Op, err error) record.Outcome {
+	switch {
+	case errors.Is(err, client.ErrInvalid) && len(op.Counted()) > 0:
+		return record.Invalid
+	case errors.Is(err, client.ErrNotFound) && (op.Kind == record.Rewind || op.Kind == record.Plan && op.Job == 0):
+		return record.NotFound
 	}
-	return client.RewindPlan{Spans: n.space.spans(op.Spans...), To: timestamp(op.Since), OnlyTag: op.Tag, Reason: record.Mark(op.ID, true)}
-}
-
-// plan lists the changes of op.Job, or else previews a rewind.
-func (n native) plan(ctx context.Context, op *record.Op) error {
-	if op.Job != 0 {
-		err := n.changes(op, n.RewindChanges(ctx, op.Job, client.ChangeOptions{}))
-		op.At = op.AsOf
-		return err
-	}
-	preview, err := n.Preview(ctx, n.rewindPlan(op))
-	if err != nil {
-		return err
-	}
-	defer preview.Close()
-	return n.changes(op, preview.Changes(ctx, client.ChangeOptions{}))
-}
-
-func (n native) rewind(ctx context.Context, op *record.Op) error {
-	job, err := n.StartRewind(ctx, n.rewindPlan(op))
-	if op.Job = job.ID; err != nil {
-		return err
-	}
-	if op.Cancel {
-		time.Sleep(time.Duration(op.ID%16) * time.Millisecond) // to meet the rewind in each of its phases
-		if _, err := n.CancelRewind(ctx, job.ID); err == nil {
-			return client.ErrRewindCancelled
-		}
-	}
-	job, err = n.WaitRewind(ctx, job.ID, nil)
-	op.Succeeded, op.At = err == nil, record.Timestamp(job.At)
-	return err
+	return outcome(err)
 }
 
 // outcome says what an error promises.
@@ -248,6 +230,8 @@ func outcome(err error) record.Outcome {
 		return record.TooOld
 	case errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrUnauthenticated):
 		return record.Denied
+	case errors.Is(err, client.ErrFrozen):
+		return record.Frozen
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrRewindCancelled), errors.Is(err, client.ErrRewindFailed):
 		return record.Failed
 	}

@@ -3,7 +3,6 @@ package traffic
 import (
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
@@ -28,20 +27,21 @@ func NewSpace(prefix string, ranges int) Space {
 	return Space{Prefix: prefix, Groups: teams * (1 + ranges*5/2/(teams*record.GroupSize))}
 }
 
-func (s Space) all() record.Span { return record.Span{To: record.Key(s.Groups * record.GroupSize)} }
+// All returns the keys that are judged.
+func (s Space) All() record.Span { return record.Span{To: record.Key(s.Groups * record.GroupSize)} }
 
 func (s Space) pinned() record.Span {
 	return record.Span{To: record.Key(s.Groups / 2 * record.GroupSize)}
 }
 
-func (s Space) key(k record.Key) []byte { return fmt.Appendf(nil, "%sk/%05d", s.Prefix, k) }
+func (s Space) key(k record.Key) []byte { return []byte(s.Prefix + k.Name()) }
 
 // number is the inverse of key. Any other key gets a number that no right answer holds.
 func (s Space) number(key []byte) record.Key {
-	if n, err := strconv.Atoi(strings.TrimPrefix(string(key), s.Prefix+"k/")); err == nil && n >= 0 {
-		return record.Key(n)
+	if k := record.KeyNamed(strings.TrimPrefix(string(key), s.Prefix)); k >= 0 {
+		return k
 	}
-	return s.all().To
+	return s.All().To
 }
 
 func (s Space) span(span record.Span) client.Span {
@@ -56,7 +56,7 @@ func (s Space) spans(spans ...record.Span) []client.Span {
 }
 
 func (s Space) receiptOn(shelf, id int64) []byte {
-	return fmt.Appendf(nil, "%sr/%d/%012d", s.Prefix, shelf, id)
+	return fmt.Appendf(nil, "%s%s%d/%012d", s.Prefix, record.ReceiptPrefix, shelf, id)
 }
 
 func (s Space) receipt(id int64) []byte { return s.receiptOn(id%shelves, id) }
@@ -72,9 +72,12 @@ func (s Space) receipts(id int64) []client.Span {
 
 func (s Space) unpinned(id int64) []byte { return fmt.Appendf(nil, "%sx/%d", s.Prefix, id) }
 
+// items starts the names of the administrators' grants and pins.
+func (s Space) items() string { return s.Prefix + "item/" }
+
 // SplitKeys returns where to divide the space so that its keys lie in so many ranges.
 func (s Space) SplitKeys(seed uint64, ranges int) [][]byte {
-	keys := rand.New(rand.NewPCG(seed, 0)).Perm(int(s.all().To))
+	keys := rand.New(rand.NewPCG(seed, 0)).Perm(int(s.All().To))
 	splits := convert(keys[:min(ranges, len(keys))], func(k int) []byte { return s.key(record.Key(k)) })
 	for _, shelf := range s.receipts(0) {
 		splits = append(splits, shelf.Start)

@@ -44,6 +44,8 @@ type Config struct {
 	Etcd bool
 	// Patience is how long the cluster may take to answer between rounds.
 	Patience time.Duration
+	// RightClocks says that the nodes' wall clocks are the test's own.
+	RightClocks bool
 	// Clock is the test's monotonic clock.
 	Clock func() time.Duration
 }
@@ -69,8 +71,9 @@ type Traffic struct {
 	// floor is the oldest timestamp that a call may name: the start of the round before.
 	floor record.Timestamp
 	// firstIDs holds the first operation of the round before, and of this one.
-	firstIDs [2]int64
-	lastJob  uint64
+	firstIDs  [2]int64
+	lastJob   uint64
+	adminName string
 
 	mu      sync.Mutex
 	moments []moment // oldest first
@@ -163,6 +166,10 @@ func (t *Traffic) hireStaff() {
 	for i := range crowd {
 		t.hire(t.admins[i%teamSize], 0, (*worker).jostle, t.pace())
 	}
+	t.hire(t.admins[1], 0, (*worker).freezeSome, 500*time.Millisecond)
+	for i := range administrators {
+		t.hire(t.admins[i%teamSize], 0, administer(adminShelves[min(i/3, 1)]), 100*time.Millisecond)
+	}
 	for i := range inspectors {
 		t.hire(t.admins[i%teamSize], 0, nil, 0)
 	}
@@ -193,7 +200,7 @@ func (t *Traffic) Close() (err error) {
 	if t.round != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		_ = t.releasePins(ctx, "") // `ebb pin` lists any that are left
+		_ = t.releasePins(ctx, func(string) bool { return true }) // `ebb pin` lists any that are left
 		t.dropUsers(ctx)
 	}
 	for _, c := range slices.Concat(t.admins, t.users) {
@@ -284,7 +291,7 @@ func (w *worker) callWithin(timeout time.Duration, op *record.Op, send sender) e
 	defer cancel()
 	op.Call = w.Clock()
 	err := send(ctx, op)
-	op.Return, op.Outcome = w.Clock(), outcome(err)
+	op.Return, op.Outcome = w.Clock(), outcomeOf(op, err)
 	if err != nil {
 		op.Error = err.Error()
 		if e, ok := errors.AsType[*client.Error](err); ok {

@@ -29,8 +29,8 @@ var allRights = []client.Right{client.CanReadHistory, client.CanWrite, client.Ca
 func (t *Traffic) hasLogins() bool { return t.Client.Token != "" }
 
 func (t *Traffic) hireUsers(ctx context.Context) error {
-	if !t.hasLogins() {
-		return nil
+	if _, err := t.addUser(ctx, managed, grantOf(t.Space.Prefix)); err != nil || !t.hasLogins() {
+		return err
 	}
 	prefix, belowFence := []byte(t.Space.Prefix), t.Space.key(0)
 	for _, u := range []struct {
@@ -123,20 +123,20 @@ func (t *Traffic) revoke(ctx context.Context) error {
 }
 
 func (t *Traffic) dropUsers(ctx context.Context) {
-	if t.hasLogins() {
-		for _, name := range []string{clerk, support, neighbour, leaver} {
-			_ = t.admin().DropUser(ctx, name) // `ebb users` lists any that are left
-		}
+	for _, name := range []string{managed, clerk, support, neighbour, leaver} {
+		_ = t.admin().DropUser(ctx, name) // `ebb users` lists any that are left
 	}
 }
 
 // bill does what a clerk may.
 func (w *worker) bill() {
-	switch group := w.groupOf(w.team); w.rand.IntN(4) {
+	switch group := w.groupOf(w.team); w.rand.IntN(5) {
 	case 0:
 		w.readThenWrite(group)
 	case 1:
 		w.jostle()
+	case 2:
+		w.transfer(group)
 	default:
 		w.call(w.someRead(group), w.door.read)
 	}
