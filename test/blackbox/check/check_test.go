@@ -200,13 +200,17 @@ func TestEachWrongRecordFails(t *testing.T) {
 		"a rewind is refused for nothing": {Groundless, func(s *story, op ops) {
 			s.Jobs = append(s.Jobs, record.Job{ID: 4, Reason: record.Mark(op["cancelled"].ID, true), Failed: true})
 		}},
-		"an add misses another":        {WrongSum, func(_ *story, op ops) { op["withdrawal"].Sums[0] = -5 }},
-		"an account is overdrawn":      {WrongCondition, func(_ *story, op ops) { op["withdrawal"].If[0].Number = 6 }},
-		"a number is refused":          {Groundless, func(_ *story, op ops) { op["frozen"].Outcome = record.Invalid }},
-		"a frozen write commits":       {FrozenWrite, func(_ *story, op ops) { op["freeze"].Release = op["revoked"].Interval }},
-		"a released freeze refuses":    {Groundless, func(_ *story, op ops) { op["frozen"].Interval = op["revoked"].Interval }},
-		"a grant is lost":              {LostChange, func(_ *story, op ops) { op["granted"].Items = nil }},
-		"a revoked grant is back":      {LostChange, func(_ *story, op ops) { op["revoked"].Items = op["grant"].Items }},
+		"an add misses another":     {WrongSum, func(_ *story, op ops) { op["withdrawal"].Sums[0] = -5 }},
+		"an account is overdrawn":   {WrongCondition, func(_ *story, op ops) { op["withdrawal"].If[0].Number = 6 }},
+		"a number is refused":       {Groundless, func(_ *story, op ops) { op["frozen"].Outcome = record.Invalid }},
+		"a frozen write commits":    {FrozenWrite, func(_ *story, op ops) { op["freeze"].Release = op["revoked"].Interval }},
+		"a released freeze refuses": {Groundless, func(_ *story, op ops) { op["frozen"].Interval = op["revoked"].Interval }},
+		"a grant is lost":           {LostChange, func(_ *story, op ops) { op["granted"].Items = nil }},
+		"a revoked grant is back":   {LostChange, func(_ *story, op ops) { op["revoked"].Items = op["grant"].Items }},
+		"a write outlives its request": {WrongTime, func(s *story, op ops) {
+			s.Epoch, op["unknown, applied"].Interval, s.Receipts[2].At = 1, record.Interval{}, 11e6
+			s.Ops, s.Jobs, s.Histories, s.Receipts = []*record.Op{op["unknown, applied"]}, nil, nil, s.Receipts[2:3]
+		}},
 		"a write is stamped too early": {WrongTime, func(s *story, _ ops) { s.Epoch = 1 }},
 		"a history has a gap":          {WrongHistory, func(_ *story, op ops) { op["history"].Rows = slices.Delete(op["history"].Rows, 1, 2) }},
 		"pinned history is collected":  {WrongHistory, func(_ *story, op ops) { op["history"].Rows = op["history"].Rows[:2] }},

@@ -82,7 +82,9 @@ func (t *trial) doubts() (all []*doubt) {
 			d.right = (*eager.Job).Idle
 		case op.Kind == record.Rewind && failed[record.Mark(op.ID, true)]:
 			// A client that did not wait for the end cannot tell a refusal from a job that found nothing.
-			d.right = func(job *eager.Job) bool { return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) }
+			d.right = func(job *eager.Job) bool {
+				return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown)
+			}
 		default:
 			continue
 		}

@@ -16,6 +16,8 @@ const (
 	outage = time.Second
 	// slip is how far a timestamp may be from the wall clocks' time during its call.
 	slip = 100 * time.Millisecond
+	// writeLife is how long after its call has ended a write may still be stamped.
+	writeLife = 10 * time.Second
 )
 
 // edge is where the window must have got to by some moment.
@@ -81,7 +83,11 @@ func (t *trial) checkRealTime() {
 		}
 		named := time.Duration(c.at-t.round.Epoch) * time.Microsecond
 		early, late := c.op.Call-named, named-c.op.Return
-		if c.op.Outcome != record.OK {
+		switch {
+		case c.op.Outcome == record.OK:
+		case c.op.Kind == record.Txn && !c.op.Etcd:
+			late -= writeLife
+		default: // a job goes on by itself, and etcd's requests carry no date
 			late = 0
 		}
 		t.Worst["earliest timestamp before its call, in ms"] = max(t.Worst["earliest timestamp before its call, in ms"], int(early.Milliseconds()))

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -160,9 +161,26 @@ func (n native) plan(ctx context.Context, op *record.Op) (err error) {
 	return err
 }
 
+// lacksRewind reports whether the list of rewinds, as far back as requests made at a time, has none with a reason.
+func (n native) lacksRewind(reason string, since record.Timestamp) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	for job, err := range n.Rewinds(ctx) {
+		if err != nil || job.Reason == reason {
+			return false
+		}
+		if job.Requested < timestamp(since).Add(-time.Minute) {
+			break
+		}
+	}
+	return true
+}
+
 func (n native) rewind(ctx context.Context, op *record.Op) error {
 	job, err := n.StartRewind(ctx, n.rewindPlan(op))
-	if op.Job = job.ID; err != nil {
+	if op.Job = job.ID; errors.Is(err, client.ErrUnknownOutcome) && n.lacksRewind(record.Mark(op.ID, true), op.Since) {
+		return fmt.Errorf("%w: it is not on record, and so must never run", client.ErrUnavailable)
+	} else if err != nil {
 		return err
 	}
 	if op.Cancel {
