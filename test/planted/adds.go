@@ -64,10 +64,16 @@ func init() {
 			{"kv/replica/participant.go", "l.Shared = keys.Subtract(l.Spans, q.written())", ""},
 		}},
 		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
-			{"kv/replica/conflict.go", "other.rest.lock != nil && q.GetPrepare() == nil", "false"},
+			{"kv/replica/conflict.go", "(w.excludes || !fleeting)", "(true || fleeting)"},
 		}},
 		{name: "a stuck lock keeps a queue behind it", script: true, edits: []edit{
 			{"kv/replica/lock.go", "if l.Stamp > q.since {", "if true {"},
+		}},
+		{name: "two commits that wait for each other take their time", script: true, edits: []edit{
+			{"kv/replica/conflict.go", " || keys.Has(q.elsewhere(), l.Anchor)", ""},
+		}},
+		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
+			{"kv/replica/participant.go", "r.turnAway(res.Id)", ""},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
 			{"kv/replica/read.go", "l.Stamp <= q.since &&", "$0 false &&"},

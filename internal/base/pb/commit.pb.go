@@ -1188,10 +1188,12 @@ func (x *Probe) GetArm() int64 {
 
 // Hold takes a short shared lock, in the leaseholder's memory, and returns its clock.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Age           int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Spans []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Age   int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
+	// The read's spans in all ranges, unless they are many. They show when it and a commit wait for each other.
+	Whole         []*Span `protobuf:"bytes,4,rep,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *Hold) GetAge() int64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *Hold) GetWhole() []*Span {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
 }
 
 // Release moves the clock past at and drops a hold. It fails with CONFLICT unless the hold was unbroken.
@@ -1407,11 +1416,12 @@ const file_commit_proto_rawDesc = "" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"=\n" +
 	"\x05Probe\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
-	"\x03arm\x18\x02 \x01(\x03R\x03arm\"\\\n" +
+	"\x03arm\x18\x02 \x01(\x03R\x03arm\"\x80\x01\n" +
 	"\x04Hold\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
-	"\x03age\x18\x03 \x01(\x03R\x03age\"]\n" +
+	"\x03age\x18\x03 \x01(\x03R\x03age\x12\"\n" +
+	"\x05whole\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05whole\"]\n" +
 	"\aRelease\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1489,13 +1499,14 @@ var file_commit_proto_depIdxs = []int32{
 	17, // 30: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
 	0,  // 31: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
 	17, // 32: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	0,  // 33: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	17, // 34: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	17, // 33: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	0,  // 34: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	17, // 35: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }

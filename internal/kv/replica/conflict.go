@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -30,9 +31,10 @@ type obstacle struct {
 	why   string
 	older bool
 	claim bool
-	// stuck says that it is a lock which the request has no patience with.
-	stuck bool
-	// waiter is the last request ahead in the queue that wants the same keys, if any.
+	// hopeless says that it is stuck, or is itself waiting for what the request has in another range.
+	hopeless bool
+	// lock is the oldest in the way, and waiter the last request ahead that it must not pass, if any.
+	lock   *lock
 	waiter *Request
 }
 
@@ -46,11 +48,19 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 	if o.why == "" {
 		return true, false
 	}
-	if a.holding && o.older && (o.stuck || r.now()-q.arrived >= grace) {
+	yields := a.holding && o.older
+	if yields && (o.hopeless || r.now() >= q.arrived+grace) {
 		return false, q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d is waiting for %s", r.desc.Id, o.why))
 	}
-	q.queued, q.behindClaim = !o.stuck, o.claim
-	if !a.holding {
+	q.exclusive, q.behindClaim = a.applied || a.owner != 0, o.claim
+	if o.lock != nil {
+		answered = r.awaitLock(q, o.lock)
+		if yields {
+			q.rest.until = min(cmp.Or(q.rest.until, q.Deadline), q.arrived+grace)
+		}
+		return false, answered
+	}
+	if q.queued = true; !a.holding {
 		q.behind = o.waiter
 	}
 	return false, q.wait(o.why)
@@ -67,8 +77,8 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 		return obstacle{why: "another client's turn at the key", claim: true}
 	}
 	for _, l := range r.locks {
-		if l.freedBy != r.lead && l.blocks(q) {
-			o.stuck = o.stuck || r.patienceWith(l, q) <= 0
+		if r.stands(l) && l.blocks(q) {
+			o.lock, o.hopeless = cmp.Or(o.lock, l), r.patienceWith(l, q) <= 0 || keys.Has(q.elsewhere(), l.Anchor)
 			if o.add(describe(l.Lock), l.Age, q); settled() {
 				return o
 			}
@@ -86,32 +96,39 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	for _, h := range r.lead.holds {
 		if a.holds && h.owner == 0 && r.now() < h.expires && keys.Meet(h.spans, q.written()) {
 			o.add("a read across ranges", h.age, q)
+			o.hopeless = o.hopeless || h.age <= q.age && keys.Meet(h.whole, q.elsewhere())
 		}
 	}
 	return o
 }
 
-// ahead returns the last request that is queued before q and that q must not pass, or nil. Claimants, and
-// those who wait for them, count only if claims is set.
+// ahead returns the last request that is queued before q, and that q could keep waiting by going first, or
+// nil. Claimants, and those who wait for them, count only if claims is set.
 func (r *Replica) ahead(q *Request, claims bool) *Request {
 	if len(r.waiters) == 0 {
 		return nil
 	}
-	mine := q.sketched()
+	// A transaction's commit is done with its keys as soon as it is logged.
+	mine, fleeting := q.sketched(), q.GetTxn() != nil || q.GetCommit() != nil
 	for i := len(r.waiters) - 1; i >= 0; i-- {
 		w := &r.waiters[i]
-		if w.mayMeet(mine) && (claims || !w.claims && !w.behindClaim) && w.queued && w.age <= q.age && q.yieldsTo(w.Request) {
+		if w.mayMeet(mine) && (w.excludes || !fleeting) && (claims || !w.claims && !w.behindClaim) && w.queued && w.age <= q.age && q.conflicts(w.Request) {
 			return w.Request
 		}
 	}
 	return nil
 }
 
-// yieldsTo reports whether a request that went ahead of another could keep that one waiting.
-func (q *Request) yieldsTo(other *Request) bool {
-	if other.rest.lock != nil && q.GetPrepare() == nil {
-		return false // a read waits only for locks
+// elsewhere returns the keys that a request's attempt is known to have locked or held, or to be about to.
+func (q *Request) elsewhere() []*pb.Span {
+	if h := q.GetHold(); h != nil {
+		return h.Whole
 	}
+	return q.GetCommit().GetPrepared()
+}
+
+// conflicts reports whether either of two requests may write a key of the other.
+func (q *Request) conflicts(other *Request) bool {
 	return keys.Meet(other.keys(), q.written()) || keys.Meet(other.written(), q.keys())
 }
 

@@ -16,17 +16,21 @@ type hold struct {
 	id      lockID
 	owner   uint64 // of a claim; 0 for a reader
 	spans   []*pb.Span
+	whole   []*pb.Span // pb.Hold.Whole
 	age     int64
 	since   int64 // the clock when it was granted
 	expires time.Duration
 }
 
 func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
+	if err := r.checkWanted(h.Id); err != nil {
+		return q.fail(err)
+	}
 	if ok, answered := r.admit(q, access{applied: true, holding: true}); !ok {
 		return answered
 	}
 	now := r.env.Clock.Now()
-	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, age: h.Age, since: now, expires: r.now() + holdLife})
+	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + holdLife})
 	return q.reply(&pb.Response{At: now})
 }
 
@@ -41,6 +45,7 @@ func (r *Replica) release(q *Request, rel *pb.Release) (answered bool) {
 	r.env.Clock.Forward(rel.At)
 	r.dropHolds(mine)
 	if !held {
+		r.turnAway(rel.Id)
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "the read's hold on range %d was broken", r.desc.Id))
 	}
 	return q.reply(&pb.Response{})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,9 @@ func (l *lock) blocks(q *Request) bool {
 	return l.mayWrite(q) || len(l.Shared) > 0 && l.mayMeet(q.sketched()) && keys.Meet(l.Shared, q.written())
 }
 
+// stands reports whether a lock keeps writers waiting.
+func (r *Replica) stands(l *lock) bool { return !l.dropped && l.freedBy != r.lead }
+
 // lockBelow returns a lock that may write a request's keys at or below at.
 func (r *Replica) lockBelow(q *Request, at int64) *lock {
 	for _, l := range r.locks {
@@ -67,6 +71,27 @@ func (r *Replica) free(id *pb.LockID) *lock {
 	return l
 }
 
+// turnAway refuses a prepare or a hold that is still queued or on its way, though its attempt has
+// ended. Nobody would come to release it, so it would stand for half a second.
+func (r *Replica) turnAway(id *pb.LockID) {
+	const remembered = 64
+	unwanted := r.lead.unwanted
+	r.lead.unwanted = append(unwanted[max(0, len(unwanted)+1-remembered):], idOf(id))
+	for i, w := range r.waiters {
+		if asked := cmp.Or(w.GetPrepare().GetLock().GetId(), w.GetHold().GetId()); asked != nil && idOf(asked) == idOf(id) {
+			w.behind, r.waiters[i].restUntil, r.stirred = nil, 0, true
+			r.env.Host.Wake(r)
+		}
+	}
+}
+
+func (r *Replica) checkWanted(id *pb.LockID) error {
+	if slices.Contains(r.lead.unwanted, idOf(id)) {
+		return pb.Errorf(pb.Code_CONFLICT, "the attempt ended before range %d could serve it", r.desc.Id)
+	}
+	return nil
+}
+
 // patienceWith returns for how much longer a request that waits for a lock keeps its place in the queue.
 // Those behind it may want none of the lock's keys, so it gives up its place to a lock that is stuck.
 // It never does to one that was taken after it arrived, or slow locks could pass it for ever.
@@ -77,7 +102,7 @@ func (r *Replica) patienceWith(l *lock, q *Request) time.Duration {
 	return stuckAfter - time.Duration(r.env.Clock.Now()-l.Stamp)*time.Microsecond
 }
 
-// awaitLock makes a read wait for a lock, and keeps new locks off its keys meanwhile.
+// awaitLock makes a request wait for a lock, and keeps new locks off its keys meanwhile.
 func (r *Replica) awaitLock(q *Request, l *lock) (answered bool) {
 	q.rest.lock = l
 	if patience := r.patienceWith(l, q); patience > 0 {

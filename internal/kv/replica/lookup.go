@@ -76,7 +76,7 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 }
 
 func (q *Request) await(l *lookup) (answered bool) {
-	q.queued, q.rest.lookup = l.exclusive, l
+	q.queued, q.exclusive, q.rest.lookup = l.exclusive, l.exclusive, l
 	return q.wait("a read from its disk")
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 	case l != nil && !l.stale:
 		return l.verdict, true, false
 	case exclusive && r.changedInFlight(q):
-		q.queued = true
+		q.queued, q.exclusive = true, true
 		return v, false, q.wait("a write in flight")
 	default:
 		if q.lookup = r.evaluateStored(q, t, few); q.lookup == nil {

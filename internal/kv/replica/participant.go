@@ -16,6 +16,9 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if l := r.lock(asked.Id); l != nil {
 		return q.reply(r.prepared(q, l.Lock))
 	}
+	if err := r.checkWanted(asked.Id); err != nil {
+		return q.fail(err)
+	}
 	if ok, answered := r.admit(q, writeAccess(asked.Txn, p.Holding)); !ok {
 		return answered
 	}
@@ -79,12 +82,7 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	if r.lock(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
-		// A prepare that is still queued would only leave a lock to push.
-		for i, w := range r.waiters {
-			if l := w.GetPrepare().GetLock(); l != nil && idOf(l.Id) == idOf(res.Id) {
-				w.Deadline, r.waiters[i].restUntil = 0, 0
-			}
-		}
+		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})
 	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.

@@ -131,8 +131,10 @@ type leadership struct {
 	// unconfirmed are the requests whose answers wait for an echo, in the order of their turns.
 	unconfirmed []*Request
 
-	holds   []hold
-	retries map[requestID]retry
+	holds []hold
+	// unwanted are the last attempts that ended before their lock or hold was granted.
+	unwanted []lockID
+	retries  map[requestID]retry
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span

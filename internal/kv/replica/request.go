@@ -33,8 +33,10 @@ type Request struct {
 	since   int64
 	// why says what the request is waiting for.
 	why string
-	// queued makes conflicting younger requests wait behind this one.
+	// queued keeps younger requests from taking locks or holds that this one would have to wait for.
+	// With exclusive, it needs its keys to stay as they are, and keeps their writes waiting too.
 	queued       bool
+	exclusive    bool
 	behindClaim  bool
 	awaitsLeader bool
 	// behind is a request that must leave the queue before this one is worth trying again.
@@ -60,7 +62,7 @@ func (r *Replica) resting(on rest) bool {
 	if r.lead == nil {
 		return false
 	}
-	return on.lock != nil && !on.lock.dropped || on.lookup != nil && !on.lookup.done && on.lookup.lead == r.lead ||
+	return on.lock != nil && r.stands(on.lock) || on.lookup != nil && !on.lookup.done && on.lookup.lead == r.lead ||
 		len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
 }
 
@@ -69,7 +71,9 @@ func (r *Replica) resting(on rest) bool {
 type waiter struct {
 	*Request
 	sketch
-	claims bool
+	claims, excludes bool
+	// answered is set between the two passes of retryWaiters.
+	answered bool
 	// The waiter is left alone until restUntil, for as long as its rest lasts or, if it follows another,
 	// nobody with its keys leaves the queue.
 	restUntil time.Duration
@@ -78,7 +82,10 @@ type waiter struct {
 }
 
 func waiterOf(q *Request) waiter {
-	return waiter{q, q.sketched(), q.GetGet().GetClaim() != nil, min(q.Deadline, cmp.Or(q.rest.until, q.Deadline)), q.rest, q.behind != nil}
+	return waiter{
+		Request: q, sketch: q.sketched(), claims: q.GetGet().GetClaim() != nil, excludes: q.exclusive,
+		restUntil: min(q.Deadline, cmp.Or(q.rest.until, q.Deadline)), rest: q.rest, follows: q.behind != nil,
+	}
 }
 
 // FirstKey returns the key whose range serves a request.
@@ -232,13 +239,16 @@ func ageOf(req *pb.Request, now int64) int64 {
 
 func (r *Replica) retryWaiters() {
 	r.stirred = false
+	// freed has the keys of those that no longer hold anyone up.
+	freed := r.retryCommits()
 	waiting := r.waiters
 	// As each is tried, r.waiters holds just those ahead of it.
 	r.waiters = waiting[:0]
-	// freed has the keys of those that no longer hold anyone up.
-	var freed uint64
 	now := r.now()
 	for _, w := range waiting {
+		if w.answered {
+			continue
+		}
 		if now < w.restUntil && (w.follows && w.mask&freed == 0 || r.resting(w.rest)) {
 			r.waiters = append(r.waiters, w)
 			continue
@@ -262,10 +272,23 @@ func (r *Replica) retryWaiters() {
 	}
 }
 
+// retryCommits tries the commits whose lock has gone, before an older request can take the next. That
+// delays nobody, since they take none, and it frees the locks that they have in other ranges.
+func (r *Replica) retryCommits() (freed uint64) {
+	for i := range r.waiters {
+		if w := &r.waiters[i]; w.rest.lock != nil && !r.resting(w.rest) && w.GetCommit() != nil {
+			answered := r.serve(w.Request)
+			*w = waiterOf(w.Request)
+			w.answered, freed = answered, freed|w.mask
+		}
+	}
+	return freed
+}
+
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
 	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
-	q.confirmation.by = nil
+	q.exclusive, q.confirmation.by = false, nil
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}

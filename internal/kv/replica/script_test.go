@@ -135,8 +135,8 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 		req.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans(), At: l.Int("at", 0), Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}}
 	case "txn": // STEP...
 		req.Op = &pb.Request_Txn{Txn: txn()}
-	case "prepare": // ID STEP... --holding --fail-fast
-		lock := &pb.Lock{Id: id(), Txn: txn(), Deadline: deadline(), Anchor: []byte("elsewhere")}
+	case "prepare": // ID STEP... decided-at=KEY --holding --fail-fast
+		lock := &pb.Lock{Id: id(), Txn: txn(), Deadline: deadline(), Anchor: []byte(cmp.Or(l.Option("decided-at"), "afar"))}
 		lock.Spans, lock.Age = keys.OfTxn(lock.Txn), lock.Txn.Start
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: l.Flag("holding"), FailFast: l.Flag("fail-fast")}}
 	case "commit": // ID STEP..., and of the other ranges: count= error= --failed
@@ -158,8 +158,12 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}
 	case "probe": // SPAN arm=
 		req.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans(), Arm: l.Int("arm", 0)}}
-	case "hold": // ID SPAN
-		req.Op = &pb.Request_Hold{Hold: &pb.Hold{Id: id(), Spans: spans(), Age: l.Int("age", now)}}
+	case "hold": // ID SPAN, and a span in another range
+		hold := &pb.Hold{Id: id(), Spans: spans(), Age: l.Int("age", now)}
+		if l.More() {
+			hold.Whole = keys.Normalize(append(spans(), hold.Spans...))
+		}
+		req.Op = &pb.Request_Hold{Hold: hold}
 	case "release": // ID SPAN at=
 		req.Op = &pb.Request_Release{Release: &pb.Release{Id: id(), Spans: spans(), At: l.Int("at", now)}}
 	case "freeze": // SPAN

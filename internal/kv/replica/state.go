@@ -44,6 +44,8 @@ type decision struct {
 	// resolved says that no lock can still need the decision. It is a leader's knowledge, not logged.
 	resolved  bool
 	finishing bool
+	// sweptBy is the leadership that has logged its removal, if any.
+	sweptBy *leadership
 }
 
 type record interface{ MarshalVT() ([]byte, error) }
@@ -191,7 +193,14 @@ func (s *state) dropDecisions(b *mvcc.Batch, ids []*pb.LockID) {
 			b.DeleteRecord(s.desc.Id, keyOfDecision(d.Decision))
 		}
 	}
-	s.decisions = slices.DeleteFunc(s.decisions, func(d *decision) bool { return s.decided[idOf(d.Id)] != d })
+	gone := func(d *decision) bool { return s.decided[idOf(d.Id)] != d }
+	// Usually just the oldest of very many have gone.
+	for len(s.decisions) > 0 && gone(s.decisions[0]) {
+		s.decisions[0], s.decisions = nil, s.decisions[1:]
+	}
+	if len(s.decisions) > len(s.decided) {
+		s.decisions = slices.DeleteFunc(s.decisions, gone)
+	}
 }
 
 // save puts the applied record in the batch that holds the effects it counts.

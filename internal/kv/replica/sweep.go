@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// sweepEvery spaces the entries that drop decisions.
-	sweepEvery = 500 * time.Millisecond
+	// sweepEvery spaces the entries that drop decisions. A hot anchor makes thousands in that time, and its
+	// writes would wait behind one entry for them all. So of manyDecisions, the oldest go at every tick.
+	sweepEvery    = 500 * time.Millisecond
+	manyDecisions = 1000
 	// pushEvery spaces the attempts to learn one lock's outcome.
 	pushEvery = 100 * time.Millisecond
 	// pushAfter is how long, in microseconds, a transaction's lock stands before its anchor is asked.
@@ -32,8 +34,13 @@ func (r *Replica) sweep() (awake bool) {
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
 		lead.nextSweep = r.now() + sweepEvery
-		r.sweepDecisions()
+		r.sweepDecisions(r.decisions)
 		r.forgetRetries()
+	} else if len(r.decisions) >= manyDecisions && r.mayLog() {
+		now := r.env.Clock.Now()
+		if kept := slices.IndexFunc(r.decisions, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
+			r.sweepDecisions(r.decisions[:kept])
+		}
 	}
 	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries) > 0
 }
@@ -56,14 +63,15 @@ func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 }
 
 // sweepDecisions drops the decisions that no commit can contradict and no lock can need.
-func (r *Replica) sweepDecisions() {
+func (r *Replica) sweepDecisions(decisions []*decision) {
 	now := r.env.Clock.Now()
 	var spent []*pb.LockID
-	for _, d := range r.decisions {
+	for _, d := range decisions {
 		switch {
 		case now <= d.KeepUntil:
+		case d.sweptBy == r.lead:
 		case d.resolved:
-			spent = append(spent, d.Id)
+			spent, d.sweptBy = append(spent, d.Id), r.lead
 		case !d.finishing:
 			d.finishing = true
 			r.env.Host.Finish(d.Decision, func() { d.finishing = false })

@@ -10,8 +10,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// releaseLimit bounds releasing holds. They soon expire by themselves.
-const releaseLimit = 500 * time.Millisecond
+const (
+	// releaseLimit bounds releasing holds. They soon expire by themselves.
+	releaseLimit = 500 * time.Millisecond
+	// fewSpans is the most that are worth sending to every range.
+	fewSpans = 128
+)
 
 // Instant chooses a timestamp at which to read spans.
 func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error) {
@@ -46,11 +50,16 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (int64, error) {
 	id := c.newID()
 	var held [][]*pb.Span
+	var whole []*pb.Span
+	if len(spans) <= fewSpans {
+		whole = spans
+	}
 	at, err := c.highest(ctx, spans, func(part []*pb.Span) *pb.Request {
-		return &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: id, Spans: part, Age: age}}}
+		return &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: id, Spans: part, Age: age, Whole: whole}}}
 	}, &held)
 
-	ctx, cancel := c.rt.WithTimeout(ctx, releaseLimit)
+	// Writers are waiting for the releases, even if the reader no longer is.
+	ctx, cancel := c.rt.WithTimeout(context.Background(), releaseLimit)
 	defer cancel()
 	errs := make([]error, len(held))
 	sched.Parallel(c.rt, len(held), width, func(i int) {
@@ -64,21 +73,18 @@ func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (
 	return at, err
 }
 
-// highest asks each range of spans for a timestamp and returns the highest. It notes in answered,
-// if given, the parts that answered.
-func (c *Coordinator) highest(ctx context.Context, spans []*pb.Span, ask func([]*pb.Span) *pb.Request, answered *[][]*pb.Span) (at int64, err error) {
+// highest asks each range of spans for a timestamp and returns the highest. It notes in served,
+// if given, the parts that answered or yet may.
+func (c *Coordinator) highest(ctx context.Context, spans []*pb.Span, ask func([]*pb.Span) *pb.Request, served *[][]*pb.Span) (at int64, err error) {
 	var mu sync.Mutex
 	err = c.router.EachByLeader(ctx, spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		response, err := c.router.Do(ctx, ask(part))
-		if err != nil {
-			return err
-		}
 		mu.Lock()
 		defer mu.Unlock()
-		if at = max(at, response.At); answered != nil {
-			*answered = append(*answered, part)
+		if at = max(at, response.GetAt()); served != nil && (err == nil || pb.Is(err, pb.Code_UNAVAILABLE)) {
+			*served = append(*served, part)
 		}
-		return nil
+		return err
 	})
 	return at, err
 }

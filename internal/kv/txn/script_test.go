@@ -99,7 +99,7 @@ func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format
 
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
-	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn"))
+	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole"))
 }
 
 func (s *script) call(ctx context.Context, req *pb.Request) (*pb.Response, error) {

@@ -55,7 +55,10 @@ func New(rt sched.Runtime, router *route.Router, clock *hlc.Clock, local Local) 
 	return &Coordinator{rt: rt, router: router, clock: clock, local: local}
 }
 
-func (c *Coordinator) newID() *pb.LockID { return &pb.LockID{High: c.rt.Uint64(), Low: c.rt.Uint64()} }
+// newID returns ids in order of time, so that the records of locks and decisions are stored next to the last ones.
+func (c *Coordinator) newID() *pb.LockID {
+	return &pb.LockID{High: uint64(c.clock.Now()), Low: c.rt.Uint64()}
+}
 
 // Run runs a transaction whose anchor is in home, a range that this node leads. It answers as soon
 // as the outcome is known, and returns when the locks are resolved.
