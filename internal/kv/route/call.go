@@ -55,8 +55,9 @@ type call struct {
 	// req is the pattern for each try. If txn is set, it is the operation.
 	req pb.Request
 	txn *pb.Txn
-	// origin is set if the call is a change that a node makes for someone else.
+	// origin is set if the call is a change that a node makes for someone else, and barred once that has refused a try.
 	origin *Origin
+	barred bool
 	// peers are the replicas of the call's range, if it has one.
 	peers []*pb.Member
 	// began is set while the router's own timeout applies and is not yet part of ctx.
@@ -217,6 +218,7 @@ var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 func (c *call) try(to target, timeout time.Duration) *pb.Response {
 	r, req := c.r, c.message(to, timeout)
 	if refusal := c.origin.vouch(req); refusal != nil {
+		c.barred = true
 		return &pb.Response{Error: refusal}
 	}
 	local := r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0
@@ -275,7 +277,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 	c.bound()
 	c.note(from, e)
 	c.r.dir.Learn(e.Routes...)
-	if e == errExpired {
+	if c.barred {
 		return stop
 	}
 	switch e.Code {

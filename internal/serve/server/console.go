@@ -27,17 +27,27 @@ func (f *front) consoleRoutes() []webRoute {
 				return
 			}
 			if r.Method == http.MethodPost {
-				date, err := dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
+				origin, err := originOfForm(r)
 				if err != nil {
 					http.Error(w, err.Error(), http.StatusServiceUnavailable)
 					return
 				}
-				r = r.WithContext(route.WithOrigin(r.Context(), &route.Origin{Expires: date + formLife.Microseconds()}))
+				r = r.WithContext(route.WithOrigin(r.Context(), origin))
 			}
 			page.Handler.ServeHTTP(w, r)
 		})})
 	}
 	return routes
+}
+
+// originOfForm ends a form's changes at a stall, for its sender may since have found them not made.
+func originOfForm(r *http.Request) (*route.Origin, error) {
+	local := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	date, err := dateOf(local)
+	return &route.Origin{Expires: date + formLife.Microseconds(), Allowed: func() error {
+		_, err := dateOf(local)
+		return err
+	}}, err
 }
 
 func (f *front) connect(r *http.Request) console.Login {
