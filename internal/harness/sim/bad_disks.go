@@ -48,6 +48,10 @@ func (c *cluster) failDisk(m *machine) (undo func()) {
 	}
 	l.disk.Failing.Store(true)
 	for end := c.world.Now() + patience; m.life == l && !l.failed.Load(); c.driver.Sleep(time.Millisecond) {
+		if m.registered().Gone() { // it has closed its store, and will never touch the disk
+			c.crash(m)
+			return func() { c.start(m) }
+		}
 		if c.world.Now() > end {
 			c.fail("no progress", "%s goes on with a failing disk", m.address)
 		}

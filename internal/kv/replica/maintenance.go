@@ -5,7 +5,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// maintenance is a replica's progress with settling and collection. Neither changes an answer, so each
+// maintenance is a replica's progress with settling, rebuilding its index and collection. None changes an answer, so each
 // replica does them in its own time, and starts again after a restart.
 type maintenance struct {
 	// epoch changes when the replica's data is split or replaced, which voids a step under way.
@@ -13,6 +13,8 @@ type maintenance struct {
 
 	marker     *pb.Marker
 	settleFrom []byte
+
+	rebuild *mvcc.Rebuild
 
 	upTo        int64
 	collectFrom []byte
@@ -60,9 +62,9 @@ func (r *Replica) collectUpTo() int64 {
 	return upTo
 }
 
-// NeedsMaintenance reports whether the replica has markers that it may settle, or history to collect.
+// NeedsMaintenance reports whether the replica has markers that it may settle, a gap in its index, or history to collect.
 func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && (r.maySettle() || r.applied.Collected < r.collectUpTo())
+	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.applied.Collected < r.collectUpTo())
 }
 
 // Markers returns the number of unsettled markers.
@@ -74,14 +76,16 @@ func (r *Replica) checkMaintenance() {
 	}
 }
 
-// MaintenanceStep is one bounded step of settling or collection. A replica may have one at a time.
+// MaintenanceStep is one bounded step of settling, rebuilding or collection. A replica may have one at a time.
 type MaintenanceStep struct {
-	r      *Replica
-	at     maintenance
-	since  int64
-	reader *mvcc.Reader
-	edits  *mvcc.Edits
-	resume []byte
+	r     *Replica
+	at    maintenance
+	since int64
+	// rebuild is set if that is the step's work.
+	rebuild *mvcc.Rebuild
+	reader  *mvcc.Reader
+	edits   *mvcc.Edits
+	resume  []byte
 }
 
 // BeginMaintenance plans the next step of a replica that needs it. Markers come first if there is room: until one
@@ -89,8 +93,14 @@ type MaintenanceStep struct {
 func (r *Replica) BeginMaintenance() (*MaintenanceStep, error) {
 	t := &r.maintenance
 	var oldest *pb.Marker
+	var rebuild *mvcc.Rebuild
 	if r.maySettle() {
 		oldest = r.markers[0]
+	} else if r.applied.Collected >= r.collectUpTo() {
+		if t.rebuild == nil {
+			t.rebuild = r.changes.NewRebuild()
+		}
+		rebuild = t.rebuild
 	} else if t.collectFrom == nil {
 		t.upTo = r.collectUpTo()
 	}
@@ -98,16 +108,21 @@ func (r *Replica) BeginMaintenance() (*MaintenanceStep, error) {
 		t.marker, t.settleFrom = oldest, nil
 	}
 	reader, err := r.Reader()
-	return &MaintenanceStep{r: r, at: *t, since: r.applied.Collected, reader: reader}, err
+	return &MaintenanceStep{r: r, at: *t, since: r.applied.Collected, rebuild: rebuild, reader: reader}, err
 }
 
 // Run works out the step's edits, outside the loop.
 func (c *MaintenanceStep) Run(budget int) (err error) {
 	defer c.reader.Close()
-	if c.at.marker != nil {
+	switch {
+	case c.at.marker != nil:
 		c.edits, c.resume, err = c.reader.Settle(c.at.settleFrom, budget)
-	} else {
-		c.edits, c.resume, err = c.reader.Collect(c.at.collectFrom, c.since, c.at.upTo, budget)
+	case c.rebuild != nil:
+		c.edits, err = c.reader.Rebuild(c.rebuild, budget, c.r.env.ChunkBytes)
+	default:
+		if c.edits, c.resume, err = c.reader.Collect(c.at.collectFrom, c.since, c.at.upTo, budget); err == nil && c.resume == nil {
+			err = c.reader.CollectIndex(c.edits, c.at.upTo)
+		}
 	}
 	return err
 }
@@ -126,6 +141,10 @@ func (c *MaintenanceStep) End() {
 	if c.at.marker != nil {
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)
+		}
+	} else if c.rebuild != nil {
+		if r.changes.Finish(b, c.rebuild) {
+			t.rebuild = nil
 		}
 	} else if t.collectFrom = c.resume; c.resume == nil {
 		r.applied.Collected = c.at.upTo

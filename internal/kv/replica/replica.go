@@ -36,6 +36,8 @@ type Env struct {
 	Tokens Tokens
 	// PageLimits bounds the size and the work of one page.
 	PageLimits query.Limits
+	// ChunkBytes is the size of the changes that make a chunk of the index.
+	ChunkBytes int
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
 	// Overloaded makes leaders refuse users' writes.
@@ -115,6 +117,7 @@ type Replica struct {
 	// stirred says that a waiter may now get through.
 	stirred bool
 
+	changes     changes
 	maintenance maintenance
 	load        load
 }
@@ -146,15 +149,19 @@ type leadership struct {
 
 // Load makes a replica from its records, and starts it.
 func Load(env *Env, records []mvcc.Record) (*Replica, error) {
+	records, index := cutIndexRecord(records)
 	s, err := decodeState(records)
 	if err != nil {
 		return nil, err
 	}
-	return start(env, s)
+	return start(env, s, index)
 }
 
-func start(env *Env, s state) (*Replica, error) {
+func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
 	r := &Replica{env: env, state: s}
+	if err := r.openIndex(indexRecord); err != nil {
+		return nil, err
+	}
 	me := s.desc.Member(env.Node)
 	r.group = consensus.New(&env.Env, owner{r}, me, env.Tokens.of(s.desc, me))
 	return r, r.Resume()
@@ -179,7 +186,10 @@ func (r *Replica) Stop() {
 
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
-	if r.state, err = decodeState(records); err != nil {
+	if r.state, err = decodeState(records); err == nil {
+		err = r.openIndex(nil)
+	}
+	if err != nil {
 		return err
 	}
 	return r.Resume()
@@ -213,7 +223,7 @@ func Space(rangeID uint64) mvcc.Space {
 // Reader opens the replica's data as of everything it has applied.
 func (r *Replica) Reader() (*mvcc.Reader, error) {
 	return r.env.Host.Reader(mvcc.View{
-		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span,
+		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
 		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Rewound: r.applied.Rewound,
 	})
 }
@@ -229,6 +239,7 @@ func (r *Replica) Advance() (more bool) {
 		return false
 	}
 	r.save()
+	r.sealIfFull()
 	r.noticeTerm()
 	if r.stirred || len(r.waiters) > 0 && r.waiters[0].awaitsLeader {
 		r.retryWaiters()

@@ -50,6 +50,7 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	}
 	r.addMarker(r.env.Batch, marker.CloneVT())
 	r.noteWrite(at)
+	r.indexRewind(at)
 	if r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()
 	}

@@ -48,7 +48,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 	r.changed()
 
 	// If the split is being replayed, the log gives the child its vote and entries back.
-	child, err := start(r.env, right)
+	child, err := start(r.env, right, nil)
 	if err != nil {
 		r.env.Host.Fatal(err)
 		return

@@ -55,7 +55,9 @@ func (r *Replica) write(s writeSet) {
 			continue
 		}
 		stored := s.stored(w)
-		r.env.Batch.Write(space, w.Key, s.at, stored)
+		if r.env.Batch.Write(space, w.Key, s.at, stored); r.indexed() {
+			r.changes.Add(w.Key, s.at, &stored)
+		}
 		if r.lead != nil {
 			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, stored.Version(s.at))
 		}

@@ -46,6 +46,8 @@ func (s *Store) run() {
 	for _, call := range m.calls {
 		call()
 	}
+	s.sealIndexes(true) // so that the next life has no gaps
+	s.commit()
 	for r := range s.replicas.all() {
 		r.Stop()
 	}

@@ -105,14 +105,7 @@ func (s *Store) setRoom(measured room) {
 		}
 		s.roomChanged()
 	}
-	before := s.env.Settling
-	if s.env.Settling = measured.settling(s.engine.Reclaiming()); s.env.Settling < before {
-		for r := range s.replicas.all() {
-			if r.NeedsMaintenance() {
-				host{s}.QueueMaintenance(r)
-			}
-		}
-	}
+	s.env.Settling = measured.settling(s.engine.Reclaiming())
 	if s.diskFull() {
 		d.filled = false
 	} else if d.ballast != nil && (!d.filled || d.ballast.Spent()) {

@@ -118,6 +118,8 @@ type sizes struct {
 	intake, turn                     int64
 	snapshotChunk, maintenanceBudget int
 	getters, scanners                int
+	// indexChunk is the changes that make a chunk of the index, and indexTails those that all replicas may keep in memory.
+	indexChunk, indexTails int
 	// batchWrites is how many writes make a transaction a batch.
 	batchWrites int
 	// largeSnapshots is how many may be on their way out, and as many in.
@@ -137,7 +139,7 @@ func sizesFor(cfg Config) sizes {
 		return sizes{
 			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
-			getters: 1, scanners: 1, batchWrites: 2,
+			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512,
 			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending,
 		}
 	}
@@ -146,6 +148,7 @@ func sizesFor(cfg Config) sizes {
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
+		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128),
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 	}
 }
@@ -188,8 +191,8 @@ func Open(cfg Config) (*Store, error) {
 
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
-		PageLimits: s.sizes.page,
-		Host:       host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk,
+		Host: host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,

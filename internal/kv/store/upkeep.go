@@ -25,6 +25,8 @@ const (
 type upkeep struct {
 	splitting, doubting int
 	looks               uint64
+	// indexTails is the size of the changes that the replicas had in memory at the last look.
+	indexTails int
 	// notes has an entry only for replicas that something is being done about.
 	notes map[*replica.Replica]*note
 	// reported is the state in which Led last returned each range.
@@ -43,6 +45,7 @@ func (s *Store) lookOver() {
 	s.checkLog()
 	s.expireSnapshots()
 	s.forgetStrays()
+	s.sealIndexes(s.upkeep.indexTails > s.sizes.indexTails)
 	u, now, old := &s.upkeep, s.now(), s.upkeep.notes
 	u.notes, u.looks = map[*replica.Replica]*note{}, u.looks+1
 	for r := range s.replicas.all() {
@@ -50,6 +53,9 @@ func (s *Store) lookOver() {
 		r.RaiseThreshold()
 		r.YieldIfCramped()
 		s.offerSmaller(r)
+		if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
+			host{s}.QueueMaintenance(r)
+		}
 		led := r.Group().Led()
 		if old[r] == nil && led && !split {
 			continue
@@ -73,6 +79,17 @@ func (s *Store) lookOver() {
 		if now < n.splitAfter || !led {
 			u.notes[r] = n
 		}
+	}
+}
+
+// sealIndexes stores the changes that have been in memory for long, or all of them.
+func (s *Store) sealIndexes(all bool) {
+	if s.snapshots.ingesting > 0 {
+		return
+	}
+	s.upkeep.indexTails = 0
+	for r := range s.replicas.all() {
+		s.upkeep.indexTails += r.SealIfOld(all)
 	}
 }
 

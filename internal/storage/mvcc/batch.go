@@ -68,9 +68,11 @@ func (b *Batch) DeleteRecord(rangeID uint64, key string) {
 	b.check(b.batch.Delete(b.scratch, nil))
 }
 
-// Clear removes all of a range's records and every version in span.
+// Clear removes all of a range's records, its index, and every version in span.
 func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
 	lower, upper := recordBounds(rangeID)
+	b.check(b.batch.DeleteRange(lower, upper, nil))
+	lower, upper = indexBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 	b.clearVersions(s.bounds(span))
 }

@@ -41,6 +41,12 @@ type Cursor struct {
 	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
 	passed, held []byte
 
+	// changed is set once the pass follows the index. reader and end are what it needs to, and indexTried that it has looked.
+	changed    *changedKeys
+	reader     *Reader
+	end        []byte
+	indexTried bool
+
 	// timeFilteredIter skips the blocks that have nothing in the window.
 	timeFilteredIter *pebble.Iterator
 	scouting         bool // it has been given the present span
@@ -81,12 +87,13 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		return nil, err
 	}
 	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
-	c := &Cursor{walk: w, yield: r.yield, yieldAt: yieldWork}
+	c := &Cursor{walk: w, reader: r, yield: r.yield, yieldAt: yieldWork}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
 	}
 	c.init(it, &r.view)
+	c.beginIndex()
 	for c.next() {
 		if !visit(c) {
 			c.stop()
@@ -167,6 +174,8 @@ func (c *Cursor) advance() bool {
 		}
 		c.work += seekWork
 		return c.it.SeekLT(c.prefix)
+	case c.followsIndex():
+		return c.followIndex()
 	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks && !c.walk.SeesLater):
 		return c.switchSieve()
 	case c.misses >= scoutAfter:
@@ -187,8 +196,13 @@ func (c *Cursor) beginSpan() bool {
 		span, c.spans = c.spans[0], c.spans[1:]
 	}
 	lower, upper := c.view.Space.bounds(keys.Intersect(span, c.bounds))
+	if c.upper, c.scouting, c.misses = upper, false, 0; c.changed != nil {
+		if !c.nextChanged(nameOf(lower)) {
+			return false
+		}
+		lower = bytes.Clone(c.seekKey)
+	}
 	c.work += seekWork
-	c.upper, c.scouting, c.misses = upper, false, 0
 	c.it.SetBounds(lower, upper)
 	if c.walk.Reverse {
 		c.passed = append(c.passed[:0], span.End...)

@@ -23,7 +23,7 @@ var ErrCorrupt = errors.New("storage is damaged")
 
 var errStuck = errors.New("the disk is full or has failed")
 
-var formatKey = appendPrefix(nil, regionFormat, []byte("format"))
+var formatKey = appendPrefix(nil, regionOwn, []byte("format"))
 
 // Engine is a node's storage. It is safe for concurrent use.
 type Engine struct {

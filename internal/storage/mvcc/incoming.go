@@ -82,7 +82,9 @@ func (in *Incoming) add(key, value []byte) error {
 	}
 	in.last = append(in.last[:0], key...)
 	if isRecord {
-		in.records = append(in.records, Record{name, bytes.Clone(value)})
+		if name != IndexRecord { // it speaks of the sender's chunks
+			in.records = append(in.records, Record{name, bytes.Clone(value)})
+		}
 		return nil
 	}
 	if len(in.paths) > 0 {

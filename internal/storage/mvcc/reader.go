@@ -24,6 +24,8 @@ type View struct {
 	Threshold int64
 	// Rewound is the timestamp of the latest marker with a rule, settled or not.
 	Rewound int64
+	// Index is a copy of the replica's, or zero if it keeps none.
+	Index Index
 }
 
 // Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.

@@ -28,8 +28,11 @@ type bench struct {
 	random *rand.ChaCha8
 	now    int64
 	view   mvcc.View
-	keyBuf [32]byte
-	value  [256]byte
+	// indexes, if any, are those of ranges with rangeKeys keys each.
+	indexes   []*mvcc.Index
+	rangeKeys int
+	keyBuf    [32]byte
+	value     [256]byte
 	// longestCommit is the longest that a store's loop would have been blocked; heldBack is the time spent waiting for Pressure to fall.
 	longestCommit, heldBack time.Duration
 }
@@ -64,11 +67,30 @@ func (b *bench) write(count int, tag string, index func(n int) int) {
 	for n := range count {
 		b.now++
 		_, _ = b.random.Read(b.value[:])
-		b.batch.Write(mvcc.User, b.key(index(n)), b.now, mvcc.Stored{Exists: true, Value: b.value[:], Tag: tag, Client: 1, Sequence: uint64(n)})
+		i, v := index(n), mvcc.Stored{Exists: true, Value: b.value[:], Tag: tag, Client: 1, Sequence: uint64(n)}
+		key := b.key(i)
+		if b.batch.Write(mvcc.User, key, b.now, v); b.indexes != nil {
+			x := b.indexes[i/b.rangeKeys]
+			if x.Add(key, b.now, &v); x.TailBytes() >= chunkBytes {
+				x.Seal(b.batch, b.now, chunkBytes)
+			}
+		}
 		if n%64 == 63 || n == count-1 {
 			b.batch.SetRecord(b.Uint64N(32), "applied", binary.BigEndian.AppendUint64(b.value[:32], uint64(b.now)))
 			b.commit()
 		}
+	}
+}
+
+// chunkBytes is a real node's.
+const chunkBytes = 32 << 10
+
+func (b *bench) keepIndexes(ranges, keys int) {
+	b.rangeKeys = keys / ranges
+	for i := range ranges {
+		x, err := mvcc.OpenIndex(uint64(2+i), nil, 0, 0)
+		b.must(err)
+		b.indexes = append(b.indexes, x)
 	}
 }
 
@@ -135,22 +157,39 @@ func (b *bench) gets(count int, index func(int) int) {
 
 // run pages through a query, over every key unless it has spans, and checks the number of items.
 func (b *bench) run(p *pb.Page, want int) {
+	if count := b.count(p); count != want {
+		b.Fatalf("%v found %d, want %d", p, count, want)
+	}
+}
+
+// runByRange is run for each of some equal ranges in turn.
+func (b *bench) runByRange(p *pb.Page, ranges, keys, want int) {
+	for i := range ranges {
+		if b.view.Span = b.span(i*(keys/ranges), (i+1)*(keys/ranges)); b.indexes != nil {
+			b.view.Index = *b.indexes[i]
+		}
+		p.Spans = []*pb.Span{b.view.Span}
+		want -= b.count(p)
+	}
+	if want != 0 {
+		b.Fatalf("%v is %d short", p, want)
+	}
+}
+
+func (b *bench) count(p *pb.Page) (count int) {
 	p = p.CloneVT()
 	if p.Spans == nil {
 		p.Spans = []*pb.Span{keys.All()}
 	}
-	var count uint64
 	for len(p.Spans) > 0 {
 		b.read(func(r *mvcc.Reader) {
 			page, err := query.Run(r, p, query.NodeLimits)
 			b.must(err)
-			count += page.Count
+			count += int(page.Count)
 			continueAfter(p, page)
 		})
 	}
-	if count != uint64(want) {
-		b.Fatalf("%v found %d, want %d", p, count, want)
-	}
+	return count
 }
 
 func scan(at int64, reverse bool) *pb.Page {

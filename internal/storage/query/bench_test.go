@@ -217,3 +217,46 @@ func BenchmarkSnapshots(tb *testing.B) {
 	b.ReportMetric(float64(b.engine.DiskBytes())/1e6/time.Since(start).Seconds(), "large-MB/s")
 	to.run(scan(b.now, false), n)
 }
+
+// BenchmarkIndex writes to 200 ranges with and without an index, and then looks for deploys that changed one key in a
+// hundred and one in a thousand, under twice as many later writes as there are keys.
+func BenchmarkIndex(tb *testing.B) {
+	const ranges = 200
+	for _, kept := range []string{"without", "with"} {
+		tb.Run(kept, func(tb *testing.B) {
+			b, n := newBench(tb), *benchKeys
+			if kept == "with" {
+				b.keepIndexes(ranges, n)
+			}
+			b.write(n, "load", inOrder)
+			b.write(n, "earlier", b.uniform)
+			from := b.now
+			b.write(n/100, "bad", func(i int) int { return 100 * i })
+			to := b.now
+			b.write(n/1000, "few", func(i int) int { return 1000*i + 50 })
+			few := b.now
+			b.rest()
+			b.report("write", 2*n, func() {
+				b.write(2*n, "later", b.uniform)
+				b.rest()
+			})
+			b.ReportMetric(float64(b.engine.DiskBytes())/float64(4*n), "disk-B/version")
+			recent := b.now
+			b.write(ranges, "latest", func(i int) int { return i * (n / ranges) })
+			for _, q := range []struct {
+				name string
+				page *pb.Page
+				want int
+			}{
+				{"diff", &pb.Page{At: to, Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: from, Summary: true}}}, n / 100},
+				{"sparse-diff", &pb.Page{At: few, Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: to, Summary: true}}}, n / 1000},
+				{"sparse-plan", &pb.Page{At: few, Query: &pb.Page_Chains{Chains: &pb.ChainsQuery{To: to, Rule: &pb.Rule{Filter: &pb.Filter{Tags: []string{"few"}}}}}}, 0},
+				{"latest", &pb.Page{At: b.now, Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: recent, Summary: true}}}, ranges},
+				{"chosen", &pb.Page{At: b.now, Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: from, Filter: &pb.Filter{Tags: []string{"bad"}}}}}, n / 100},
+				{"activity", &pb.Page{At: b.now, Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: int64(n)}}}, int(b.now - from)},
+			} {
+				b.ReportMetric(cpuOf(func() { b.runByRange(q.page, ranges, n, q.want) }).Seconds()*1000, q.name+"-ms")
+			}
+		})
+	}
+}

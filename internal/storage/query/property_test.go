@@ -73,6 +73,8 @@ func TestPropertyTestCatchesMistakes(t *testing.T) {
 		"a snapshot loses markers":         snapshotLosesMarkers,
 		"a marker loses its filter":        forgetFilter,
 		"a reader has no threshold":        forgetThreshold,
+		"the index misses a rewind":        indexMissesARewind,
+		"a crash leaves no gap":            indexSurvivesACrash,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,6 +92,7 @@ func TestPropertyTestCatchesMistakes(t *testing.T) {
 func runWorld(t *testing.T, seed uint64, f fault) error {
 	w := newWorld(t, seed, f)
 	defer w.close()
+	w.startIndexing()
 	for step := range 300 {
 		w.step()
 		if err := w.check(); err != nil {

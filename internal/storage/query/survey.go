@@ -12,19 +12,28 @@ import (
 
 // chosen counts writes. A span delete that found no key is not counted, but may be the first.
 func (p *page) chosen(q *pb.ChosenQuery) error {
-	note := func(at int64) {
-		p.result.Count++
-		p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, at)
+	if err := p.reader.Readable(q.From); err != nil {
+		return err
 	}
 	enough := func() bool { return p.request.Limit > 0 && p.result.Count > 0 }
-	err := p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
-		for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
-			if s := c.Load(v); s.RewoundTo == 0 && chain.Chooses(q.Filter, &chain.Writer{Tag: s.Tag, User: s.User}, v.At) {
-				note(v.At)
-			}
+	note := func(run mvcc.Run) bool {
+		if !run.Rewound && chain.Chooses(q.Filter, &chain.Writer{Tag: run.Tag, User: run.User}, run.First) {
+			p.result.Count += run.Count
+			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, run.First)
 		}
 		return !enough()
-	})
+	}
+	until := q.Filter.GetUntil()
+	whole, err := p.reader.Tally(p.request.Spans, q.From, p.request.At, func(first, last int64) bool { return last <= until || until < first }, note)
+	if err == nil && !whole && !enough() {
+		err = p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
+			for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
+				s := c.Load(v)
+				note(mvcc.Run{Tag: s.Tag, User: s.User, Rewound: s.RewoundTo != 0, Count: 1, First: v.At, Last: v.At})
+			}
+			return !enough()
+		})
+	}
 	if enough() {
 		p.result.More, p.result.Resume = false, nil
 	}

@@ -25,6 +25,8 @@ type world struct {
 	now     int64
 	rewinds []*pb.Marker
 	fault   fault
+	// indexing makes the replicas keep an index of changes.
+	indexing bool
 }
 
 // fault is a mistake that the world can make on purpose, to show that the checks would catch it.
@@ -41,6 +43,8 @@ const (
 	snapshotLosesMarkers
 	forgetFilter
 	forgetThreshold
+	indexMissesARewind
+	indexSurvivesACrash
 )
 
 type node struct {
@@ -55,6 +59,8 @@ type replica struct {
 	staged    []*pb.Stage
 	rewound   int64
 	collected int64
+	index     *mvcc.Index
+	rebuild   *mvcc.Rebuild
 	// The passes in progress.
 	settleFrom, collectFrom []byte
 	collectTo               int64
@@ -149,6 +155,8 @@ func (w *world) background(limit int64) {
 	case n.replicas[i].pending != nil:
 		w.commit(n, n.replicas[i].pending)
 		n.replicas[i].pending = nil
+	case w.indexing && w.IntN(3) == 0:
+		w.keepIndex(n, n.replicas[i])
 	case roll < 37:
 		w.settle(n, n.replicas[i])
 	default:
@@ -183,6 +191,7 @@ func (w *world) write() {
 			v.value = bytes.Repeat([]byte{byte(w.IntN(2))}, pick(w, 0, 1, 1, 1, 1500))
 		}
 		w.model.versions[string(key)] = append(w.model.versions[string(key)], v)
+		w.index(key, v)
 		for _, b := range batches {
 			b.Write(mvcc.User, key, v.at, mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share, Format1: true})
 			// The other space must never show through.
@@ -211,6 +220,9 @@ func (w *world) rewind() {
 	for _, n := range w.nodes {
 		for _, r := range n.replicas {
 			r.markers = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span))
+			if r.index != nil && w.fault != indexMissesARewind {
+				r.index.Skip(m.At)
+			}
 		}
 	}
 }
@@ -250,6 +262,7 @@ func (w *world) split() {
 			}
 			b.SplitSpanDeletes(&pb.Range{Id: left.id, Span: left.span}, &pb.Range{Id: right.id, Span: right.span})
 		})
+		left.index, right.index = r.index, w.openIndex(n, right.id)
 		n.replicas = slices.Replace(n.replicas, i, i+1, left, right)
 	}
 }
@@ -260,6 +273,7 @@ func (w *world) snapshot(i int) {
 	r := from.replicas[i]
 	w.must(copyRange(from.engine, to.engine, r.id, r.span, pick(w, 1, 100, 1<<20)))
 	to.replicas[i] = r.reshaped(r.id, r.span)
+	to.replicas[i].index = w.openIndex(to, r.id)
 	if w.fault == snapshotLosesMarkers {
 		to.replicas[i].markers = nil
 	}
@@ -286,7 +300,7 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) 
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
 	reader, err := n.engine.NewReader(mvcc.View{
-		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Threshold: w.model.threshold, Rewound: r.rewound,
+		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Threshold: w.model.threshold, Rewound: r.rewound, Index: r.indexView(),
 	})
 	w.must(err)
 	f(reader)
@@ -328,7 +342,9 @@ func (w *world) collect(n *node, r *replica) {
 	}
 	w.read(n, r, markers, func(reader *mvcc.Reader) {
 		edits, resume, err := reader.Collect(r.collectFrom, r.collected, r.collectTo, w.budget())
-		w.must(err)
+		if w.must(err); resume == nil {
+			w.must(reader.CollectIndex(edits, r.collectTo))
+		}
 		r.pending = func(b *mvcc.Batch) {
 			b.Apply(edits)
 			if r.collectFrom = resume; resume == nil {

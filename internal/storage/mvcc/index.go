@@ -1,0 +1,160 @@
+package mvcc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+)
+
+// The index of changes lists a replica's logical versions by time, so that looking at the past costs what
+// changed and not what is stored. It is the replica's own, never sent, and can always be made again from the versions.
+//
+//	      chunks                 gap              chunks        tail, in memory
+//	─────────────────────┤ · · · · · · · · · ├─────────────┤─────────────────────▶ time
+//	threshold          whole              resumed        sealed
+//
+// Writes gather in the tail. Once no more can come at or below some time, those up to it are sealed into chunks.
+// The gap is time whose changes were not gathered: the tail's after a crash, all of it after a snapshot or in the
+// new half of a split, and the moment of a rewind, whose versions nobody has listed. A query that overlaps the gap
+// scans, and a Rebuild closes it. Only whole is recorded, in the batch that has the chunks up to it.
+
+// IndexRecord is the key of the record that holds whole. A snapshot leaves it behind.
+const IndexRecord = "i"
+
+// Index is the part of a replica's index that is in memory. It is for one goroutine, but a copy may be read by another.
+type Index struct {
+	rangeID uint64
+	// whole <= resumed <= sealed. Without a gap the three are equal.
+	whole, resumed, sealed int64
+	// tail has every change after sealed. It is only appended to, or replaced.
+	tail changeList
+}
+
+// OpenIndex returns a replica's index, given its IndexRecord or nil, its threshold, and its last write or rewind.
+func OpenIndex(rangeID uint64, record []byte, threshold, lastWrite int64) (*Index, error) {
+	x := &Index{rangeID: rangeID, whole: threshold}
+	if len(record) == 8 {
+		x.whole = max(threshold, int64(binary.BigEndian.Uint64(record)))
+	} else if record != nil {
+		return nil, errMalformedIndex
+	}
+	x.resumed = max(x.whole, lastWrite)
+	x.sealed = x.resumed
+	return x, nil
+}
+
+// Add notes a version that has been written.
+func (x *Index) Add(key []byte, at int64, v *Stored) {
+	switch {
+	case at > x.sealed:
+		x.tail = x.tail.with(key, at, v)
+	case at <= x.whole || at > x.resumed:
+		panic(fmt.Sprintf("mvcc: range %d wrote at %d, in time that its index had closed", x.rangeID, at))
+	}
+}
+
+// TailBytes returns the size of the changes that are only in memory.
+func (x *Index) TailBytes() int { return len(x.tail) }
+
+// Seal stores the tail's changes up to closed. No version may be written at or below that afterwards.
+func (x *Index) Seal(b *Batch, closed int64, chunkBytes int) {
+	if closed <= x.sealed || len(x.tail) == 0 {
+		return
+	}
+	var due []change
+	var later changeList
+	for c := range x.tail.all() {
+		if c.at <= closed {
+			due = append(due, c)
+		} else {
+			later = later.append(c)
+		}
+	}
+	b.check(putChunks(b.batch, x.rangeID, due, chunkBytes))
+	if x.tail, x.sealed = later, closed; x.whole == x.resumed {
+		x.advance(b, closed)
+	}
+}
+
+// advance records that the chunks have every change up to a time, which is in the gap or at its end.
+func (x *Index) advance(b *Batch, to int64) {
+	if x.whole = to; to >= x.resumed {
+		x.whole, x.resumed = x.sealed, x.sealed
+	}
+	b.SetRecord(x.rangeID, IndexRecord, binary.BigEndian.AppendUint64(nil, uint64(x.whole)))
+}
+
+// Skip leaves every change that is not in a chunk of whole time to a Rebuild, given the latest of them.
+func (x *Index) Skip(latest int64) {
+	x.resumed = max(x.sealed, latest)
+	x.sealed, x.tail = x.resumed, nil
+}
+
+// Gap returns the end of the gap, if there is one.
+func (x *Index) Gap() (end int64, open bool) { return x.resumed, x.whole < x.resumed }
+
+// covers reports whether the index has every change in (after, upTo], which is above the threshold.
+func (x *Index) covers(after, upTo int64) bool {
+	return x.rangeID != 0 && (x.whole == x.resumed || upTo <= x.whole || after >= x.resumed)
+}
+
+// Rebuild is a pass over a replica's versions that closes the gap in its index.
+type Rebuild struct {
+	after, upTo int64
+	begun, done bool
+	// The pass goes on at key, and if below is set, at its versions below that.
+	key   []byte
+	below int64
+	// A pass finds changes in the order of keys. It gathers a run of them, so that each chunk can have a short time.
+	run changeList
+}
+
+// chunksPerRun bounds the memory of a Rebuild.
+const chunksPerRun = 64
+
+// NewRebuild returns the pass for the present gap. No more versions may be written in that.
+func (x *Index) NewRebuild() *Rebuild { return &Rebuild{after: x.whole, upTo: x.resumed} }
+
+// Rebuild takes one step of a pass, which reads about budget stored versions. Its edits must be applied before the next.
+func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
+	edits := &Edits{}
+	if !p.begun {
+		// The gap may have chunks from a pass that did not end, or from a replica that a snapshot replaced.
+		if err := r.dropChunks(edits, p.after, p.upTo); err != nil {
+			return nil, err
+		}
+		p.begun = true
+	}
+	after, below := max(p.after, r.view.Threshold), p.below
+	p.below = 0
+	resume, err := r.Each(Walk{Spans: everything, From: p.key, After: after, UpTo: p.upTo, Budget: budget}, func(c *Cursor) bool {
+		v := c.Newest()
+		if below != 0 && string(p.key) == string(c.Key()) {
+			v = c.AsOf(below - 1)
+		}
+		for ; v.At > after; v = c.Before(v) {
+			if p.run = p.run.with(c.Key(), v.At, c.Load(v)); c.work >= budget {
+				p.below = v.At
+				return false
+			}
+		}
+		return true
+	})
+	if p.key, p.done = resume, resume == nil; err == nil && (p.done || len(p.run) >= chunksPerRun*chunkBytes) {
+		err, p.run = putChunks(&edits.batch, r.view.Index.rangeID, p.run.collect(), chunkBytes), nil
+	}
+	return edits, err
+}
+
+// Finish closes the gap if a pass has ended, and reports whether it has. b has the edits of its last step.
+func (x *Index) Finish(b *Batch, p *Rebuild) bool {
+	if p.done {
+		x.advance(b, p.upTo)
+	}
+	return p.done
+}
+
+// CollectIndex adds to edits the deletion of the chunks that have nothing after a time.
+func (r *Reader) CollectIndex(edits *Edits, upTo int64) error { return r.dropChunks(edits, 0, upTo) }
+
+func compareTimes(a, b change) int { return cmp.Compare(a.at, b.at) }

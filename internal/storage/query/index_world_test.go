@@ -1,0 +1,82 @@
+package query_test
+
+import (
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// Only the first node of a world keeps an index, so every answer is asked both of the index and of a scan.
+
+func (w *world) startIndexing() {
+	w.indexing = true
+	w.nodes[0].replicas[0].index = w.openIndex(w.nodes[0], 2)
+}
+
+// openIndex returns a replica's index as a node that starts would find it, or nil if the node keeps none.
+func (w *world) openIndex(n *node, id uint64) *mvcc.Index {
+	if !w.indexing || n != w.nodes[0] {
+		return nil
+	}
+	records, err := n.engine.Records()
+	w.must(err)
+	var record []byte
+	for _, r := range records[id] {
+		if r.Key == mvcc.IndexRecord {
+			record = r.Value
+		}
+	}
+	lastWrite := w.now
+	if w.fault == indexSurvivesACrash {
+		lastWrite = 0
+	}
+	index, err := mvcc.OpenIndex(id, record, w.model.threshold, lastWrite)
+	w.must(err)
+	return index
+}
+
+func (r *replica) indexView() mvcc.Index {
+	if r.index == nil {
+		return mvcc.Index{}
+	}
+	return *r.index
+}
+
+func (w *world) index(key []byte, v version) {
+	for _, r := range w.nodes[0].replicas {
+		if r.index != nil && keys.Contains(r.span, key) {
+			r.index.Add(key, v.at, &mvcc.Stored{Tag: v.tag})
+		}
+	}
+}
+
+// keepIndex seals some of a replica's tail, takes a step of its rebuild, or loses all of its index that is in memory.
+func (w *world) keepIndex(n *node, r *replica) {
+	if r.index == nil {
+		return
+	}
+	chunkBytes := pick(w, 1, 100, 10_000)
+	switch _, gap := r.index.Gap(); {
+	case w.IntN(12) == 0:
+		r.index, r.rebuild = w.openIndex(n, r.id), nil
+	case !gap || w.IntN(5) == 0:
+		w.commit(n, func(b *mvcc.Batch) { r.index.Seal(b, w.time(w.now), chunkBytes) })
+	default:
+		for range pick(w, 1, 1000) {
+			if r.rebuild == nil {
+				r.rebuild = r.index.NewRebuild()
+			}
+			w.read(n, r, r.markers, func(reader *mvcc.Reader) {
+				edits, err := reader.Rebuild(r.rebuild, w.budget(), chunkBytes)
+				w.must(err)
+				w.commit(n, func(b *mvcc.Batch) {
+					if b.Apply(edits); r.index.Finish(b, r.rebuild) {
+						r.rebuild = nil
+					}
+				})
+			})
+			if r.rebuild == nil {
+				return
+			}
+		}
+	}
+}

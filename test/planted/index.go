@@ -1,0 +1,30 @@
+package main
+
+func init() {
+	const indexFile = "storage/mvcc/index.go"
+	faults = append(faults, []fault{
+		{name: "the index forgets that a crash lost its tail", edits: []edit{
+			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record == nil { x.resumed = max(x.whole, lastWrite) }"},
+		}},
+		{name: "the index of a new half or a snapshot has no gap", edits: []edit{
+			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
+		}},
+		{name: "the index is taken to come with a snapshot", edits: []edit{
+			{"storage/mvcc/incoming.go", "if name != IndexRecord {", "if true {"},
+			{"kv/replica/replica.go", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
+				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nerr = r.openIndex(index)"},
+		}},
+		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
+			{"kv/replica/rewind.go", "r.indexRewind(at)", ""},
+		}},
+		{name: "the index is rebuilt while a lock can still commit in its gap", takesPeers: true, edits: []edit{
+			{"kv/replica/index.go", " && end <= r.finalTime()", " && end > 0"},
+		}},
+		{name: "the index keeps the chunks of an abandoned rebuild", edits: []edit{
+			{indexFile, "if !p.begun {", "if false {"},
+		}},
+		{name: "the index counts the other half of a split", edits: []edit{
+			{"storage/mvcc/index_read.go", " && len(around) > 0 && keys.Contains(around[0], s.lastKey)", " && len(around) >= 0"},
+		}},
+	}...)
+}
