@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -123,7 +124,11 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 	lost := n.CloneVT()
 	lost.State = pb.Node_LOST
 	m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}})
-	m.control.AskAll(ctx, m.known.Load().Nodes, m.meetRequest())
+	heard := func(answer *pb.Response) bool { return answer != nil && answer.Error == nil }
+	if !slices.ContainsFunc(m.control.AskAll(ctx, m.known.Load().Nodes, m.meetRequest()), heard) {
+		// This node is stopping, and may take the word with it.
+		return pb.Errorf(pb.Code_INTERRUPTED, "node %d could tell no other that node %d is lost", m.id, id)
+	}
 	return nil
 }
 

@@ -22,7 +22,7 @@ func (c *cluster) attend() {
 			c.giveUpStrays()
 		}
 		for _, m := range c.machines {
-			if len(c.lost)+len(c.leaving) > 0 {
+			if c.forgot || len(c.lost)+len(c.leaving) > 0 {
 				c.trust(m, c.goneForGood)
 			}
 		}
@@ -78,13 +78,19 @@ func (c *cluster) waiting(m *machine) *pb.Waiting {
 
 // goneForGood reports whether a node's disk has been thrown away, or the node knows that it has been removed.
 func (c *cluster) goneForGood(node uint32) bool {
-	nowhere := c.unmounted == 0 && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node })
+	nowhere := c.unmounted == 0 && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.mayBe(node) })
 	return nowhere || slices.Contains(c.lost, node) || slices.ContainsFunc(c.leaving, func(m *machine) bool { return m.id == node && m.registered().Gone() })
 }
 
 // stopped reports whether a node is gone or runs on no machine.
 func (c *cluster) stopped(node uint32) bool {
 	return c.goneForGood(node) || !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.life != nil })
+}
+
+// mayBe reports whether a machine has a node's disk. A copy from before the node joined does not count.
+func (m *machine) mayBe(node uint32) bool {
+	self := m.registered()
+	return m.id == node && (self == nil || self.Id == node)
 }
 
 // registered returns what a machine's process says of itself, as its log would show, or nil if it is not running.
