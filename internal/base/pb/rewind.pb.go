@@ -111,7 +111,9 @@ type Job struct {
 	// The kind of error that the job failed with.
 	Failure Code `protobuf:"varint,25,opt,name=failure,proto3,enum=ebb.v1.Code" json:"failure,omitempty"`
 	// Not stored: what the user has no right to see has been left out.
-	Partial       bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Later jobs over any of its keys wait for it.
+	Priority      bool `protobuf:"varint,27,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Job) GetFailure() Code {
 func (x *Job) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Job) GetPriority() bool {
+	if x != nil {
+		return x.Priority
 	}
 	return false
 }
@@ -713,7 +722,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xa5\x06\n" +
+	"rule.proto\"\xc1\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -739,7 +748,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\fmax_discards\x18\x17 \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12)\n" +
 	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
-	"\apartial\x18\x1a \x01(\bR\apartial\"T\n" +
+	"\apartial\x18\x1a \x01(\bR\apartial\x12\x1a\n" +
+	"\bpriority\x18\x1b \x01(\bR\bpriority\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +

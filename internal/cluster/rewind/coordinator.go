@@ -193,7 +193,7 @@ func (c *coordinator) setback(t trouble) {
 		if job.Detail != t.detail() {
 			c.noteSetback(job, t.detail())
 		}
-		job.WaitingForRange, job.Detail = t.rangeID, t.detail()
+		job.WaitingForRange, job.Detail, job.Priority = t.rangeID, t.detail(), hasPriority(job, t)
 		if undecided(job) && t.final() {
 			job.Phase, job.WaitingForRange, job.Failure, job.Account = pb.Job_FAILED, 0, pb.AsError(t.err).Code, t.account
 		}

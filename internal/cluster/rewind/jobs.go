@@ -201,7 +201,7 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 		}
 		if !ended(job) {
 			j.noteSetback(job, fmt.Sprintf("its coordinator, node %d, went quiet, and node %d took over", job.Coordinator, j.cfg.Node))
-			job.Coordinator = j.cfg.Node
+			job.Coordinator, job.Priority = j.cfg.Node, false
 		}
 		if undecided(job) {
 			job.Phase, job.Attempt = pb.Job_ARMING, job.Attempt+1

@@ -2,7 +2,6 @@ package rewind
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -39,10 +38,12 @@ func (c *coordinator) prepare() bool {
 	defer cancel()
 	c.interrupt.Store(&cancel)
 	attempt, err := c.job.Attempt, c.checkMatch(ctx)
+	if err == nil {
+		err = c.checkPriority(ctx)
+	}
 	if err == nil && c.job.Rule.Selective() {
-		// A preview's plan may well be stale. A new one needs a new attempt only if the ranges have pieces of the old.
-		if err = c.catchUp(ctx, attempt); errors.Is(err, repair.ErrStale) && c.staged.GetAttempt() != attempt {
-			err = c.catchUp(ctx, attempt)
+		if err = c.catchUp(ctx, attempt); err == nil {
+			err = c.checkPriority(ctx)
 		}
 	}
 	if err != nil {

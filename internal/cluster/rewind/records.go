@@ -12,7 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// A job's records in the meta range. All but its beat and its pin are kept for ever.
+// A job's records in the meta range. All but its beat, its priority and its pin are kept for ever.
 const (
 	lastIDKey   = "rewind/last"
 	jobPrefix   = "rewind/job/"   // + id: the pb.Job, with only its first spans, since it is rewritten often
@@ -150,8 +150,9 @@ func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (job *
 		if job, err = getJob(tx, id); err != nil {
 			return err
 		}
-		before := encode(job)
+		before, hadPriority := encode(job), job.Priority
 		edit(job)
+		notePriority(tx, job, hadPriority)
 		if changed = !slices.Equal(before, encode(job)); changed {
 			putJob(tx, job)
 		}

@@ -130,6 +130,13 @@ func (c *Chain) rollBack(ts int64) {
 	}
 }
 
+// Concerns reports whether a selective rewind could switch any write of the chain, however the writes are switched
+// now. It follows Assign.
+func (c *Chain) Concerns(r *pb.Rule) bool {
+	return slices.ContainsFunc(c.Switches, func(s Switch) bool { return s.At == r.GetUndoes() }) ||
+		slices.ContainsFunc(c.Writes, func(w Write) bool { return w.Counted })
+}
+
 // Unit names what a rewind keeps whole along with a write: its transaction, unless the rewind may cut those.
 func (w *Write) Unit(key []byte, r *pb.Rule) uint64 {
 	if r.ByKey() && w.Kind != Pass {

@@ -119,10 +119,14 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	default:
 		writes = cursor.Chain(q.To, at)
 	}
-	if q.Since != 0 && writes.LastSwitch() > q.Since && !q.Tally {
+	rewound := q.Since != 0 && writes.LastSwitch() > q.Since && !q.Tally
+	if rewound && form != 0 {
 		return chain.Stale, nil
 	}
-	writes.Assign(q.To, q.Rule)
+	// A span delete that an undo brings back rests on every key in its span.
+	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && len(c.passes.all) > 0) {
+		return chain.Stale, nil
+	}
 	return form, writes
 }
 

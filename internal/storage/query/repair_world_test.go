@@ -294,7 +294,7 @@ func (l *ledger) follow(plan *repair.Plan, p eager.Plan, attempt *pb.Stage, nest
 		for range l.IntN(5) {
 			l.transact()
 		}
-		if !nested && l.IntN(20) == 0 {
+		if !nested && l.IntN(8) == 0 {
 			if err := l.rewind(true); err != nil {
 				return err
 			}
