@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+func isChains(req *pb.Request) bool { return req.GetPage().GetChains() != nil }
+func isStage(req *pb.Request) bool  { return req.GetStage() != nil }
+
+func longMemory(nodes int) shape {
+	s := calm(nodes)
+	s.settings.Retention = 20 * time.Second
+	return s
+}
+
+// damage has two bad transactions write in every range, and a good one build on the first. It returns their repair.
+func (c *cluster) damage() *rewind {
+	to := c.write(keySpace...)
+	c.require("a bad write", &c.admin.put("bad", "a", "f", "k").Call, check.OK)
+	c.require("a bad write", &c.admin.put("bad", "b", "g", "l").Call, check.OK)
+	c.require("a good write", &c.admin.put("good", "a").Call, check.OK)
+	return rewindOf(everything, to, "bad")
+}
+
+// beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive.
+func (c *cluster) beforeFence(r *rewind, f func()) {
+	c.network.Lag = func(req *pb.Request) time.Duration {
+		if isFence(req) {
+			return 400 * time.Millisecond
+		}
+		return 0
+	}
+	c.admin.startRewind(r)
+	if from, _ := c.await(time.Second, isFence); from == nil {
+		c.fail("scenario", "the rewind sent no fence")
+	}
+	f()
+	c.network.Lag = nil
+}
+
+// finishRepair waits for a rewind, has the checker judge all that it did, and returns its record.
+func (c *cluster) finishRepair(r *rewind) client.Rewind {
+	c.succeed(20*time.Second, "the rewind", func() *check.Call { c.admin.awaitRewind(r); return &r.Call })
+	c.admin.scan(r.Told, 0)
+	c.admin.account(r)
+	return c.recordOf(r)
+}
+
+func (c *cluster) recordOf(r *rewind) (job client.Rewind) {
+	c.eventually("the rewind's record", func() (err error) {
+		ctx, cancel := c.admin.context()
+		defer cancel()
+		job, err = c.admin.client.GetRewind(ctx, r.id)
+		return err
+	})
+	return job
+}
+
+func TestTheRuleHoldsAtTheCommit(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		r := c.damage()
+		c.beforeFence(r, func() { c.require("a late write", &c.admin.put("good", "l").Call, check.OK) })
+		if job := c.finishRepair(r); job.Account.Kept != 2 || job.Attempt != 1 {
+			c.fail("scenario", "the late write did not hold its transaction in the first attempt: %+v", job)
+		}
+	})
+}
+
+func TestDiscardsAreLimitedAtTheCommit(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		r := c.damage()
+		r.Dependents, r.MaxDiscards = eager.Undo, new(1)
+		c.beforeFence(r, func() { c.require("a late write", &c.admin.put("good", "l").Call, check.OK) })
+		if c.admin.awaitRewind(r); !errors.Is(r.Err, client.ErrRefused) || c.recordOf(r).Account.Discarded != 2 {
+			c.fail("scenario", "the rewind ended in %v, as %+v", r.Err, c.recordOf(r))
+		}
+		c.require("a write after the refusal", &c.admin.put("good", keySpace...).Call, check.OK)
+	})
+}
+
+func TestExceptionsSurviveSplitsAndRestarts(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		r := c.damage()
+		c.beforeFence(r, func() {
+			for _, key := range []string{"f", "k"} {
+				c.eventually("a split", func() error { return c.admin.split(key) })
+			}
+		})
+		c.finishRepair(r)
+
+		// The next one's fences are lost, so its pieces wait while every node restarts.
+		r = c.damage()
+		c.beforeFence(r, func() {})
+		for _, m := range c.machines {
+			c.handOverAndStop(m)()
+			c.eventually("recovery", c.recovered)
+		}
+		c.finishRepair(r)
+	})
+}
+
+func TestANewAttemptStagesItsExceptionsAgain(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		r := c.damage()
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetPrepare().GetLock().GetFence().GetAttempt() == 1
+		}
+		c.admin.startRewind(r)
+		if job := c.finishRepair(r); job.Attempt < 2 || job.Account.Kept != 1 {
+			c.fail("scenario", "the first attempt did not fail: %+v", job)
+		}
+	})
+}
+
+func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
+	for name, steps := range map[string][]func(*pb.Request) bool{
+		"reading": {isChains}, "staging": {isStage}, "fencing": {isFence}, "the last round": {isFence, isChains}, "resolving": {isFence, isResolve},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, longMemory(5), func(c *cluster) {
+				defer together(c.transfers(), c.meanwhile(20*time.Millisecond, (*actor).transfer))()
+				c.driver.Sleep(300 * time.Millisecond)
+				r := c.damage()
+				r.Dependents = pick(c.world, eager.Keep, eager.Undo)
+				for range 2 {
+					c.killAtRewindStep(r, steps)
+					c.finishRepair(r)
+					c.eventually("recovery", c.recovered)
+					r = undoOf(r)
+					c.admin.put("good", "b")
+				}
+			})
+		})
+	}
+}
+
+// killAtRewindStep starts a rewind, and cuts its coordinator's power for a while once that has sent each kind of request in turn.
+func (c *cluster) killAtRewindStep(r *rewind, steps []func(*pb.Request) bool) {
+	var coordinator *machine
+	sent := c.driver.NewSignal()
+	c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+		if req, ok := message.(*pb.Request); ok && len(steps) > 0 && steps[0](req) && (coordinator == nil || coordinator == c.at(from)) {
+			if coordinator, steps = c.at(from), steps[1:]; len(steps) == 0 {
+				sent.Notify()
+			}
+		}
+		return 0, false
+	}
+	c.admin.process.Go(func() { c.admin.startRewind(r) })
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	if !sent.Wait(ctx, 5*time.Second) {
+		c.fail("scenario", "the rewind did not get to the step")
+	}
+	c.network.Divert = nil
+	c.during(c.powerOff(coordinator), 3*time.Second)
+	c.eventually("the rewind's id", func() error {
+		if r.id == 0 {
+			return errors.New("it has not been told")
+		}
+		return nil
+	})
+}
+
+func TestSmallRewindsDoNotStarveALargeOne(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		r := c.damage()
+		// Reading a large rewind's history takes far longer than the gap between two small ones.
+		c.network.Lag = func(req *pb.Request) time.Duration {
+			if isChains(req) {
+				return 150 * time.Millisecond
+			}
+			return 0
+		}
+		stop := c.meanwhile(20*time.Millisecond, func(a *actor) {
+			if a.timeout = 20 * time.Second; a.put("bad", "c").Outcome == check.OK {
+				a.rewind(rewindOf(points("c"), r.To, ""))
+			}
+		})
+		c.admin.startRewind(r)
+		if job := c.finishRepair(r); len(job.Setbacks) == 0 || job.Attempt > 4 {
+			c.fail("scenario", "the rewind was never set back, or was too often: %+v", job)
+		}
+		stop()
+	})
+}
