@@ -33,7 +33,7 @@ func leaderOf(followers string, room pb.Room) *Group {
 			h.Epoch = 0
 		}
 		leases.Receive(peer, 2, h)
-		g.others = append(g.others, &follower{voter: letter == state, peer: peer})
+		g.others = append(g.others, &follower{id: uint64(peer.Node), voter: letter == state, peer: peer})
 		g.desc.Members = append(g.desc.Members, &pb.Member{Node: peer.Node, Learner: letter != state})
 	}
 	return g
