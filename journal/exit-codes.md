@@ -41,5 +41,5 @@ keys as of an earlier time. Changes *since* such a time are all that there have 
 brought the first's rows back. Printing "add `--tag` when you try again" relies on being read, and `--tag-prefix import:` takes other people's imports. The
 tag is now a checksum of the first 32 MiB of rows, which a pipe has too. The rewind is printed before the first write, since a killed process has no last word.
 
-**Files of keys.** We fed `--keys-from`, `--spans-from`, `txn` and `import` some 280 variants of their samples, as spreadsheets and editors save them. The one silent misreading was a
+**Files of keys.** We fed `--keys-from`, `--spans-from`, `txn` and `import` some 270 variants of their samples, as spreadsheets and editors save them. The one silent misreading was a
 list with lone carriage returns, taken for one key. It is now refused. Values keep odd spaces on purpose.
