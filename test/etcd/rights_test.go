@@ -46,6 +46,12 @@ func TestRights(t *testing.T) {
 		wantError(t, errorOf(concurrency.NewSTM(kv, transfer("a/tally"))), rpctypes.ErrPermissionDenied)
 		check(t, errorOf(concurrency.NewSTM(c.login(t, "bank", client.CanReadHistory, client.CanWrite), transfer("a/tally"))))
 	})
+	t.Run("a write records its user", func(t *testing.T) {
+		must(c.login(t, "clerk", client.CanWrite).Put(patient(t), "a/signed", "v"))
+		if v, err := c.native(t).Get(patient(t), []byte("a/signed")); v.User != "clerk" {
+			t.Errorf("got %+v, %v", v, err)
+		}
+	})
 	t.Run("revoking", func(t *testing.T) {
 		ctx, kv := patient(t), c.login(t, "leaver", client.CanRead)
 		must(kv.Get(ctx, "a/1"))
