@@ -119,7 +119,7 @@ func (b *bank) run(load hotLoad, length time.Duration) (transfers, gets, audits 
 		}
 		b.must(b.read(accounts...))
 	}
-	b.must(b.books.audit())
+	b.must(b.audit())
 	return transfers, gets, audits
 }
 

@@ -46,9 +46,10 @@ func (h *heat) count(t *pb.Txn, now time.Duration) {
 	}
 }
 
-// heatOf returns the warm keys that a transaction's part could anchor at.
-func (r *Replica) heatOf(t *pb.Txn) (hot []*pb.Heat) {
-	if len(t.GetThen()) > fewKeys {
+// heatOf returns the warm keys that a transaction could anchor at, unless it has no choice.
+func (r *Replica) heatOf(q *Request) (hot []*pb.Heat) {
+	t := q.txn()
+	if len(t.GetThen()) > fewKeys || len(q.GetTxn().GetThen()) == 1 {
 		return nil
 	}
 	for _, w := range t.GetThen() {

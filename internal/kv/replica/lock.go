@@ -75,8 +75,9 @@ func (r *Replica) free(id *pb.LockID) *lock {
 // ended. Nobody would come to release it, so it would stand for half a second.
 func (r *Replica) turnAway(id *pb.LockID) {
 	const remembered = 64
-	unwanted := r.lead.unwanted
-	r.lead.unwanted = append(unwanted[max(0, len(unwanted)+1-remembered):], idOf(id))
+	if r.lead.unwanted = append(r.lead.unwanted, idOf(id)); len(r.lead.unwanted) > remembered {
+		r.lead.unwanted = r.lead.unwanted[1:]
+	}
 	for i, w := range r.waiters {
 		if asked := cmp.Or(w.GetPrepare().GetLock().GetId(), w.GetHold().GetId()); asked != nil && idOf(asked) == idOf(id) {
 			w.behind, r.waiters[i].restUntil, r.stirred = nil, 0, true

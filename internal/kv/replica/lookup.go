@@ -83,6 +83,9 @@ func (q *Request) await(l *lookup) (answered bool) {
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
 // the end of the log, writes in flight included. If not ok, the request waits or has been answered.
 func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool) {
+	if t == nil || isBlind(t) {
+		return verdict{holds: true, then: effect{writes: t.GetThen()}}, true, false
+	}
 	if q.lookup != nil && q.lookup.lead != r.lead {
 		q.lookup = nil
 	}

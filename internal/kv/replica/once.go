@@ -104,11 +104,11 @@ func (r *Replica) earlier(q *Request, c *pb.Commit) (result *pb.TxnResult, ok, a
 }
 
 func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
-	t := c.Txn
+	t, anchor, byReceipt := c.Txn, c.Anchor, c.Receipt
 	var receipt *pb.Outcome
 	// complete says that what an earlier attempt left would still be there.
 	complete := r.applied.Threshold <= t.Start
-	if c.Receipt {
+	if byReceipt {
 		complete = r.env.Clock.Now() <= t.Start+receiptLife
 		if i := slices.IndexFunc(r.decisions, func(d *decision) bool { return d.Client == t.Client && d.Sequence == t.Sequence }); i >= 0 {
 			receipt = r.decisions[i].Outcome
@@ -116,9 +116,9 @@ func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
 	}
 	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
 		at, succeeded := receipt.GetAt(), receipt.GetSucceeded()
-		if !c.Receipt {
+		if !byReceipt {
 			succeeded = true
-			if at, l.err = reader.FindRequest(c.Anchor, t.Start, t.Client, t.Sequence); l.err != nil {
+			if at, l.err = reader.FindRequest(anchor, t.Start, t.Client, t.Sequence); l.err != nil {
 				return nil
 			}
 		}
@@ -126,7 +126,7 @@ func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
 			l.earlier = written(at, succeeded)
 			l.earlier.Sums, l.err = sumsAt(reader, keys.Branch(t, succeeded), at)
 		} else if !complete {
-			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(c.Anchor)))
+			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(anchor)))
 		}
 		return nil
 	})

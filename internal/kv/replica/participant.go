@@ -61,7 +61,7 @@ func (r *Replica) prepared(q *Request, l *pb.Lock) *pb.Response {
 		return &pb.Effect{Count: f.count(), Sums: f.sums(), Error: f.err}
 	}
 	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{
-		Stamp: l.Stamp, Succeeded: !l.Failed, Heat: r.heatOf(q.txn()),
+		Stamp: l.Stamp, Succeeded: !l.Failed, Heat: r.heatOf(q),
 		Then: report(effect{l.Txn.GetThen(), l.ThenError}), Otherwise: report(effect{l.Txn.GetOtherwise(), l.OtherwiseError}),
 	}}}
 }

@@ -102,7 +102,10 @@ func show(response *pb.Response) string {
 		return e.Code.String() + " " + e.Message
 	}
 	shown := cmp.Or(kvtest.Format(response, "rows"), "ok")
-	for row := range rows.All(response.GetPage().GetRows()) {
+	for row, err := range rows.All(response.GetPage().GetRows()) {
+		if err != nil {
+			return err.Error()
+		}
 		shown += " " + string(row.Key) + "=" + string(row.Value)
 	}
 	return shown

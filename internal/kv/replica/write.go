@@ -54,7 +54,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	}
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		return r.conclude(q, safe, func(at int64) *pb.Response {
-			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at, Heat: r.heatOf(t)}, &pb.Outcome{})
+			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at, Heat: r.heatOf(q)}, &pb.Outcome{})
 		})
 	}
 	return r.logCommit(q, c, here, here.count()+elsewhere.GetCount(), succeeded, wrote)
@@ -80,7 +80,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 		Stamp: at, Writes: here.writes, Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: count, Alone: t.Alone,
 	}
 	result := written(at, succeeded)
-	result.Sums, result.Heat = here.sums(), r.heatOf(t)
+	result.Sums, result.Heat = here.sums(), r.heatOf(q)
 	if !wrote {
 		result.At = result.ReadAt
 	}
