@@ -1,5 +1,7 @@
 # Transactions: the anchor goes last
 
+The choice of anchor and the wait for writes in flight are superseded by [hot accounts](hot-accounts.md), and the queue's rules by [waiting](waiting.md).
+
 **Problem.** Textbook two-phase commit over two ranges logs two prepares, a decision and two resolves: five entries, each
 replicated three times. Transfers between two accounts are the common case.
 

@@ -1,5 +1,7 @@
 # Read-modify-write on a hot key
 
+This is still how `Update` works. Balances now use [adds](adds.md), which [need no turns](hot-accounts.md).
+
 A transaction is one request, so read-modify-write is a read and then a conditional write. On a hot key most of those
 writes fail, and the winner is whoever is nearest, so some callers lose for seconds.
 

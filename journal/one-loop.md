@@ -1,5 +1,7 @@
 # One loop for a node, and blocking code that a seed can replay
 
+Transactions no longer read on the loop, as the last paragraph says they do: see [who may keep whom waiting](waiting.md).
+
 **Problem.** The protocol has to run unchanged under a seeded simulator, and a node has two cores, on which a goroutine
 wake-up costs about as much as serving a cached read.
 
