@@ -64,6 +64,7 @@ are rightly refused, and these are not counted. Every sum, refusal and read is r
 | 256 clients | 8 callers | 10,249 | 64 ms | 25 ms | 100 ms |
 
 Eight more callers get the hot account without a pause in every row. Each row is one run, at a load average of 14 on 32 cores, before the changes for two hot accounts.
-The nodes used about four of their six cores.
+The nodes used about four of their six cores. With all the changes, at a load average of about 180 that left the nodes 1.2 to 1.6 cores, the rows gave 5,630, 3,172, 3,643 and 3,696.
+There the start, in which each new client takes the lock once, cost the slowest transfers 4 to 9 s, and a read of two accounts waited behind them.
 
 Inserting into Pebble's memtable took 19% of the nodes' CPU, since the records of locks and decisions had random ids. With ids in order of time it takes 13%.
