@@ -56,7 +56,7 @@ var faults = []fault{
 		{"replication/lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
 		{"replication/lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
 	}},
-	{name: "voting against a supported leader", edits: []edit{
+	{name: "voting against a supported leader", scenario: "TestSupporterRefusesACandidateWithTheWholeLog", edits: []edit{
 		{"replication/consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
 	}},
 	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true, edits: []edit{

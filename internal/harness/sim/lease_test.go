@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
 func TestPausedLeaderWakesAmongLateMessages(t *testing.T) {
@@ -56,6 +59,28 @@ func TestSupporterDoesNotVoteAgainstItsLeader(t *testing.T) {
 		c.driver.Sleep(time.Second)
 		c.during(c.isolate(r[0]), 2*time.Second)
 		mend()
+	})
+}
+
+// Nothing is written, so only the promise stands between the candidate and a vote. The supporter's echoes would not show one.
+func TestSupporterRefusesACandidateWithTheWholeLog(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.write("a")
+		c.driver.Sleep(time.Second)
+		r, id, stood := c.replicasOf("a"), c.routeOf("a").Range.Id, false
+		c.onRangeMessage(id, func(m *pb.RangeMessage) bool {
+			stood = stood || isType(m, raftpb.MsgPreVote)
+			return consensus.NodeOf(m.To) == r[0].id
+		})
+		defer c.separate([]string{r[0].address}, []string{r[1].address})()
+		if c.driver.Sleep(2 * time.Second); !stood {
+			c.fail("scenario", "nobody stood")
+		}
+		c.require("a read at the leader", &c.admin.probe(r[0], "a", 0).Call, check.OK)
+		if c.admin.probe(r[1], "a", 0).Outcome == check.OK {
+			c.fail("wrong answer", "two leaders answer current reads")
+		}
+		c.network.Divert = nil
 	})
 }
 
