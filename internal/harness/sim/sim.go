@@ -58,7 +58,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
-// One in 16 brings back a disk from before its ranges moved. One in 32 has a bad disk and no other fault.
+// One in 16 brings back a disk from before its ranges moved, and one in 16 piles rewinds on each other. One in 32 has a bad disk and no other fault.
 // One in 32 has only a cut link, and one in 64 only requests that are minutes late.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
@@ -80,6 +80,9 @@ func Run(opts Options) Result {
 	}
 	if opts.Seed%64 == 14 {
 		return run(w, opts, s, (*cluster).lateRequests)
+	}
+	if opts.Seed%16 == 1 {
+		return run(w, opts, s, (*cluster).repairAfterRepair)
 	}
 	if opts.Seed%16 == 10 {
 		s.nodes = pick(w, 6, 6, 7)

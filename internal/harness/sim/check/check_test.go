@@ -63,6 +63,13 @@ func (s *story) narrow(at int64) *Rewind {
 	return r
 }
 
+// found repairs two new transactions, from a time that the store chose.
+func (s *story) found(to int64) {
+	s.put(leaving+70, "bad", "a", "5")
+	s.put(leaving+71, "bad", "b", "5")
+	s.rewind(leaving+80, leaving+to, "bad", "r3").FindsTo = true
+}
+
 func (s *story) read(q Query, at int64, rows ...Row) *Read {
 	r := &Read{Call: s.call(), Query: q, Spans: everything, AsOf: at, At: at, Rows: rows}
 	if q == Get || q == History {
@@ -152,6 +159,8 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"a whole one is refused", "refused for no reason", func(s *incident) { r := s.narrow(0); r.Refused, r.Spans = true, everything }},
 		{"a tag that wrote is not found", "refused for no reason", func(s *incident) { s.narrow(0).Outcome = NotFound }},
 		{"a mistyped one is not", "", func(s *incident) { r := s.narrow(0); r.Outcome, r.Tags[0] = NotFound, "bda" }},
+		{"the store finds the first bad write", "", func(s *incident) { s.found(69) }},
+		{"it misses that", "wrong account", func(s *incident) { s.found(70) }},
 		{"a mistyped one commits", "wrong account", func(s *incident) { s.narrow(80).Tags[0] = "bda" }},
 		{"a fresh deletion is forgotten", "wrong answer", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")) }},
 		{"an old deletion is collected", "", func(s *incident) { s.read(Get, 45, row("c", "", 0, "")).Clock = 1040 }},

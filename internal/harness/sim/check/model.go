@@ -29,11 +29,6 @@ func newest(versions []entry) Version {
 	return versions[len(versions)-1].Version
 }
 
-func (j *judge) writerOf(key string, at int64) *operation {
-	all := j.model.upTo(key, at)
-	return all[len(all)-1].writer
-}
-
 // note copies the versions that an operation has just made.
 func (j *judge) note(op *operation, at int64) {
 	for _, key := range j.Keys {

@@ -11,8 +11,9 @@ import (
 // operation is a transaction, a rewind or a current read, and a vertex of the graph of what must come first.
 type operation struct {
 	*Call
-	readAt int64
-	reads  []string
+	readAt  int64
+	reads   []string
+	rewinds bool
 
 	before []edge
 	state  visit

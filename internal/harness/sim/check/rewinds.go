@@ -55,6 +55,7 @@ func (j *judge) applyRewind(r *Rewind) error {
 		return violation("wrong account", "%v, %+v, committed at %d: %v", r, r.Plan, r.At, err)
 	}
 	op := j.serialize(&r.Call, r.At-1, j.store.Reach(job.Plan))
+	op.rewinds = true
 	for _, c := range job.Changes {
 		if all := j.model[c.Key]; newest(all).At == r.At {
 			return violation("timestamp", "%v and %v both wrote %q at %d", all[len(all)-1].writer, r, c.Key, r.At)
@@ -66,15 +67,21 @@ func (j *judge) applyRewind(r *Rewind) error {
 	return nil
 }
 
+// leaving is how near the window's edge, in microseconds, a write may be passed over: the edge moves while a search is on its way.
+const leaving = 100_000
+
 // checkFoundTo demands that a To of the store's choosing leaves no chosen write behind in the window.
 func (j *judge) checkFoundTo(r *Rewind) error {
 	if !r.FindsTo || r.Clock == 0 {
 		return nil
 	}
 	for _, key := range j.store.Reach(r.Plan) {
-		for _, v := range j.store.History(key, r.To) {
-			if v.At > j.horizon(&r.Call) && r.Chooses(&eager.Txn{At: v.At, Tag: v.Tag, User: v.User}) && j.writerOf(key, v.At).acknowledgedBefore(&r.Call) {
-				return errors.New("it chose a To after " + v.String())
+		for _, e := range slices.Backward(j.model[key]) {
+			if e.At <= j.horizon(&r.Call)+leaving || e.writer.rewinds { // what lies beneath a rewind may be off already
+				break
+			}
+			if e.At <= r.To && r.Chooses(&eager.Txn{At: e.At, Tag: e.Tag, User: e.User}) && e.writer.acknowledgedBefore(&r.Call) {
+				return errors.New("it chose a To after " + e.Version.String())
 			}
 		}
 	}
