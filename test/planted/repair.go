@@ -43,7 +43,15 @@ func init() {
 		// Traffic.
 		inRule("a late span delete is missed", "storage/query/chains.go", "w.After = q.To", ""),
 		inRule("a plan outlives another rewind", "cluster/repair/read.go", "return ErrStale", "continue"),
-		inRule("an exception is never withdrawn", rule, " || Listed(piece.GetWithdrawn(), txn)", ""),
+		fault{name: "repair: an exception is never withdrawn", unit: "TestALateWriteCanReleaseATransaction", unitIn: "cluster/repair", edits: []edit{
+			{rule, " || Listed(piece.GetWithdrawn(), txn)", ""},
+		}},
+		fault{name: "repair: a refusal inside lapsed fences is final", unit: "TestLapsedFencesRefuseNothing", edits: []edit{
+			{"cluster/rewind/planning.go", "case err != nil && (trouble{err: err}).final():", "case false:"},
+		}},
+		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
+			{"cluster/rewind/priority.go", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
+		}},
 		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "first = 0", ""),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
 		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
-	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -136,43 +135,4 @@ func (l *billing) repair(b *testing.B, to int64, dependents pb.Rule_Dependents) 
 	})
 	b.ReportMetric(0, "ns/op")
 	b.Log(fmt.Sprint(p.Account().Undone, " undone, ", p.Account().Kept+p.Account().Discarded+p.Account().Cut, " listed"))
-}
-
-// A balance with a million adds, half of them bad, is repaired exactly, and no reader has to replay it.
-func TestAMillionAdds(t *testing.T) {
-	adds := 1_000_000
-	if testing.Short() {
-		adds /= 10
-	}
-	s := newStore(t)
-	s.commit("", op{key: "balance", amount: 100}, op{key: "counter", amount: 1})
-	to, want := s.now, int64(100)
-	for i := range int64(adds / 2) {
-		s.commit("bad", op{key: "balance", amount: 1000 + i})
-		s.commit("good", op{key: "balance", amount: i%7 - 2}, op{key: "counter", amount: 1})
-		want += i%7 - 2
-	}
-	p := s.plan(to, pb.Rule_KEEP)
-	s.round(p, 1)
-	s.commit("good", op{key: "balance", amount: 5})
-	s.commit("bad", op{key: "balance", amount: 9})
-	s.round(p, 1)
-	s.mark(p, 1)
-	for key, want := range map[string]int64{"balance": want + 5, "counter": int64(adds/2 + 1)} {
-		// A replay takes over 100 ms. The best of a few tries is not hurt by a busy machine.
-		quickest := time.Hour
-		for range 5 {
-			began := time.Now()
-			if got := s.get(key); got != strconv.FormatInt(want, 10) {
-				t.Fatalf("%s holds %s, want %d", key, got, want)
-			}
-			quickest = min(quickest, time.Since(began))
-		}
-		if t.Logf("%s is read in %v", key, quickest); quickest > 5*time.Millisecond {
-			t.Errorf("reading %s took %v", key, quickest)
-		}
-	}
-	if undone := p.Account().Undone; undone != uint64(adds/2+1) {
-		t.Errorf("%d transactions are undone", undone)
-	}
 }

@@ -65,6 +65,8 @@ func (s *store) commit(tag string, ops ...op) {
 		if o.value == nil {
 			s.values[o.key] += o.amount
 			v.Added, v.Amount, v.Value = true, o.amount, strconv.AppendInt(nil, s.values[o.key], 10)
+		} else if n, isNumber := keys.Number(len(o.value) < 9, o.value); isNumber && n != 0 {
+			s.values[o.key] = n
 		}
 		s.batch.Write(mvcc.User, []byte(o.key), s.now, v)
 	}

@@ -135,7 +135,7 @@ func (c *coordinator) attempt() {
 		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.ranges, "cause", r.detail())
 		c.unfence(attempt)
 		c.withdraw(attempt, r.detail())
-		c.setback(c.explained(r.trouble))
+		c.setback(r.trouble)
 		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time
 			sched.Sleep(c.ctx, c.rt, held)
 		}

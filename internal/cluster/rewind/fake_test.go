@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/meta/metatest"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // cluster is three nodes that run Jobs, and fake ranges that keep only fences and markers, in virtual time.
@@ -33,7 +34,9 @@ type cluster struct {
 	// One request in lossOdds is delayed for long or loses its answer.
 	lossOdds int
 	// before, if set, sees each request to a range as it arrives.
-	before   func(*pb.Request)
+	before func(*pb.Request)
+	// chains, if set, gives the writes that a range shows to a planner.
+	chains   func(*fakeRange) []chain.Write
 	fencedBy map[[2]uint64]*node // by lock id
 }
 
@@ -119,8 +122,12 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		return nil, pb.Errorf(pb.Code_WRONG_RANGE, "split")
 	case r.refusal != nil:
 		return nil, r.refusal
-	case req.GetPage() != nil: // it has a key, and no writes
-		return &pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{Occupied: [][]byte{spans[0].Start}}}}, nil
+	case req.GetPage() != nil: // it has a key, and a write that any filter chooses
+		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}, FirstWrite: 1}
+		if q := req.GetPage().GetChains(); q != nil && c.chains != nil {
+			page.Chains = chain.Append(nil, 0, nil, chain.Value{}, c.chains(r), q.To)
+		}
+		return &pb.Response{Result: &pb.Response_Page{Page: page}}, nil
 	case req.GetResolve() != nil:
 		c.resolve(r, req.GetResolve().Id, req.GetResolve().Outcome)
 	case req.GetPrepare() != nil:

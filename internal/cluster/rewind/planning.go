@@ -104,7 +104,9 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	return nil
 }
 
-// decide is the last round, inside the fence.
+// decide is the last round, inside the fence. It reads each range at another timestamp, which makes one moment only if
+// every fence still stands. The commit proves that, and a failure could not. So none is final here: if it is real, the
+// next attempt meets it before its fence.
 func (c *coordinator) decide(fenced []repair.Reading) error {
 	if c.plan == nil {
 		return nil
@@ -113,6 +115,8 @@ func (c *coordinator) decide(fenced []repair.Reading) error {
 	defer cancel()
 	err := c.solve(ctx, c.plan.Finish(ctx, fenced))
 	switch {
+	case err != nil && (trouble{err: err}).final():
+		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 	case err == nil && c.plan.Untold() > maxUntold:
 		err = errTooManyChanged
 	case err == nil:
@@ -124,7 +128,7 @@ func (c *coordinator) decide(fenced []repair.Reading) error {
 	return err
 }
 
-// giveUp ends an attempt that has not got as far as its decision, and the job too if the error is final.
+// giveUp ends an attempt that has not got as far as its fence, and the job too if the error is final.
 func (c *coordinator) giveUp(attempt uint64, err error) {
 	t := trouble{err: err}
 	if c.staged.GetAttempt() == attempt {
@@ -133,16 +137,11 @@ func (c *coordinator) giveUp(attempt uint64, err error) {
 			c.withdraw(attempt, t.detail())
 		}
 	}
-	c.setback(c.explained(t))
-}
-
-// explained adds the account to a refusal. No fence may stand meanwhile.
-func (c *coordinator) explained(t trouble) trouble {
-	if pb.Is(t.err, pb.Code_REFUSED) {
+	if pb.Is(err, pb.Code_REFUSED) {
 		c.plan.Locate(c.ctx)
 		t.account = c.account()
 	}
-	return t
+	c.setback(t)
 }
 
 func (c *coordinator) account() *pb.Account {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -29,8 +30,9 @@ func (c *cluster) damage() *rewind {
 	return rewindOf(everything, to, "bad")
 }
 
-// beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive.
-func (c *cluster) beforeFence(r *rewind, f func()) {
+// beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive. A coordinator's
+// own ranges are fenced without the network, so f is given a key of the second bad transaction in one that is not.
+func (c *cluster) beforeFence(r *rewind, f func(unfenced string)) {
 	c.network.Lag = func(req *pb.Request) time.Duration {
 		if isFence(req) {
 			return 400 * time.Millisecond
@@ -38,10 +40,19 @@ func (c *cluster) beforeFence(r *rewind, f func()) {
 		return 0
 	}
 	c.admin.startRewind(r)
-	if from, _ := c.await(time.Second, isFence); from == nil {
+	var unfenced string
+	c.await(time.Second, func(req *pb.Request) bool {
+		for _, key := range []string{"b", "g", "l"} {
+			if isFence(req) && keys.Has(req.GetPrepare().Lock.Spans, []byte(key)) {
+				unfenced = key
+			}
+		}
+		return unfenced != ""
+	})
+	if unfenced == "" {
 		c.fail("scenario", "the rewind sent no fence")
 	}
-	f()
+	f(unfenced)
 	c.network.Lag = nil
 }
 
@@ -66,7 +77,7 @@ func (c *cluster) recordOf(r *rewind) (job client.Rewind) {
 func TestTheRuleHoldsAtTheCommit(t *testing.T) {
 	play(t, longMemory(3), func(c *cluster) {
 		r := c.damage()
-		c.beforeFence(r, func() { c.require("a late write", &c.admin.put("good", "l").Call, check.OK) })
+		c.beforeFence(r, func(key string) { c.require("a late write", &c.admin.put("good", key).Call, check.OK) })
 		if job := c.finishRepair(r); job.Account.Kept != 2 || job.Attempt != 1 {
 			c.fail("scenario", "the late write did not hold its transaction in the first attempt: %+v", job)
 		}
@@ -77,7 +88,7 @@ func TestDiscardsAreLimitedAtTheCommit(t *testing.T) {
 	play(t, longMemory(3), func(c *cluster) {
 		r := c.damage()
 		r.Dependents, r.MaxDiscards = eager.Undo, new(1)
-		c.beforeFence(r, func() { c.require("a late write", &c.admin.put("good", "l").Call, check.OK) })
+		c.beforeFence(r, func(key string) { c.require("a late write", &c.admin.put("good", key).Call, check.OK) })
 		if c.admin.awaitRewind(r); !errors.Is(r.Err, client.ErrRefused) || c.recordOf(r).Account.Discarded != 2 {
 			c.fail("scenario", "the rewind ended in %v, as %+v", r.Err, c.recordOf(r))
 		}
@@ -88,7 +99,7 @@ func TestDiscardsAreLimitedAtTheCommit(t *testing.T) {
 func TestExceptionsSurviveSplitsAndRestarts(t *testing.T) {
 	play(t, longMemory(3), func(c *cluster) {
 		r := c.damage()
-		c.beforeFence(r, func() {
+		c.beforeFence(r, func(string) {
 			for _, key := range []string{"f", "k"} {
 				c.eventually("a split", func() error { return c.admin.split(key) })
 			}
@@ -97,7 +108,7 @@ func TestExceptionsSurviveSplitsAndRestarts(t *testing.T) {
 
 		// The next one's fences are lost, so its pieces wait while every node restarts.
 		r = c.damage()
-		c.beforeFence(r, func() {})
+		c.beforeFence(r, func(string) {})
 		for _, m := range c.machines {
 			c.handOverAndStop(m)()
 			c.eventually("recovery", c.recovered)

@@ -176,7 +176,6 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 		for _, n := range l.nodes {
 			n.replicas[i].staged = append(slices.Clip(n.replicas[i].staged), s.CloneVT())
 		}
-		l.seen["a withdrawn exception"] += len(s.Exceptions.Withdrawn)
 		l.seen["a long chain's value"] += len(s.Exceptions.Values)
 		return &pb.Response{}, nil
 	}

@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The rule itself is checked against a model, in package query. These are the cases that chance seldom reaches.
+
+func put(key, value string) op { return op{key: key, value: []byte(value)} }
+
+func TestALateWriteCanReleaseATransaction(t *testing.T) {
+	s := newStore(t, "m")
+	s.commit("", put("n", "text"))
+	to := s.now
+	s.commit("bad", put("n", "5"), put("a", "bad"))
+	s.commit("bad", op{key: "n", amount: 100}, put("b", "bad"))
+	s.commit("good", op{key: "n", amount: 1})
+	p := s.plan(to, pb.Rule_KEEP)
+
+	// The good add needs a number beneath it, so it holds both.
+	if s.round(p, 1); p.Account().Kept != 2 {
+		t.Fatalf("the account is %v", p.Account())
+	}
+	// Once the first is held anyway, the add has its number, and holds nothing.
+	s.commit("good", put("a", "good"))
+	s.round(p, 1)
+	s.mark(p, 1)
+	if got := []string{s.get("n"), s.get("a"), s.get("b")}; p.Account().Kept != 1 || !slices.Equal(got, []string{"6", "good", ""}) {
+		t.Errorf("the keys hold %q, and the account is %v", got, p.Account())
+	}
+}
+
+func TestOneLatePutHoldsAWholeChain(t *testing.T) {
+	const length = 100_000
+	s := newStore(t, "last")
+	to := s.now
+	for i := range length {
+		s.commit("bad", put("last", numbered("", i)), put(numbered("invoice/", i), "due"))
+	}
+	p := s.plan(to, pb.Rule_KEEP)
+	s.round(p, 1)
+	s.commit("good", put("last", "good"))
+	s.must(s.batch.Commit())
+	s.must(p.Finish(t.Context(), []Reading{{p.Spans, s.now}}))
+	s.must(p.Solve(t.Context()))
+	if holding := p.Account().Holding; p.Untold() != length || len(holding) != 1 || string(holding[0].Prefix) != "last" {
+		t.Fatalf("%d have changed sides, and the account is %v", p.Untold(), p.Account())
+	}
+	s.must(p.Stage(t.Context(), &pb.Stage{Job: 1}))
+	s.mark(p, 1)
+	if pieces := len(s.views[0].Staged); pieces < 2 || s.get(numbered("invoice/", 0)) != "due" || s.get(numbered("invoice/", length-1)) != "due" {
+		t.Errorf("an invoice is gone, or %d pieces were too few to tell", pieces)
+	}
+}
+
+func TestPlansStayWithinTheirMemory(t *testing.T) {
+	s := newStore(t)
+	to := s.now
+	for i := range 20_000 {
+		s.commit("bad", put(numbered("", i), "x"))
+	}
+	idle := s.plan(to, pb.Rule_KEEP)
+	s.round(idle, 1)
+	env := idle.env
+	env.Memory = idle.held * 3 / 2
+
+	second := New(env, idle.Spec)
+	if err := second.Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
+		t.Fatalf("a plan with no room: %v", err)
+	}
+	second.Close()
+	env.Reclaim = idle.Close
+	third := New(env, idle.Spec)
+	s.must(third.Advance(t.Context(), s.now))
+	if third.Close(); env.used.Load() != 0 {
+		t.Errorf("%d bytes are still counted", env.used.Load())
+	}
+}
+
+// A balance with a million adds, half of them bad, is repaired exactly, and no reader has to replay it.
+func TestAMillionAdds(t *testing.T) {
+	adds := 1_000_000
+	if testing.Short() {
+		adds /= 10
+	}
+	s := newStore(t)
+	s.commit("", op{key: "balance", amount: 100}, op{key: "counter", amount: 1})
+	to, want := s.now, int64(100)
+	for i := range int64(adds / 2) {
+		s.commit("bad", op{key: "balance", amount: 1000 + i})
+		s.commit("good", op{key: "balance", amount: i%7 - 2}, op{key: "counter", amount: 1})
+		want += i%7 - 2
+	}
+	p := s.plan(to, pb.Rule_KEEP)
+	s.round(p, 1)
+	s.commit("good", op{key: "balance", amount: 5})
+	s.commit("bad", op{key: "balance", amount: 9})
+	s.round(p, 1)
+	s.mark(p, 1)
+	for key, want := range map[string]int64{"balance": want + 5, "counter": int64(adds/2 + 1)} {
+		// A replay takes over 100 ms. The best of a few tries is not hurt by a busy machine.
+		quickest := time.Hour
+		for range 5 {
+			began := time.Now()
+			if got := s.get(key); got != strconv.FormatInt(want, 10) {
+				t.Fatalf("%s holds %s, want %d", key, got, want)
+			}
+			quickest = min(quickest, time.Since(began))
+		}
+		if t.Logf("%s is read in %v", key, quickest); quickest > 5*time.Millisecond {
+			t.Errorf("reading %s took %v", key, quickest)
+		}
+	}
+	if undone := p.Account().Undone; undone != uint64(adds/2+1) {
+		t.Errorf("%d transactions are undone", undone)
+	}
+}
