@@ -56,10 +56,13 @@ func (s *Store) run() {
 // passCeiling starts the clock above every bound that an earlier life promised. After a quick
 // restart that is still in the future, and jumping there would drag the whole cluster's time along.
 // So the node waits until cluster time has passed it or, if it cannot learn the time, must have.
+// Meanwhile it applies what its log knows to be committed, which after a crash takes about as long.
 func (s *Store) passCeiling() {
 	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
 	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
-		if !sched.Sleep(s.ctx, s.rt, tickEvery) {
+		s.advance()
+		s.commit()
+		if s.ctx.Err() != nil || len(s.ready.replicas) == 0 && !sched.Sleep(s.ctx, s.rt, tickEvery) {
 			break
 		}
 	}
