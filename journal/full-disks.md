@@ -1,5 +1,7 @@
 # Full disks and damaged files
 
+[Bad disks](bad-disks.md) supersedes what this says of refusing writes. The ballast and the checks for damage stand.
+
 `test/limits` gives each node a tmpfs of its own, or damages one node's folder, while a client checks every answer.
 
 ## A disk that something else fills

@@ -1,5 +1,7 @@
 # Tuning Pebble
 
+Tables have been compressed since [format 2](format-2.md).
+
 Three replicas apply each write, and the cache of latest values takes about four reads in five. In the plain mix a microsecond on a write therefore weighs about as much
 as four on a read that reaches Pebble. We tuned with `BenchmarkPlainMix` in `internal/storage/query`: a million keys, five million skewed writes, 600 MiB, two threads, no cgo.
 The machine was shared, and repeats differ by 10% for writes and far more for reads. Figures are processor µs.

@@ -2,7 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -57,7 +57,8 @@ const (
 	knownFlags = 1<<iota - 1
 )
 
-var errMalformed = errors.New("storage holds a malformed version")
+// errMalformed is for a version that has passed its block's checksum, and so is as some build wrote it.
+var errMalformed = fmt.Errorf("storage holds a version with an unknown flag or layout: %w", pb.ErrUnknown)
 
 // Size returns the bytes that a version counts for in Edits and in SplitKey.
 func Size(key []byte, v Stored) uint64 { return uint64(len(key) + keyOverhead + v.size()) }
