@@ -60,6 +60,7 @@ func TestRewindAndUndo(t *testing.T) {
 	s.run(everything).prints(original)
 	s.run("ebb get invoice/1042 --json").has("at", done.field("at")).has("tag", "rewind:1")
 	s.run("ebb rewinds 1 --changes | ebb scan --keys-from - --count").prints("5\n")
+	s.exits(2, "ebb rewinds 1 --transactions").says("--changes")
 	s.exits(1, "ebb rewinds cancel 1")
 	s.exits(3, "ebb undo 9 --yes")
 

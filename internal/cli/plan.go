@@ -52,6 +52,9 @@ func (f *planFlags) check(a *app) error {
 }
 
 func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
+	if err := f.fit(plan); err != nil {
+		return err
+	}
 	plan.Reason = f.reason
 	result := object{}
 	if !f.noPreview {

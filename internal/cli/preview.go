@@ -37,6 +37,14 @@ func (f *changeFlags) name() string {
 
 func (f *changeFlags) wanted() bool { return f.name() != "" }
 
+// fit refuses a list that a plan does not have, and that would pass for an empty one.
+func (f *changeFlags) fit(plan client.RewindPlan) error {
+	if (f.transactions || f.doubtful) && plan.Undo == 0 && plan.Filter.Empty() {
+		return usagef("a rewind without a filter discards every write, and has no list for --%s; --changes lists those writes", f.name())
+	}
+	return nil
+}
+
 // listRewound lists what the flags ask for.
 func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error]) error {
 	if f.transactions {

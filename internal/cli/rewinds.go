@@ -156,7 +156,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 			job, err = a.client.GetRewind(ctx, id)
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, f.fit(view.PlanOf(job))); err != nil {
 		return err
 	}
 	if f.wanted() {
