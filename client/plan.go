@@ -125,7 +125,9 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 		from = from.Add(windowMargin)
 	}
 	for _, pin := range policy.Pins {
-		if pinned, _ := wireSpans(pin.Spans); len(keys.Subtract(spans, pinned)) == 0 {
+		// Someone's scan or preview may let go at any moment.
+		lasting := pin.Expires == 0 || pin.Expires > Timestamp(c.router.Seen()).Add(time.Minute)
+		if pinned, _ := wireSpans(pin.Spans); lasting && len(keys.Subtract(spans, pinned)) == 0 {
 			from = min(from, pin.At)
 		}
 	}

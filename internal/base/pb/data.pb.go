@@ -1095,15 +1095,12 @@ func (x *Condition) GetNumber() int64 {
 }
 
 type Write struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  Write_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.Write_Kind" json:"kind,omitempty"`
-	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	End   []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	// Set by the node. The shares of a transaction's writes sum to zero, so a
-	// preview can tell in constant memory whether a rewind takes only some of them.
-	Share         uint32 `protobuf:"fixed32,5,opt,name=share,proto3" json:"share,omitempty"`
-	Amount        int64  `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Write_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.Write_Kind" json:"kind,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Amount        int64                  `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,13 +1161,6 @@ func (x *Write) GetEnd() []byte {
 		return x.End
 	}
 	return nil
-}
-
-func (x *Write) GetShare() uint32 {
-	if x != nil {
-		return x.Share
-	}
-	return 0
 }
 
 func (x *Write) GetAmount() int64 {
@@ -3104,20 +3094,19 @@ const file_data_proto_rawDesc = "" +
 	"\x04LESS\x10\x02\x12\v\n" +
 	"\aGREATER\x10\x03\x12\f\n" +
 	"\bAT_LEAST\x10\x04\x12\v\n" +
-	"\aAT_MOST\x10\x05\"\xce\x01\n" +
+	"\aAT_MOST\x10\x05\"\xbe\x01\n" +
 	"\x05Write\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.ebb.v1.Write.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\fR\x03end\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\aR\x05share\x12\x16\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x12R\x06amount\"5\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03\"\xa6\x03\n" +
+	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xa6\x03\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +

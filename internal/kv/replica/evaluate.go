@@ -175,7 +175,7 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 		if !ok {
 			return nil, pb.Errorf(pb.Code_INVALID, "adding %d to %q, which is %d, overflows a signed 64-bit integer", w.Amount, w.Key, n)
 		}
-		writes[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: keys.NumberValue(sum), Share: w.Share}
+		writes[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: keys.NumberValue(sum)}
 	}
 	return writes, nil
 }

@@ -159,6 +159,14 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 	case "fence": // ID SPAN to=
 		lock := &pb.Lock{Id: id(), Spans: spans(), Deadline: deadline(), Age: now, Fence: &pb.Fence{Job: 1, To: l.Int("to", 0)}}
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}
+	case "stage": // SPAN attempt= piece= expires=, for job 1
+		piece := &pb.Exceptions{Sequence: uint64(l.Int("piece", 1))}
+		req.Op = &pb.Request_Stage{Stage: &pb.Stage{Job: 1, Attempt: uint64(l.Int("attempt", 1)), Spans: spans(), Expires: l.Int("expires", now+60_000_000), Exceptions: piece}}
+	case "repair-fence": // SPAN attempt= expires=
+		fence := &pb.Fence{Job: 1, Attempt: uint64(l.Int("attempt", 1)), To: 1_999_999, Expires: l.Int("expires", 0), Rule: &pb.Rule{Filter: &pb.Filter{Untagged: true}}}
+		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{Id: pb.FenceID(1, fence.Attempt), Spans: spans(), Deadline: deadline(), Fence: fence}}}
+	case "repair-resolve": // SPAN attempt= at=; without at= it aborts
+		req.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: pb.FenceID(1, uint64(l.Int("attempt", 1))), Spans: spans(), Outcome: &pb.Outcome{At: l.Int("at", 0)}}}
 	case "probe": // SPAN arm=
 		req.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans(), Arm: l.Int("arm", 0)}}
 	case "hold": // ID SPAN, and a span in another range
@@ -238,6 +246,10 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "stored": // KEY...
 		for l.More() {
 			s.showStored(l.Key())
+		}
+	case "staged":
+		for _, r := range s.replicas {
+			s.printf("range %d has %d pieces and %d markers", r.desc.Id, len(r.staged), len(r.markers))
 		}
 	case "waiting":
 		s.showOpen()

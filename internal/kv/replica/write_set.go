@@ -31,7 +31,7 @@ func (l *lock) writeSet(outcome *pb.Outcome) writeSet {
 // stored returns the version that one of the set's writes of a single key leaves.
 func (s *writeSet) stored(w *pb.Write) mvcc.Stored {
 	v := s.by
-	v.Exists, v.Value, v.Added, v.Amount, v.Share = w.Kind != pb.Write_DELETE, w.Value, adds(w), w.Amount, w.Share
+	v.Exists, v.Value, v.Added, v.Amount = w.Kind != pb.Write_DELETE, w.Value, adds(w), w.Amount
 	// A log entry or a decision without a count was stored in format 1.
 	v.Format1 = v.Count == 0
 	if v.Alone {

@@ -9,7 +9,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
-	"github.com/ebbkv/ebb/internal/kv/txn"
 )
 
 const (
@@ -44,10 +43,6 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		if op.Decide.Patient && s.coordinator.WantsTime(op.Decide.Id) {
 			done(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")))
 			return
-		}
-	case *pb.Request_Txn:
-		if shared := txn.Share(s.rt, op.Txn); shared != op.Txn {
-			req = &pb.Request{Clock: req.Clock, TimeoutMs: req.TimeoutMs, Meta: req.Meta, Op: &pb.Request_Txn{Txn: shared}}
 		}
 	}
 	if task == nil {

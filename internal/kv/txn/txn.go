@@ -226,26 +226,3 @@ func (c *Coordinator) Finish(ctx context.Context, d *pb.Decision) error {
 	_, err := c.local(ctx, &pb.Request{Op: &pb.Request_Forget{Forget: &pb.Forget{Id: d.Id, Anchor: d.Anchor}}})
 	return err
 }
-
-// Share returns a transaction whose writes have shares that sum to zero in each branch. Any part of
-// them almost surely does not, which is how a preview notices that a rewind would cut it.
-func Share(rt sched.Runtime, t *pb.Txn) *pb.Txn {
-	if len(t.Then) < 2 && len(t.Otherwise) < 2 {
-		return t
-	}
-	shared := keys.ClipTxn(t, keys.All())
-	for _, writes := range [][]*pb.Write{shared.Then, shared.Otherwise} {
-		var sum uint32
-		var last *pb.Write
-		for i, w := range writes {
-			if w.Kind != pb.Write_DELETE_SPAN {
-				last = &pb.Write{Kind: w.Kind, Key: w.Key, Value: w.Value, Amount: w.Amount, Share: uint32(rt.Uint64())}
-				writes[i], sum = last, sum+last.Share
-			}
-		}
-		if last != nil {
-			last.Share -= sum
-		}
-	}
-	return shared
-}
