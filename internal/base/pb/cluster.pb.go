@@ -489,10 +489,8 @@ type Policy struct {
 	// History below it may be collected, pins aside. It never falls.
 	Horizon int64  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Pins    []*Pin `protobuf:"bytes,3,rep,name=pins,proto3" json:"pins,omitempty"`
-	// Nodes whose disks are gone for good. A restarted replica does not wait for their word.
+	// Nodes that have left the cluster for good.
 	Lost []uint32 `protobuf:"varint,4,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	// The highest id of a node. Each node fills it in from what it knows.
-	HighestNode uint32 `protobuf:"varint,6,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	// When the cluster was started. It has no state from before then.
 	Began int64 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`
 	// Only in an answer: the node could not read the meta range, and gives what it last heard.
@@ -557,13 +555,6 @@ func (x *Policy) GetLost() []uint32 {
 		return x.Lost
 	}
 	return nil
-}
-
-func (x *Policy) GetHighestNode() uint32 {
-	if x != nil {
-		return x.HighestNode
-	}
-	return 0
 }
 
 func (x *Policy) GetBegan() int64 {
@@ -2280,15 +2271,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\xda\x01\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\xbd\x01\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
 	"\x04pins\x18\x03 \x03(\v2\v.ebb.v1.PinR\x04pins\x12\x12\n" +
-	"\x04lost\x18\x04 \x03(\rR\x04lost\x12!\n" +
-	"\fhighest_node\x18\x06 \x01(\rR\vhighestNode\x12\x14\n" +
+	"\x04lost\x18\x04 \x03(\rR\x04lost\x12\x14\n" +
 	"\x05began\x18\f \x01(\x03R\x05began\x12\x14\n" +
-	"\x05stale\x18\x0f \x01(\bR\x05staleJ\x04\b\x05\x10\x06\"\a\n" +
+	"\x05stale\x18\x0f \x01(\bR\x05staleJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\a\n" +
 	"\x05Hello\"\xc1\x01\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +

@@ -116,7 +116,6 @@ func (m *Policy) CloneVT() *Policy {
 	r := new(Policy)
 	r.Settings = m.Settings.CloneVT()
 	r.Horizon = m.Horizon
-	r.HighestNode = m.HighestNode
 	r.Began = m.Began
 	r.Stale = m.Stale
 	if rhs := m.Pins; rhs != nil {
@@ -950,11 +949,6 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
 		i--
 		dAtA[i] = 0x60
-	}
-	if m.HighestNode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestNode))
-		i--
-		dAtA[i] = 0x30
 	}
 	if len(m.Lost) > 0 {
 		var pksize2 int
@@ -2633,9 +2627,6 @@ func (m *Policy) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.HighestNode != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestNode))
-	}
 	if m.Began != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Began))
 	}
@@ -4010,25 +4001,6 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
-			}
-			m.HighestNode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HighestNode |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 12:
 			if wireType != 0 {
@@ -8461,25 +8433,6 @@ func (m *Policy) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HighestNode", wireType)
-			}
-			m.HighestNode = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HighestNode |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 12:
 			if wireType != 0 {
