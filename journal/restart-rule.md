@@ -36,7 +36,17 @@ tokens, so does a clean restart; without trust, so does a crash.
 
 ## What building it added
 
-The model had left out added members, unsynced writes, and splits together with moves. It now has them, and found nothing wrong with the rule. It does show why three details are there.
+The model had left out added members, unsynced writes, and splits together with moves. Adding them found one wrong answer, and one limit.
+
+**A commit that the leader had not synced.** Raft lets two followers commit an entry that their leader has only in memory. B acknowledges it, goes back to an old disk, and asks C, which lacks it.
+C then gets it, and A commits, crashes and loses it. B asks A, and is admitted with no floor. Once A is truthfully trusted, the two elect a leader without the entry, which C has applied.
+My quick bounds passed, because only B could fail in them; the search in which any node could fail found it after 1.3 million states. No client had been answered, since a leader applies only what
+it has synced. So the cure costs no latency: the commit index that a leader sends stops short of its own unsynced entries. Holding the followers' acknowledgements back would have done too, but a leader
+with a hung disk could then never hand over.
+
+**Two voters.** Going from three voters to two is unsafe, because the one that leaves may be the only one to know of a term. Ebb never does it, and the model now keeps that story.
+
+The model also shows why three details are there.
 
 - *The stop record must follow the last sync* (wrong in 7,000 states otherwise). An old disk may reach its floor in memory only.
 - *A demoted member is never promoted* (wrong in 108,000). The node recalls without it while it is a learner, and it then vouches for the copy. Demotion clears the member's
@@ -51,6 +61,8 @@ Other things came from the code, not the model.
 - **Trust names a life and the stopped nodes.** The node refuses it in any other life, or if a neighbour that was not named is out of reach. A request that
   is held up therefore cannot admit a disk that was restored meanwhile.
 - **A learner that restarts beside a dead voter** can never be admitted. It says in its questions that it is stuck, and the leader removes it and adds it again. Nobody is called.
+- **A copy that ran elsewhere.** I went through the assumptions asking which one operation on one machine could break. Starting a copy of a paused node's disk at another address could: the copy
+  acknowledged writes, and the original woke, took its address back and voted as if nothing had happened. It now begins a new life when it finds that its address has been claimed.
 - **I first chose the leader as holder,** since a node that is about to stop hands its leaderships over. A scenario that stopped a node just after the leader had died then stalled.
   The holder is now whoever was heard last, and the leader only has a head start of 150 ms.
 
@@ -68,4 +80,21 @@ check of whether the replica may stand, read the log in the same way. So `Logged
 A node also waited up to 2.3 s for the clock ceiling that its last life had logged. Skipping the wait had failed one write in eight. A clean stop now lowers the
 ceiling to the highest bound that it really asked for or promised, which is at most 600 ms ahead. That wait then overlaps the 880 ms for which any starting node does not vote.
 
-MEASURED
+After a crash the wait stays, so the node now applies its log meanwhile.
+
+## Measured
+
+`TestServiceAfterEveryNodeCrashes` and `TestCleanRestartBesideADeadNode` in `test/operations` time real processes under 5,000 puts a second, from their start until every range has acknowledged one.
+They ran on 32 cores shared with other work, whose load average is given. Every acknowledged write was there afterwards, but for one run whose final scan was itself refused.
+
+| Build | Load | After every node crashes (s) | Clean restart beside a dead node (s) |
+|---|---|---|---|
+| The first release | about 100 | over 60 | over 60 |
+| The new rule | about 50 | 2.5, 2.9, 2.3 | 0.2 to 1.2 |
+| The same, with later changes to cluster time | about 200 | **5.3, 5.1**, 3.4 | 1.7, 2.0, 2.4, **3.0, 4.0, 4.0** |
+| Applying the log during the wait | about 85 | 2.1, 2.5, 2.2 | 1.3 to 1.7 |
+
+The bold figures miss the targets of 5 s and 3 s. The loads differ too much to say what the last change gained by itself. In virtual time the clean restart takes 1.2 s.
+
+The model's quick searches take 13 s of CPU. Of the long ones, those of one range, unsynced writes, added members, splits and outages were run to the end, and found nothing wrong. A move and then a split with
+two faults was given up after 11 minutes, so both orders are searched with one fault. Of the searches of moves, which an earlier form of the model passed, only the smallest have been run again.
