@@ -110,8 +110,8 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 
 const (
 	// A page of transactions has at most so many, and is halved until its writes fit in listingBytes.
-	listingLength = 20_000
-	listingBytes  = 16 << 20
+	listingLength = 4096
+	listingBytes  = 12 << 20
 )
 
 // Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.

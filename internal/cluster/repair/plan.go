@@ -98,7 +98,7 @@ type part struct {
 // New returns a plan that has read nothing.
 func New(env *Env, spec Spec) *Plan {
 	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
-	p.graph.init(spec.Rule.ByKey())
+	p.init(spec.Rule.ByKey())
 	return p
 }
 

@@ -18,7 +18,7 @@ const (
 	askerGone   = 15 * time.Second
 	// planLife is how long a plan is kept after its last use: long enough for a person to read a preview and confirm it.
 	planLife     = 10 * time.Minute
-	maxQuestions = 64
+	maxQuestions = 32
 	maxPlans     = 16
 )
 

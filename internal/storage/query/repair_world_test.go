@@ -56,8 +56,6 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 	return l
 }
 
-func (l *ledger) name() string { return pick(l.world, l.names...) }
-
 func (l *ledger) span() eager.Span {
 	i := l.IntN(len(l.names))
 	return eager.Span{Start: l.names[i], End: pick(l.world, append([]string{""}, l.names[i+1:]...)...)}

@@ -27,7 +27,12 @@ func (p *page) writes(q *pb.PlanQuery) error {
 			d.Decide(q.Rule, exceptions)
 		}
 	}
-	err = p.each(mvcc.Walk{After: max(q.To, wanted.First-1)}, func(c *mvcc.Cursor) bool {
+	// The keys to visit are those written in the transactions' own time. That of an undo's may have left the window.
+	walk := mvcc.Walk{Spans: p.request.Spans, After: wanted.First - 1, UpTo: min(wanted.Last, p.request.At), SeesLater: true, Budget: p.Work}
+	if walk.After < q.To {
+		walk.After, walk.UpTo = q.To, p.request.At
+	}
+	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
 			return false
 		}
@@ -51,6 +56,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		}
 		return true
 	})
+	p.result.More = p.result.Resume != nil
 	for _, d := range passes.all {
 		for _, span := range d.Spans {
 			if w := d.Writes[0]; isWanted(w) && p.covered(span.Start) {
