@@ -37,7 +37,10 @@ A node that wakes with a frozen clock sends an old date, the refusal tells it th
 Expiry does not stop a revoked write after a pause of 2 s. So the carrier sends the hash of the user's token, and the node that serves the try checks the rights again.
 We rejected sending the edition of the users that the carrier had used: any change to any user would then fail the writes of every node that was a few milliseconds behind.
 
-Requests from etcd's clients and from browsers carry no date, and may wait out a pause in the kernel's buffers. The node takes a leap of over 5 s in cluster time for a stall, refuses what comes on its old connections, and closes them a second later (`server/stalls.go`).
+Requests from etcd's clients and from browsers carry no date, and may wait out a pause in the kernel's buffers. The node takes a leap of over 5 s in cluster time or in its monotonic clock for a stall, refuses what comes on its old connections, and closes them a second later (`server/stalls.go`).
+We first watched cluster time alone, and the test of this failed on a busy machine: a paused process can read a request before its loop has moved that clock.
+A try that the node had already queued for another is past its checks. It can land after a pause of under 10 s, even behind a rewind, unless its right was revoked or a freeze refuses it.
+Ranges could refuse every try dated before their last rewind, but each write that a rewind held up would then pay another round trip, so we have not built that.
 Refusing only for a while after waking is not enough, since TCP may take minutes to send again to a machine that was frozen. Closing at once would make the npm client repeat the calls that were under way.
 
 ## A rewind that is not on record

@@ -69,12 +69,19 @@ func TestWritesThatWaitedThroughAStallDoNotLand(t *testing.T) {
 	kv := c.connect(t, clientv3.Config{Endpoints: c.Endpoints()[:1]})
 	must(kv.Put(ctx, "b", "connected"))
 	before := must(db.Now(ctx))
+	must(kv.Put(ctx, "a/early", "bad"))
 	c.Pause(0)
+	// The signal takes a moment, and a put that the node has already sent on may land for ten seconds more.
+	for stopped := false; !stopped; {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		stopped = errorOf(kv.Get(brief, "b")) != nil
+		cancel()
+	}
 	var writers sync.WaitGroup
 	for i := range 50 {
 		writers.Go(func() { _, _ = kv.Put(ctx, fmt.Sprint("a/", i), "late") })
 	}
-	time.Sleep(7 * time.Second)
+	time.Sleep(6 * time.Second)
 	must(db.Rewind(ctx, client.RewindPlan{Spans: underA, To: before}))
 	c.Resume(0)
 	writers.Wait()

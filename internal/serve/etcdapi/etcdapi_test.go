@@ -37,7 +37,7 @@ func (s script) call(t *testing.T, timeout time.Duration) *call {
 	user, _ := session.User()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	c := &call{Service: new(Service), ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64}
+	c := &call{Service: &Service{dateOf: func(context.Context) (int64, error) { return 0, nil }}, ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64}
 	c.hello.Store(new(pb.HelloResult))
 	return c
 }

@@ -97,16 +97,16 @@ func addBranch(t *pb.Txn, writes *[]*pb.Write, ops []op) {
 
 func (c *call) commit(t *pb.Txn) (*pb.TxnResult, error) {
 	session := auth.SessionOf(c.ctx)
-	origin := &route.Origin{Expires: c.expires, Login: session.Login()}
-	if origin.Login != nil {
-		origin.Allowed = func() error {
-			u, err := session.User()
-			if err != nil || u == c.user {
-				return err
-			}
-			return u.NeedTxn(t)
+	origin := &route.Origin{Expires: c.expires, Login: session.Login(), Allowed: func() error {
+		if _, err := c.dateOf(c.ctx); err != nil {
+			return err
 		}
-	}
+		u, err := session.User()
+		if err != nil || u == c.user {
+			return err
+		}
+		return u.NeedTxn(t)
+	}}
 	result, err := c.router.Txn(route.WithOrigin(c.ctx, origin), t)
 	// The router's other errors all say that nothing was written. A bug's does not.
 	if pb.Is(err, pb.Code_INTERNAL) && len(t.Then)+len(t.Otherwise) > 0 {

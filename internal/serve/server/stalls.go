@@ -14,8 +14,8 @@ import (
 // That is wrong if the node has been paused, for the bytes may have waited minutes for it. So a stall
 // ends an epoch: the node refuses whatever comes on the connections of that epoch, and then closes them.
 //
-// A stall shows as a leap of cluster time, which unlike the machine's own clocks runs on during any pause.
-// Until the node hears of the leap, it gives out dates so old that the requests expire.
+// A stall of the process shows at once, as a leap of the monotonic clock. One of the whole machine shows
+// only as a leap of cluster time, and until the node hears of that, its tries carry dates from before the stall.
 
 const (
 	stallGap  = 5 * time.Second
@@ -42,16 +42,29 @@ func newEpoch(began time.Time) *epoch {
 	return e
 }
 
-// stalls watches cluster time for leaps.
+// stalls watches the clocks for leaps.
 type stalls struct {
 	// clock reads cluster time, and ready says whether the node knows it yet.
 	clock func() int64
 	ready func() bool
 
 	mu sync.Mutex
-	// last is the latest reading, or 0 until the node is ready. It changes after the epochs do.
-	last              atomic.Int64
+	// last is nil until the node is ready. It changes after the epochs do.
+	last              atomic.Pointer[reading]
 	current, previous atomic.Pointer[epoch]
+}
+
+// reading is both clocks at one moment.
+type reading struct {
+	cluster int64
+	machine time.Time
+}
+
+func (s *stalls) read() reading { return reading{s.clock(), time.Now()} }
+
+// since returns the time that has passed by whichever clock shows more.
+func (r reading) since(earlier *reading) time.Duration {
+	return max(time.Duration(r.cluster-earlier.cluster)*time.Microsecond, r.machine.Sub(earlier.machine))
 }
 
 func newStalls(clock func() int64, ready func() bool) *stalls {
@@ -75,24 +88,24 @@ func (s *stalls) watch(ctx context.Context) {
 
 // look reads cluster time, after ending the epoch if there was a stall before that reading.
 func (s *stalls) look() int64 {
-	if now := s.clock(); now-s.last.Load() < lookEvery.Microseconds() {
-		return now
+	if last, now := s.last.Load(), s.read(); last != nil && now.since(last) < lookEvery {
+		return now.cluster
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.last.Load()
-	if last == 0 && !s.ready() {
+	if last == nil && !s.ready() {
 		return s.clock()
 	}
-	now := s.clock()
-	if last != 0 && now-last > stallGap.Microseconds() {
+	now := s.read()
+	if last != nil && now.since(last) > stallGap {
 		ended := s.current.Load()
 		s.previous.Store(ended)
 		s.current.Store(newEpoch(time.Now()))
 		time.AfterFunc(answerTime, ended.close)
 	}
-	s.last.Store(now)
-	return now
+	s.last.Store(&now)
+	return now.cluster
 }
 
 // accept ties a new connection to its epoch.

@@ -46,3 +46,16 @@ func TestAStallEndsTheConnectionsThatWaitedThroughIt(t *testing.T) {
 		}
 	})
 }
+
+// Cluster time stands still until the node's loop has run, and a request may be read before that.
+func TestAPauseOfTheProcessShowsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := net.Pipe()
+		conn = newStalls(func() int64 { return 1 }, func() bool { return true }).accept(conn)
+		time.Sleep(stallGap + time.Second)
+		if _, err := dateOf(conn.LocalAddr()); !errors.Is(err, errStalled) {
+			t.Errorf("got %v", err)
+		}
+		time.Sleep(answerTime)
+	})
+}
