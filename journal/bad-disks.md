@@ -1,0 +1,59 @@
+# Bad disks
+
+**Problem.** A sick disk was worse than a dead node. Each of these was reproduced on the first release, and has a test that fails there:
+
+| What happened | Test |
+|---|---|
+| One full follower made its ranges refuse writes for ever, with spare nodes at hand. | `TestDiskFilledByAnotherProgram/one` |
+| A full cluster refused deletes, which are the way out. | `TestDeletingMakesRoom` |
+| Settling a rewind of 600 MB and its undo took the last 900 MiB. | `TestSettlingLeavesRoom` |
+| When only the writing of tables hung, the node kept its leases and every leader waited for it. | `TestHungTablesAreNoWorseThanADeadNode` |
+| Pebble retried a compaction for ever on one unreadable sector. | `TestUnreadableSectorStopsTheEngine` |
+| A damaged value of 4 MB held its reader for most of a minute. | `TestDamagedLargeValueStopsTheEngineAtOnce` |
+| The loop waited while a large snapshot was ingested. | `TestSlowIngestionLeavesTheLoopFree` |
+
+## Who gets entries
+
+| Option | Why not, or why |
+|---|---|
+| Ignore a full follower's word, and go on sending | It fills up, and then has no room to compact. |
+| The full follower drops entries | When most are full nobody can be elected, and no threshold is logged. |
+| It drops only entries that add data | A put that was in flight when all filled is never stored, and blocks the log behind it. |
+| The leader remembers whom it has left behind | A new leader does not know, and sends the backlog. |
+| Rank the members by room, and feed the best quorum | Chosen. It needs no state, and the same rule says which writes to refuse and when to hand over. |
+
+A member that is left behind sees neither deletes nor the threshold. With a spare node its replicas move away. With none it would have stayed full after the others had shrunk, so leaders
+offer it a snapshot every five seconds, and it takes one that is at least an eighth smaller than what it has.
+
+## Background work
+
+Markers give right answers unsettled, so settling waits below two reserves. That alone was not enough, twice over. Collection used to wait for settling, so it now goes up to the oldest marker's T.
+And a marker that waits holds its history for ever, so lowering the retention freed nothing. Once the threshold has passed a range's markers, settling them gives back more than it takes, and may borrow half of the reserve.
+The next range waits until the last one's space has been compacted away. Settling and collecting each key in one step would need no room at all, but later markers read the history that it would delete.
+
+**Left open.** A range whose settling needs more than can be borrowed stays unsettled, and holds its history, until something else makes room. That takes over 256 MiB of rewound values, after compression, in one range.
+
+A compaction now fails at an eighth of the reserve, so that flushes and the log keep theirs. What compactions will give back counts as free, or each large one would make the node full for a moment.
+
+On three tmpfs disks, on a busy machine, one run each:
+
+| Case | Result |
+|---|---|
+| One disk held at zero bytes, and its node restarted | No write was refused. The slowest of 12,150 writes and reads took 21 ms. |
+| All full of history, and the retention cut to 5 s | Writes resumed after 1.4 s and 0.7 s. |
+| All full of live data, half of it deleted | Writes resumed after 6 s. |
+| 600 MiB rewound and undone with 853 MiB free | No write was refused. All was settled and collected 60 s after the retention was cut. |
+
+Our own mistake here was to treat a file system that cannot report its space as having none, which refused every snapshot in the tests that use one.
+
+## Hung and failing
+
+A stalled log already cost a node its leases, but it went on reporting, so it was never replaced. Exiting after a long stall is the usual cure. But a stall of a cloud's volumes takes many machines at once, a process
+that is stuck in the kernel cannot exit, and after a crash a node needs all its neighbours. So it plays dead instead, and is back as soon as the call returns. Ages are counted in looks, not in time, so a paused process accuses no disk.
+A read that has already reached the disk still waits for it, until its caller gives up.
+
+Pebble looks for a flipped bit before it reports a bad checksum, by summing the block 327,680 times, and has no switch for that. We check blocks of 64 KiB or more as they are read. That relies on every such read being one
+whole block, which `TestSoundLargeBlocksPass` will tell of a new version.
+
+Pebble's ingestion takes a sequence number, and no later batch is visible until it has synced the manifest. Writing snapshots as batches would avoid that, but not atomically. So replicas put off applying for that moment, and the
+loop has nothing to commit. Heartbeats and reads go on, and writes wait as they did.
