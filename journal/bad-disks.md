@@ -9,7 +9,7 @@
 | Settling a rewind of 600 MB and its undo took the last 900 MiB. | `TestSettlingLeavesRoom` |
 | When only the writing of tables hung, the node kept its leases and every leader waited for it. | `TestHungTablesAreNoWorseThanADeadNode` |
 | Pebble retried a compaction for ever on one unreadable sector. | `TestUnreadableSectorStopsTheEngine` |
-| A damaged value of 4 MB held its reader for most of a minute. | `TestDamagedLargeValueStopsTheEngineAtOnce` |
+| A damaged value of 4 MB held its reader for 47 s, and for minutes on a busy machine. | `TestDamagedLargeValueStopsTheEngineAtOnce` |
 | The loop waited while a large snapshot was ingested. | `TestSlowIngestionLeavesTheLoopFree` |
 
 ## Who gets entries
@@ -22,7 +22,7 @@
 | The leader remembers whom it has left behind | A new leader does not know, and sends the backlog. |
 | Rank the members by room, and feed the best quorum | Chosen. It needs no state, and the same rule says which writes to refuse and when to hand over. |
 
-A member that is left behind sees neither deletes nor the threshold. With a spare node its replicas move away. With none it would have stayed full after the others had shrunk, so leaders
+Only the last was built. A member that is left behind sees neither deletes nor the threshold. With a spare node its replicas move away. With none it would have stayed full after the others had shrunk, so leaders
 offer it a snapshot every five seconds, and it takes one that is at least an eighth smaller than what it has.
 
 ## Background work

@@ -54,4 +54,5 @@ From a prototype on the engine alone, with invoices of 566 bytes and random ids:
 | Zstd 3 | 0.43 | 6.0; 41 | 0.55; 179 |
 | MinLZ, and Zstd 3 in the last level | | | 0.56; 101 |
 
-MinLZ gives most of the saving for about 0.05 cores a node at 800 writes a second. Each block names its codec, so Zstd for the last level needs no new format. It is not offered yet.
+MinLZ gives most of the saving for about 0.05 cores a node at 800 writes a second. On random values, which gain nothing, `BenchmarkPlainMix` with 400,000 keys gave 5.8-6.4 µs a write against 5.2-5.7, and 8-12 µs a read
+against 9-10 (three runs each, at once, on a busy machine). Each block names its codec, so Zstd for the last level needs no new format. It is not offered yet.

@@ -34,7 +34,16 @@ The property test keeps an index on one of its two nodes, and checks both agains
 
 `BenchmarkIndex` has a million keys in 200 ranges, and four million versions of 256 bytes. Figures are processor time over three runs, both sides at once on a machine with six times more work than cores.
 
-TABLE
+| | Without | With |
+|---|---|---|
+| A write, with flushes and compactions | 9.4-10.3 µs | 10.7-11.3 µs |
+| Disk for each version | 299 bytes | 305 bytes |
+| Activity over two million writes | 1,300-1,590 ms | 29-41 ms |
+| A tag's count and first write | 2,020-2,750 ms | 13-25 ms |
+| A plan's reading of 1,000 changes, buried under those writes | 450-580 ms | 20-32 ms |
+| A diff of the same | 390-570 ms | 46-78 ms |
+| A diff of 10,000 | 670-910 ms | 510-710 ms |
+| A diff of the last write in each range | 7-11 ms | 6-15 ms |
 
 Damage of one key in a hundred gains little, since each key still costs a block in each level. A plan's window runs from T to now, so it gains only as far as the keys written since T are few. The latest
-writes were already cheap to find in a quiet store, and reading each range's tail makes that a little dearer.
+writes were already cheap to find in a quiet store, so the tail gains nothing there.

@@ -22,7 +22,7 @@ var save = flag.String("save", "", "write a new archive with this `name`")
 
 const answersFile = "answers.txt"
 
-var keys = []string{"a", "b\x00\xff", "empty", "gone", "large", "x", "y"}
+var keys = []string{"a", "b\x00\xff", "empty", "gone", "large", "sum", "x", "y"}
 
 func TestFoldersOpenWhole(t *testing.T) {
 	archives, err := filepath.Glob("testdata/*.zip")
@@ -61,6 +61,11 @@ func TestSave(t *testing.T) {
 	first := must(c.Put(ctx, []byte("gone"), []byte("for now")))(t)
 	must(c.Pin(ctx, "archive", []client.Span{client.All()}, first, 0))(t)
 	good := write("good")
+	must(c.Txn(ctx, client.Txn{Tag: "good", Then: []client.Write{client.Add([]byte("sum"), 100)}}))(t)
+	must(c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Add([]byte("sum"), 10_000)}}))(t)
+	must(c.Txn(ctx, client.Txn{Tag: "good", Then: []client.Write{client.Add([]byte("sum"), -10)}}))(t)
+	must(c.Batch(ctx, []client.Write{client.Put([]byte("x"), []byte("alone"))}))(t)
+	must(c.Freeze(ctx, "archive", []client.Span{client.All()}, client.Filter{Tags: []string{"frozen"}}, 0))(t)
 	write("bad")
 	must(c.Delete(ctx, []byte("gone")))(t)
 	must(c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good, OnlyTag: "bad", Reason: "a bad deploy"}))(t)
@@ -105,6 +110,9 @@ func answers(t *testing.T, c *client.Client) string {
 	for _, key := range keys {
 		for _, v := range must(c.History(ctx, []byte(key), client.HistoryOptions{}).Collect())(t) {
 			fmt.Fprintf(&out, "version %q %v %v %q %x\n", key, v.At, v.Exists, v.Tag, sha256.Sum256(v.Value))
+			if v.Added {
+				fmt.Fprintf(&out, "added %d\n", v.Amount)
+			}
 		}
 	}
 	for _, row := range must(c.Scan(ctx, []client.Span{client.All()}, client.ScanOptions{}).Collect())(t) {

@@ -46,8 +46,10 @@ func (s *Store) run() {
 	for _, call := range m.calls {
 		call()
 	}
-	s.sealIndexes(true) // so that the next life has no gaps
-	s.commit()
+	if !s.failed.Load() && !s.diskFull() {
+		s.sealIndexes(true) // so that the next life has no gaps
+		s.commit()
+	}
 	for r := range s.replicas.all() {
 		r.Stop()
 	}

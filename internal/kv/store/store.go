@@ -80,6 +80,7 @@ type Store struct {
 	// ctx ends when the store closes or fails.
 	ctx    context.Context
 	cancel context.CancelFunc
+	failed atomic.Bool
 	tasks  *sched.Group
 
 	inbox        inbox
@@ -242,7 +243,10 @@ func (s *Store) Close() error {
 
 // fail stops the store: it can no longer tell what its disk holds.
 func (s *Store) fail(err error) {
-	if err != nil && s.ctx.Err() == nil {
+	if err == nil {
+		return
+	}
+	if s.failed.Store(true); s.ctx.Err() == nil {
 		s.cancel()
 		s.cfg.Fatal(err)
 	}
