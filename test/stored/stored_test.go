@@ -65,7 +65,7 @@ func TestSave(t *testing.T) {
 	must(c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Add([]byte("sum"), 10_000)}}))(t)
 	must(c.Txn(ctx, client.Txn{Tag: "good", Then: []client.Write{client.Add([]byte("sum"), -10)}}))(t)
 	must(c.Batch(ctx, []client.Write{client.Put([]byte("x"), []byte("alone"))}))(t)
-	must(c.Freeze(ctx, "archive", []client.Span{client.All()}, client.Filter{Tags: []string{"frozen"}}, 0))(t)
+	must(c.Freeze(ctx, "archive", []client.Span{client.All()}, client.Filter{Tags: []string{"frozen"}}, time.Hour))(t)
 	write("bad")
 	must(c.Delete(ctx, []byte("gone")))(t)
 	must(c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good, OnlyTag: "bad", Reason: "a bad deploy"}))(t)

@@ -2,6 +2,7 @@ package stored
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -67,6 +68,11 @@ func TestUnfinishedWorkOpensWhole(t *testing.T) {
 		sameAnswers("once opened")
 		if now := must(filepath.Glob(filepath.Join(dir, "n0", "store", "data", "*.sst")))(t); len(tables) == 0 || !slices.Equal(now, tables) {
 			t.Errorf("opening changed the tables from %q to %q", tables, now)
+		}
+
+		// The first release reads this byte before it touches anything, and refuses all but 1.
+		if identity := must(os.ReadFile(filepath.Join(dir, "n0", "identity")))(t); identity[4] != 2 {
+			t.Errorf("the folder is stamped %d", identity[4])
 		}
 
 		if r := must(c.WaitRewind(ctx, fencedRewind, nil))(t); !r.Committed() {

@@ -36,7 +36,7 @@ type Stored struct {
 
 	// Format1 marks a write made in disk format 1, which recorded only Tag, the request and Share.
 	Format1 bool
-	// Share is pb.Write.Share.
+	// Share was format 1's check that a transaction is whole. Nothing uses it.
 	Share uint32
 }
 
