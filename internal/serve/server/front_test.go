@@ -234,6 +234,10 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 		"GET /console/rewinds/{id}":          users,
 		"GET /console/rewinds/{id}/progress": users,
 		"POST /console/rewinds/{id}/cancel":  users,
+		"GET /console/rewind/transactions":   users,
+		"GET /console/freezes":               users,
+		"POST /console/freezes":              users,
+		"POST /console/freezes/release":      users,
 		"GET /console/health":                users,
 		"GET /console/static/{file}":         users,
 	}
