@@ -41,10 +41,10 @@ func (r *replica) indexView() mvcc.Index {
 	return *r.index
 }
 
-func (w *world) index(key []byte, v version) {
+func (w *world) index(key []byte, at int64, by *mvcc.Stored) {
 	for _, r := range w.nodes[0].replicas {
 		if r.index != nil && keys.Contains(r.span, key) {
-			r.index.Add(key, v.at, &mvcc.Stored{Tag: v.tag})
+			r.index.Add(key, at, by)
 		}
 	}
 }

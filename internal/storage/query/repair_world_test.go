@@ -29,6 +29,7 @@ type ledger struct {
 	// pinned is how far the threshold may rise, while a rewind is planned.
 	pinned    int64
 	longChain int
+	upgraded  bool
 	requests  uint64
 	attempts  uint64
 	// seen counts the rare things that have happened.
@@ -53,7 +54,50 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
 	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30}
+	if l.coin() {
+		l.startIndexing()
+	}
+	if l.IntN(3) == 0 {
+		l.beforeUpgrade()
+	}
 	return l
+}
+
+// beforeUpgrade leaves versions and markers of disk format 1. To the model, such a marker is a transaction.
+func (l *ledger) beforeUpgrade() {
+	l.upgraded = true
+	for job := range uint64(30) {
+		l.now++
+		t := &eager.Txn{At: l.now, Tag: pick(l.world, "", "good", "bad/1", "bad/2")}
+		if l.IntN(6) > 0 {
+			for _, i := range l.Perm(len(l.names))[:1+l.IntN(2)] {
+				v := version{at: l.now, exists: l.IntN(5) > 0, tag: t.Tag}
+				if v.exists {
+					v.value = []byte(strconv.Itoa(l.IntN(9)))
+				}
+				l.model.versions[l.names[i]] = append(l.model.versions[l.names[i]], v)
+			}
+			l.store(l.withWritesOfModel(t), true)
+			continue
+		}
+		m := &pb.Marker{Spans: wire(l.span()), At: l.now, To: l.time(l.now - 1), OnlyTag: pick(l.world, "", "bad/1"), Job: 100 + job}
+		l.model.rewind(m)
+		l.mark(m)
+		if t.Tag = pb.RewindTag(m.Job); len(l.withWritesOfModel(t).Writes) > 0 {
+			l.must(l.eager.Commit(t))
+		}
+	}
+}
+
+func (l *ledger) withWritesOfModel(t *eager.Txn) *eager.Txn {
+	for _, key := range l.names {
+		if v := l.model.upTo(key, t.At)[0]; v.at == t.At && v.exists {
+			t.Writes = append(t.Writes, eager.Write{Key: key, Value: string(v.value)})
+		} else if v.at == t.At {
+			t.Writes = append(t.Writes, eager.Write{Op: eager.Delete, Key: key})
+		}
+	}
+	return t
 }
 
 func (l *ledger) span() eager.Span {
@@ -97,19 +141,19 @@ func (l *ledger) transact() {
 		} else {
 			t.Alone = l.IntN(10) == 0
 		}
-		if l.store(t); !shared || l.coin() {
+		if l.store(t, false); !shared || l.coin() {
 			return
 		}
 	}
 }
 
 // store gives the model a transaction, and the engines its versions.
-func (l *ledger) store(t *eager.Txn) {
+func (l *ledger) store(t *eager.Txn, format1 bool) {
 	if l.eager.Commit(t) != nil {
 		return
 	}
 	l.requests++
-	by := mvcc.Stored{Tag: t.Tag, User: t.User, Client: 7, Sequence: l.requests, Alone: t.Alone, Count: 1}
+	by := mvcc.Stored{Tag: t.Tag, User: t.User, Client: 7, Sequence: l.requests, Alone: t.Alone, Count: 1, Format1: format1}
 	var written []string
 	var named []*pb.Span
 	for _, w := range t.Writes {
@@ -122,6 +166,9 @@ func (l *ledger) store(t *eager.Txn) {
 	}
 	if !t.Alone {
 		by.Count = uint64(len(written))
+	}
+	for _, key := range written {
+		l.index([]byte(key), t.At, &by)
 	}
 	for _, n := range l.nodes {
 		l.commit(n, func(b *mvcc.Batch) {
@@ -203,6 +250,9 @@ func (l *ledger) anyPlan() (p eager.Plan, spec repair.Spec) {
 	if l.IntN(5) > 0 {
 		p.Filter = pick(l.world, eager.Filter{Tags: []string{"bad/1"}}, eager.Filter{TagPrefixes: []string{"bad/"}}, eager.Filter{Users: []string{"v"}},
 			eager.Filter{Tags: []string{"bad/2"}, Untagged: true}, eager.Filter{Until: p.To + 4})
+		if l.upgraded && p.Until != 0 { // the model would choose the old rewinds too
+			p.TagPrefixes = []string{"good", "bad"}
+		}
 		p.Dependents = pick(l.world, eager.Keep, eager.Keep, eager.Undo, eager.Undo, eager.Cut)
 	}
 	spec = repair.Spec{Spans: wire(p.Spans...), To: p.To, Rule: &pb.Rule{Dependents: pb.Rule_Dependents(p.Dependents), Filter: &pb.Filter{
@@ -242,11 +292,7 @@ func (l *ledger) rewind(nested bool) error {
 	m := &pb.Marker{Spans: spec.Spans, At: l.now, To: spec.To, Job: 1, Attempt: attempt.Attempt, Rule: spec.Rule}
 	l.eager.Apply(job, m.At, pb.RewindTag(m.Job), "")
 	l.jobs = append(l.jobs, committed{job, spec})
-	for _, n := range l.nodes {
-		for _, r := range n.replicas {
-			r.markers, r.rewound = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span)), m.At
-		}
-	}
+	l.mark(m)
 	for name, n := range map[string]int{"kept": len(job.Kept), "discarded": len(job.Discarded), "cut": len(job.Cut), "negative": len(job.Negative), "adds only": len(job.OnlyAdds)} {
 		l.seen[name] += n
 	}

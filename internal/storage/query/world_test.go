@@ -191,7 +191,7 @@ func (w *world) write() {
 			v.value = bytes.Repeat([]byte{byte(w.IntN(2))}, pick(w, 0, 1, 1, 1, 1500))
 		}
 		w.model.versions[string(key)] = append(w.model.versions[string(key)], v)
-		w.index(key, v)
+		w.index(key, v.at, &mvcc.Stored{Tag: v.tag})
 		for _, b := range batches {
 			b.Write(mvcc.User, key, v.at, mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share, Format1: true})
 			// The other space must never show through.
@@ -217,9 +217,16 @@ func (w *world) rewind() {
 	if w.fault == forgetFilter {
 		m = &pb.Marker{Spans: m.Spans, At: m.At, To: m.To, Job: m.Job}
 	}
+	w.mark(m)
+}
+
+// mark gives every replica its part of a marker.
+func (w *world) mark(m *pb.Marker) {
 	for _, n := range w.nodes {
 		for _, r := range n.replicas {
-			r.markers = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span))
+			if r.markers = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span)); m.Rule != nil {
+				r.rewound = m.At
+			}
 			if r.index != nil && w.fault != indexMissesARewind {
 				r.index.Skip(m.At)
 			}
