@@ -8,8 +8,11 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
+// checkRewind asks for the keys that are left too, since the account shows whether its transactions wrote there.
 func checkRewind(u *User, req *pb.Request) error {
-	return u.Need(pb.Grant_REWIND, req.GetStartRewind().GetSpans()...)
+	start := req.GetStartRewind()
+	unseen := slices.DeleteFunc(slices.Clone(start.GetLeave()), func(s *pb.Span) bool { return u.Can(pb.Grant_REWIND, s) })
+	return cmp.Or(u.Need(pb.Grant_REWIND, start.GetSpans()...), u.Need(pb.Grant_HISTORY, unseen...))
 }
 
 // checkPreview asks for the keys that are left too, since a listing of transactions shows their writes there.
@@ -51,28 +54,26 @@ func passIfMayTouch(u *User, id uint64, node asker, rights ...pb.Grant_Right) (*
 // toSeeJobs are the rights of which one is needed to see a job.
 var toSeeJobs = []pb.Grant_Right{pb.Grant_HISTORY, pb.Grant_REWIND}
 
-func vetStart(u *User, req *pb.Request, node asker) (resp *pb.Response, err error) {
+func vetStart(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	if id := req.GetStartRewind().GetUndoes(); id != 0 {
-		resp, err = passIfMayTouch(u, id, node, pb.Grant_REWIND)
-	} else {
-		resp, err = node.pass()
+		return u.withoutOutside(passIfMayTouch(u, id, node, pb.Grant_REWIND))
 	}
-	if resp.GetJob().GetAccount() != nil { // a token has found a job that has ended
-		resp = resp.CloneVT()
-		u.hideOutside(resp.GetJob().Account)
-	}
-	return resp, err
+	return u.withoutOutside(node.pass())
 }
 
 func vetCancel(u *User, req *pb.Request, node asker) (*pb.Response, error) {
-	return passIfMayTouch(u, req.GetCancelRewind().GetId(), node, pb.Grant_REWIND)
+	return u.withoutOutside(passIfMayTouch(u, req.GetCancelRewind().GetId(), node, pb.Grant_REWIND))
 }
 
 func vetPreview(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
-	resp, err := node.pass()
-	if resp.GetPreview().GetAccount() != nil {
+	return u.withoutOutside(node.pass())
+}
+
+// withoutOutside applies hideOutside to an answer. A start or a cancellation has an account if it finds a job that has ended.
+func (u *User) withoutOutside(resp *pb.Response, err error) (*pb.Response, error) {
+	if resp.GetJob().GetAccount() != nil || resp.GetPreview().GetAccount() != nil {
 		resp = resp.CloneVT()
-		u.hideOutside(resp.GetPreview().Account)
+		u.hideOutside(cmp.Or(resp.GetJob().GetAccount(), resp.GetPreview().GetAccount()))
 	}
 	return resp, err
 }

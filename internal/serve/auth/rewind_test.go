@@ -1,0 +1,42 @@
+package auth
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestNoAnswerAboutAJobNamesKeysOutsideTheRights(t *testing.T) {
+	c := newCluster(t)
+	c.users = []*pb.User{record("u", "a/", rewind)}
+	session, err := c.guard.Login(new(tls.ConnectionState), "u")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The job was refused, since its transactions also wrote elsewhere.
+	node := session.Restrict(func(_ *pb.Request, done func(*pb.Response)) {
+		done(&pb.Response{Result: &pb.Response_Job{Job: &pb.Job{Spans: prefixes("a/1"), Phase: pb.Job_FAILED, Account: &pb.Account{
+			OutsidePrefixes: []*pb.PrefixCount{{Prefix: []byte("a/9")}, {Prefix: []byte("b/secret")}},
+		}}}})
+	})
+	for _, req := range []*pb.Request{request(&pb.StartRewind{Spans: prefixes("a/1")}), request(&pb.GetRewind{Id: 1}), request(&pb.CancelRewind{Id: 1})} {
+		answer := make(chan *pb.Response, 1)
+		node(req, func(resp *pb.Response) { answer <- resp })
+		if outside := (<-answer).GetJob().GetAccount().GetOutsidePrefixes(); len(outside) != 1 || string(outside[0].Prefix) != "a/9" {
+			t.Errorf("%v names %v, want only a/9", req, outside)
+		}
+	}
+}
+
+// Whether a rewind is refused shows if its transactions wrote in the keys that it leaves. Halving those would spell a key out.
+func TestLeavingKeysNeedsARightOverThem(t *testing.T) {
+	for right := range adminOf + 1 {
+		u := record("u", "a/", rewind)
+		u.Grants = append(u.Grants, &pb.Grant{Prefix: []byte("b/"), Rights: []pb.Grant_Right{right}})
+		err := newCluster(t).as(u)(request(&pb.StartRewind{Spans: prefixes("a/"), Leave: prefixes("a/1", "b/")})).Error
+		if want := right != read && right != write; (err == nil) != want {
+			t.Errorf("with %v over the left keys: %v, want allowed=%t", right, err, want)
+		}
+	}
+}
