@@ -29,8 +29,9 @@ one did not see. The answer is the range's last applied stamp. A resolve moves t
 timestamp above which no chosen write commits, and the checkers test exactly that.
 
 The simulator found a hole in that, about once in 2,000 seeds. A short freeze reached a range after it had expired there, so the range waited for nothing
-and answered with its last stamp, and a write that was still prepared then committed between that stamp and the expiry. Such a range now answers with the expiry
-itself, which claims nothing. Making a freeze last longer has the same gap, so it clears the freeze's timestamp until every range has answered again.
+and answered with its last stamp, and a write that was still prepared then committed between that stamp and the expiry. The first mend had such a range answer
+with the expiry itself, which claims nothing. One seed in 25,000 still failed: a write stamped before the expiry committed after the call had returned. Now a range waits for every
+chosen write stamped before the expiry, however late the freeze arrives, and the special case is gone. Making a freeze last longer has a like gap, so it clears the freeze's timestamp until every range has answered again.
 
 A transaction that only reads frozen keys is not waited for. Otherwise the deploy's own stream of such transactions could hold the answer off for ever.
 

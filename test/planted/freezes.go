@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "a freeze returns before prepared writes have ended", edits: []edit{
-			{"kv/replica/freeze.go", "r.inForce(f) && r.mayStillCommit(f)", "f == nil && r.inForce(f)"},
+			{"kv/replica/freeze.go", "r.mayStillCommit(asked)", "false"},
 		}},
 		{name: "a split leaves a freeze with the left half", edits: []edit{
 			{"kv/replica/freeze.go", "len(part.Spans) > 0 {", "len(part.Spans) > 0 && half == halves[0] {"},

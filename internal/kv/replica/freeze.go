@@ -23,12 +23,8 @@ func (r *Replica) freeze(q *Request, asked *pb.Freeze) (answered bool) {
 		}
 		return q.wait("the freeze to replicate")
 	}
-	if f := r.findFreeze(asked); r.inForce(f) && r.mayStillCommit(f) {
+	if !r.findFreeze(asked).GetReleased() && r.mayStillCommit(asked) {
 		return q.wait("writes that began before the freeze")
-	}
-	if r.env.Clock.Now() >= asked.Expires {
-		// It has expired on its way, and so has not waited for anything.
-		return q.reply(&pb.Response{At: max(r.applied.Stamp, asked.Expires)})
 	}
 	return q.reply(&pb.Response{At: r.applied.Stamp})
 }
@@ -41,16 +37,18 @@ func subsumes(a, b *pb.Freeze) bool {
 func sameFreeze(a, b *pb.Freeze) bool { return a.GetAdded() == b.Added && a.GetName() == b.Name }
 
 func (r *Replica) inForce(f *pb.Freeze) bool {
-	return f != nil && !f.Released && r.env.Clock.Now() < f.Expires
+	return !f.Released && r.env.Clock.Now() < f.Expires
 }
 
 // mayStillCommit reports whether a write that f chooses was admitted before f applied, and is prepared or in flight.
+// That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 	chosen := func(t *pb.Txn) bool { return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil }
-	return slices.ContainsFunc(r.locks, func(l *lock) bool { return chosen(l.Txn) }) ||
+	return slices.ContainsFunc(r.locks, func(l *lock) bool { return l.Stamp < f.Expires && chosen(l.Txn) }) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 			q := p.request
-			return q != nil && (chosen(q.GetTxn()) || chosen(q.GetCommit().GetTxn()) || chosen(p.command.Lock.GetTxn()))
+			return q != nil && p.command.Stamp < f.Expires &&
+				(chosen(q.GetTxn()) || chosen(q.GetCommit().GetTxn()) || chosen(p.command.Lock.GetTxn()))
 		})
 }
 
