@@ -26,6 +26,11 @@
 // Collection deletes the versions that no read at or above the threshold can see. Neither
 // changes an answer, so each replica does them at its own pace, in steps that may stop anywhere.
 //
+// # Finding changes
+//
+// A walk over the keys that changed in some window follows the replica's index of changes (index.go),
+// and where that has a gap, skips the blocks whose timestamps are all outside the window.
+//
 // # Durability
 //
 // There is no write-ahead log: the Raft log is replayed instead. After a crash the engine holds
