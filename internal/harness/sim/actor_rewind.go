@@ -61,6 +61,16 @@ func (a *actor) rewind(r *rewind) *rewind {
 	return r
 }
 
+// rewindAll rewinds every key by some microseconds. A store that has been emptied has nothing to rewind,
+// so it then writes a key for the next try.
+func (a *actor) rewindAll(by int64) error {
+	r := a.rewind(rewindOf(everything, a.witness.clock-by, ""))
+	if r.Outcome == check.NotFound {
+		a.put("", keySpace[0])
+	}
+	return r.Err
+}
+
 // startRewind reports whether the job is known to have been recorded.
 func (a *actor) startRewind(r *rewind) bool {
 	ctx, cancel := a.context()

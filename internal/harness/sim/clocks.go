@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,15 +34,18 @@ const (
 type timekeeping struct {
 	// stepped is the minority whose wall clocks go wrong.
 	stepped []*machine
-	// ahead and behind are how much further the faults may rightly have moved cluster time, and misled says any distance.
+	// ahead and behind are how much further the faults may rightly have moved cluster time.
 	ahead, behind time.Duration
-	misled        bool
-	freezes       int
+	// misled is the true time from which they may have moved it any distance, or 0.
+	misled  time.Duration
+	freezes int
 	// starting has when each process first said that it did not know the time.
 	starting map[*life]time.Duration
 	// promised has when one process last told another that it holds its promise.
 	promised map[[2]*life]time.Duration
 }
+
+func (c *cluster) mislead() { c.misled, c.jumped = cmp.Or(c.misled, c.world.Now()), true }
 
 func (c *cluster) step(m *machine, by time.Duration) (undo func()) {
 	m.clock.Offset += by
@@ -70,7 +74,7 @@ func (c *cluster) stepAll(*machine) (undo func()) {
 	by := c.stepSize()
 	undo = c.stepWalls(c.machines, by)
 	if by > 0 && c.world.OneIn(2) {
-		c.misled, c.jumped = true, true
+		c.mislead()
 		if c.stepClock(by) == nil {
 			c.counts["steps by the operator"]++
 		}
@@ -134,7 +138,7 @@ func (c *cluster) watchClocks(from, to string, message any) {
 			c.starting[asker.life] = c.world.Now()
 		}
 		if (m.wallIsWrong() || asker.wallIsWrong()) && (c.mostAreWrong() || c.world.Now()-c.starting[asker.life] > startAlone) {
-			c.misled, c.jumped = true, true
+			c.mislead()
 		}
 	}
 }
@@ -142,11 +146,8 @@ func (c *cluster) watchClocks(from, to string, message any) {
 // checkTimestamps demands that each write's timestamp names a true time between its call and its return.
 // Monotonic clocks may drift unchecked for the whole run, since the meta range may be down for most of it.
 func (c *cluster) checkTimestamps() error {
-	if c.misled {
-		return nil
-	}
 	for _, t := range c.record.Txns {
-		if t.Outcome != check.OK || !slices.Contains(t.Logged, t.At) {
+		if t.Outcome != check.OK || !slices.Contains(t.Logged, t.At) || c.misled != 0 && t.Returned >= c.misled {
 			continue
 		}
 		c.counts["timestamps checked against true time"]++

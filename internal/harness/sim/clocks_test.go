@@ -30,7 +30,7 @@ func (c *cluster) checkClocks() error {
 }
 
 func (c *cluster) requireJudged() {
-	if c.misled {
+	if c.misled != 0 {
 		c.fail("scenario", "the timestamps would not be checked")
 	}
 }

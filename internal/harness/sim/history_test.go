@@ -92,7 +92,7 @@ func TestEveryWallClockADayAheadKeepsTheWindow(t *testing.T) {
 	play(t, s, func(c *cluster) {
 		at := c.write("a")
 		c.write("a")
-		c.jumped, c.misled = true, true
+		c.mislead()
 		c.stepEach(c.machines, 24*time.Hour)
 		c.eventually("the operator's step", func() error { return c.stepClock(24 * time.Hour) })
 		c.driver.Sleep(1500 * time.Millisecond)

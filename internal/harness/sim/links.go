@@ -57,7 +57,7 @@ func (c *cluster) demandEverything(a *actor) {
 		c.driver.Sleep(600 * time.Millisecond) // so that followers are asked too
 		return a.scan(at, 0).Err
 	})
-	demand("a rewind", func() error { return a.rewind(rewindOf(everything, c.witness.clock-1000, "")).Err })
+	demand("a rewind", func() error { return a.rewindAll(1000) })
 	demand("every node's report", func() error {
 		ctx, cancel := a.context()
 		defer cancel()

@@ -149,9 +149,7 @@ func (c *cluster) conclude() {
 	}
 	c.eventually("pins to be dropped", c.dropPins)
 	c.eventually("a split", func() error { return a.split(pick(c.world, keySpace...) + "+") })
-	c.eventually("a rewind", func() error {
-		return a.rewind(rewindOf(everything, a.witness.clock-c.record.Retention/2, "")).Err
-	})
+	c.eventually("a rewind", func() error { return a.rewindAll(c.record.Retention / 2) })
 	c.eventually("rewinds to end", c.endJobs)
 	for _, key := range keySpace {
 		a.readAsOfNow(&check.Read{Query: check.History, Spans: points(key)})
