@@ -35,7 +35,8 @@ The new faults were built against `1aed2cf`'s client, without the operator, and 
 | One full disk | Writes refused for the 30 s |
 | One hung disk; one on which every call fails | Passed. The released build stalls on one bad sector in a compaction, which this does not imitate. |
 
-PLANTED
+Seven of the faults in `test/planted` were built into nodes, and each was caught within two rounds: a rewind that decides key by key, an add that builds on what is beneath it,
+a span delete that spares absent keys, a rule that holds only before the fence, an add that sees the wrong write in flight, a freeze that returns too soon, and a change to a user that writes back what it read.
 
 ## What they found in the new code
 
