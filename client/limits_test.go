@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
-// A node serves nobody else while it checks a transaction, so the checks together must be bounded.
+// Writers of its keys wait while a transaction is checked, so the checks together must be bounded.
 func TestConditionsThatReadTheSameKeysOverAndOver(t *testing.T) {
 	s := newSpace(t, c, 0)
 	values := map[int]string{0: string(make([]byte, keys.MaxValue))}
@@ -17,7 +17,15 @@ func TestConditionsThatReadTheSameKeysOverAndOver(t *testing.T) {
 		values[i] = "v"
 	}
 	at := s.set("", values)
-	for _, condition := range []client.Condition{client.Unchanged(s.all()[0], at), client.CompareWrittenAt(s.key(0), client.Equal, at)} {
+	// Without later writes on both sides of the span, the index of changes would answer for it at no cost.
+	for round := range 50 {
+		later := map[int]string{1: "v"}
+		for i := range 100 {
+			later[5000+100*round+i] = "v"
+		}
+		s.set("", later)
+	}
+	for _, condition := range []client.Condition{client.Unchanged(client.Span{Start: s.key(2), End: s.key(5000)}, at), client.CompareWrittenAt(s.key(0), client.Equal, at)} {
 		txn := client.Txn{If: []client.Condition{condition}}
 		_, err := s.Txn(ctx, txn)
 		s.ok(err)

@@ -9,7 +9,7 @@ func init() {
 		{name: "the index of a new half or a snapshot has no gap", edits: []edit{
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
-		{name: "the index is taken to come with a snapshot", edits: []edit{
+		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
 			{"storage/mvcc/incoming.go", "if name != IndexRecord {", "if true {"},
 			{"kv/replica/replica.go", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
 				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nerr = r.openIndex(index)"},

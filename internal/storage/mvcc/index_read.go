@@ -157,6 +157,7 @@ func (r *Reader) changedKeys(hull *pb.Span, after, upTo int64, limit int) (*chan
 	var found []summary
 	err := c.each(hull, after, upTo, func(s *summary) bool {
 		found, limit = append(found, summary{key: bytes.Clone(s.key), earliest: s.earliest}), limit-s.count
+		r.ration -= 1 + s.count/changesPerStep
 		return limit >= 0
 	})
 	if err != nil || limit < 0 {
@@ -167,12 +168,14 @@ func (r *Reader) changedKeys(hull *pb.Span, after, upTo int64, limit int) (*chan
 		bodies = append(bodies, c.body(s.key, s.earliest))
 	}
 	var recent []change
+	buffered := 0
 	for change := range r.view.Index.tail.all() {
+		buffered++
 		if after < change.at && change.at <= upTo && keys.Contains(hull, change.key) {
 			recent = append(recent, change)
 		}
 	}
-	if len(recent) > 0 {
+	if r.ration -= buffered / changesPerStep; len(recent) > 0 {
 		b := &bodyReader{earliest: slices.MinFunc(recent, compareTimes).at}
 		slices.SortStableFunc(recent, compareTimes)
 		_, b.in.Rest = encodeChunk(recent)
