@@ -47,7 +47,7 @@ We wanted the pace to follow a measurement of harm, and found none to hand. CPU 
 The depth of level 0 tells only once the debt is there. So the pace is a constant for each core, raised in proportion as small requests get fewer, and applied only while the node is busy.
 **That constant was chosen on this workload and these cores.** The bound of 500 ms on a wait is what keeps a wrong one from doing much harm.
 
-**The price is real**, and `docs/performance.md` lists it. The deploy takes three times as long, an import beside heavy traffic five times, and settling six. The longer deploy also flatters the ratio, since the
+**The price is real**, and [the runs](runs-on-one-machine.md#what-a-steady-p99-costs) list it. The deploy takes three times as long, an import beside heavy traffic five times, and settling six. The longer deploy also flatters the ratio, since the
 as-of read and the rewind are a smaller share of the incident's requests. We chose it because requests have someone waiting for them and bulk work seldom does. Whoever needs the opposite has no setting for it.
 
 ## Smaller things

@@ -1,6 +1,6 @@
 # The speed targets that we miss
 
-The figures are in `docs/performance.md`.
+These are the first release's misses. Its figures are in [the runs on one machine](runs-on-one-machine.md).
 
 ## p99 through the incident
 

@@ -1,7 +1,7 @@
 # What got in the way of scale
 
 I went from 100 processes on one machine to 10, 27, 81, 93 and 180 machines. Past 30, a quarter to a third of the machines that I asked for did not
-start, and the request that would have made 300 was refused, so 300 were never run. The figures are in `docs/scale.md`.
+start, and the request that would have made 300 was refused, so 300 were never run. The figures are in [the runs on many machines](runs-on-many-machines.md).
 
 **Idle wake-ups.** With ten neighbours an idle node used 4.0% of a core, nearly all of it waking for each heartbeat in turn. Cluster
 time agrees to within a network delay, so heartbeats now go at the same moments of it and a node wakes once: 2.3%.
