@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"sync"
@@ -34,11 +35,11 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 		}
 	}
 	req := new(pb.Request)
-	in := incoming{message: req}
+	in := incoming{message: req, strict: !caller.node}
 	if err := stream.RecvMsg(&in); err != nil {
 		return err
 	}
-	if refusal = in.refusal; refusal == nil && in.bytes > announced {
+	if refusal = cmp.Or(in.refusal, in.checkKnown(req)); refusal == nil && in.bytes > announced {
 		s.release(memory)
 		memory, refusal = s.admit(stream.Context(), caller, in.bytes)
 	}

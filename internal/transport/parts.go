@@ -24,6 +24,8 @@ type incoming struct {
 	}
 	bytes   int
 	refusal *pb.Error // if set, message is left as it was
+	// strict is for a caller that is no node. doubtful then says that the message has something which this build does not know.
+	strict, doubtful bool
 }
 
 func (in *incoming) decode(data []byte) error {
@@ -32,7 +34,21 @@ func (in *incoming) decode(data []byte) error {
 		in.refusal = errTooManyParts
 		return nil
 	}
+	in.doubtful = in.strict && pb.CheckKnown(in.message, data) != nil
 	return unmarshal(in.message, data)
+}
+
+// checkKnown refuses one of the message's requests if it has a field or a value of an enum that this build lacks. Decoding
+// keeps those, so they would be logged and stored with the rest, and every node that read them would stop.
+func (in *incoming) checkKnown(req *pb.Request) *pb.Error {
+	if !in.doubtful {
+		return nil
+	}
+	data, _ := req.MarshalVT() // generated marshalling has no failing path
+	if err := pb.CheckKnown(req, data); err != nil {
+		return pb.Errorf(pb.Code_INVALID, "the node does not understand the request: %v", err)
+	}
+	return nil
 }
 
 func hasTooManyParts(data []byte, m protoreflect.ProtoMessage) bool {

@@ -92,7 +92,7 @@ func (p *pipe) close() {
 
 func (p *pipe) read() error {
 	var batch pb.Requests
-	in := &incoming{message: &batch}
+	in := &incoming{message: &batch, strict: !p.caller.node}
 	for {
 		for p.backlog.Load() > maxBacklog {
 			select {
@@ -111,7 +111,7 @@ func (p *pipe) read() error {
 			p.update(func() { p.pinged = true })
 			continue
 		}
-		p.start(batch.Requests)
+		p.start(in, batch.Requests)
 		clear(batch.Requests)
 		batch.Requests = batch.Requests[:0]
 	}
@@ -119,10 +119,14 @@ func (p *pipe) read() error {
 
 // start hands a batch to the node. Each request has memory of its own: one that waits seconds for a
 // lock must not hold that of the hundreds that came with it.
-func (p *pipe) start(requests []*pb.Request) {
+func (p *pipe) start(in *incoming, requests []*pb.Request) {
 	p.serving.Add(int64(len(requests)))
 	ctx := p.stream.Context()
 	for _, req := range requests {
+		if refusal := in.checkKnown(req); refusal != nil {
+			p.answer(&pb.Response{Id: req.Id, Error: refusal})
+			continue
+		}
 		memory, refusal := p.service.admit(ctx, p.caller, req.SizeVT())
 		if refusal != nil {
 			p.answer(&pb.Response{Id: req.Id, Error: refusal, Busy: true})

@@ -229,7 +229,7 @@ func named(freezes []*pb.Freeze, name string) *pb.Freeze {
 
 func decode(e meta.Entry) (*pb.Freeze, error) {
 	f := new(pb.Freeze)
-	if err := f.UnmarshalVT(e.Value); err != nil {
+	if err := pb.DecodeStored(f, e.Value); err != nil {
 		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
 	}
 	return f, nil

@@ -121,7 +121,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 			s.remember(d)
 		case freezeKey:
 			f := &pb.Freeze{}
-			err = f.UnmarshalVT(rec.Value)
+			err = pb.DecodeStored(f, rec.Value)
 			s.freezes = append(s.freezes, f)
 		case markerKey:
 			m := &pb.Marker{}

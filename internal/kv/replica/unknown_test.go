@@ -40,8 +40,11 @@ func TestUnknownRecordIsRefused(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	records, err := h.engine.Records()
 	h.Fatal(err)
-	if _, err := Load(h.env, append(records[2], mvcc.Record{Key: "?"})); !errors.Is(err, pb.ErrUnknown) {
-		t.Errorf("got %v", err)
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), nil)
+	for _, kind := range []string{"?", appliedKey, rangeKey, decisionKey, freezeKey, lockKey, markerKey, stagedKey} {
+		if _, err := Load(h.env, append(records[2], mvcc.Record{Key: kind, Value: unknownField})); !errors.Is(err, pb.ErrUnknown) {
+			t.Errorf("a record of kind %q got %v", kind, err)
+		}
 	}
 }
 
