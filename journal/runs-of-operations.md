@@ -1,0 +1,30 @@
+# Runs of operations, storage and the console
+
+This is the whole record behind the measured parts of [Operations](../docs/operations.md#measured), [Storage](../docs/storage.md#measured-costs) and [the console](../docs/console.md#limits).
+Of the operations, only the two rows about restarts were measured with [the echo](confirming-reads.md).
+
+## Operations
+
+Each row is a test on real processes, with the drill checking every answer; none was wrong. They ran on one 32-core machine that other work
+kept fully loaded, so the times are upper bounds. To repeat them: `go test -tags long -timeout 40m -v ./test/operations`.
+
+| Run | Result |
+|---|---|
+| From one range on 3 nodes: load 200,000 invoices with 256 KiB ranges, then add 9 nodes, at 5,000 requests a second | 423 ranges. After 12 s replicas were within 3.0% of even, and leaders within 3.8%. No request failed. |
+| Then decommission 7 nodes | 5.9 s; within 1.6% and 1.8%. No request failed. |
+| Kill one zone of three (9 nodes, `--repair-after 10s`) | No request failed, and the slowest took 0.9 s. All was rebuilt 12 s after the loss. |
+| A node returns with an empty disk, or one a minute old, while the only other holder of the newest writes is frozen | Reads are refused until that holder is back. The cluster is whole 2.6 s later, or 0.7 s with the old disk. |
+| Every node is killed, and restarted under 5,000 puts a second (`TestServiceAfterEveryNodeCrashes`) | All 60 ranges served again 2.1 to 2.5 s after the start. |
+| One node of three is dead, and the others restart cleanly in turn under that load (`TestCleanRestartBesideADeadNode`) | All 800 ranges served again 1.3 to 1.7 s after each start, and no request failed. With six times as many busy threads as cores, it took up to 4 s. |
+| 30 s of retention, 117 MiB of overwrites a minute, 10 minutes | A node's peak disk use was 432 to 529 MiB in every minute after the first. Each replica refuses a read 0.5 s outside the window. |
+| A scan and a rewind start 2 s inside that window, and are held up for 45 s and 30 s | Both finish with the right answer. |
+| An export is killed or frozen; or interrupted | Its pin goes after 27 s; or 0.8 s. The history goes 3 s later. A frozen export that wakes fails as too old. |
+| A waiting rewind is cancelled, or its coordinator is killed or frozen | Its pin goes when it ends, and the history within 6 s of the cluster being whole. |
+| 3 of the meta range's 5 nodes are killed for a minute (12 nodes) | No request failed. A new client's first write and count took at most 146 ms. |
+| Three times the peak is offered (3 nodes of one core and 512 MiB, billing mix) | Over 30 s, five runs in a row on a quiet machine served 85% to 95% of peaks of 140,000 to 194,000 a second, in at most 395 MiB. On a crowded machine five runs gave 71% to 92%, and two missed the target of 80%. Compactions stop for about that long, and **a longer overload misses the target**: one of three minutes served 86% at first, 73% to 77% in its second half and 78% in all, in 406 MiB. Transfers that hot accounts have no turns for fail. |
+| Twelve clients keep writing 4 MiB values and 16 MiB transactions (`TestLargestRequests` in `test/limits`) | Nodes of 256 MiB, 512 MiB, 1 GiB and 2 GiB peaked at 206, 414, 847 and 1,719 MiB, with no election. Small writes meanwhile had a median of 22 to 188 ms and a p99 of 0.4 to 0.6 s. |
+| Nine nodes of 256 MiB share six busy cores, 27 clients write 16 MiB transactions, and each node is paused once (`TestLargeWritesFromManyNeighbours`) | The nodes peaked at 216 to 250 MiB. The median write took 9 s, and some timed out. |
+| One key has a million versions (`BenchmarkMillionVersions`) | Reading it, reading its neighbour and scanning across it take 1.05, 1.08 and 1.10 times as long as with one version. Its replica was rebuilt in 5.2 s while it was being written. |
+
+On the same machine, `ebb init` of 100 processes with 8,000 ranges took 2.9 s. An idle node exchanges about 300 bytes a second with the meta leader, whatever the size of the cluster. A new meta leader rebuilds
+the directory of 80,000 ranges in 0.11 s of CPU.
