@@ -71,17 +71,11 @@ func TestWritesThatWaitedThroughAStallDoNotLand(t *testing.T) {
 	before := must(db.Now(ctx))
 	must(kv.Put(ctx, "a/early", "bad"))
 	c.Pause(0)
-	// The signal takes a moment, and a put that the node has already sent on may land for ten seconds more.
-	for stopped := false; !stopped; {
-		brief, cancel := context.WithTimeout(ctx, time.Second)
-		stopped = errorOf(kv.Get(brief, "b")) != nil
-		cancel()
-	}
 	var writers sync.WaitGroup
 	for i := range 50 {
 		writers.Go(func() { _, _ = kv.Put(ctx, fmt.Sprint("a/", i), "late") })
 	}
-	time.Sleep(6 * time.Second)
+	time.Sleep(7 * time.Second)
 	must(db.Rewind(ctx, client.RewindPlan{Spans: underA, To: before}))
 	c.Resume(0)
 	writers.Wait()
@@ -90,6 +84,22 @@ func TestWritesThatWaitedThroughAStallDoNotLand(t *testing.T) {
 		check(t, ctx.Err())
 		time.Sleep(50 * time.Millisecond)
 	}
+}
+
+// The node is paused amid traffic, so it holds puts at every stage, and some that it has already dated and queued.
+func TestWritesThatAStalledNodeHeldDoNotLand(t *testing.T) {
+	c := start(t)
+	ctx, db := patient(t), c.native(t)
+	before := must(db.Now(ctx))
+	kv := c.connect(t, clientv3.Config{Endpoints: c.Endpoints()[:1]})
+	stop := putThrough(t, kv, time.Second)
+	c.Pause(0)
+	stop()
+	time.Sleep(5 * time.Second)
+	must(db.Rewind(ctx, client.RewindPlan{Spans: underA, To: before}))
+	c.Resume(0)
+	time.Sleep(2 * time.Second)
+	wantNothingUnderA(t, db)
 }
 
 // resetting forwards connections to an address, and breaks each after a few of its answers.

@@ -9,6 +9,17 @@ func init() {
 			{"kv/route/replay.go", "case req.Clock < now-tryLife, req.Clock < r.floor && req.GetTxn() == nil:", "case false:"},
 			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
 		}, scenario: "TestLateRequests"},
+		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{
+			{"kv/route/replay.go", "case req.Clock < now-tryLife,", "case req.Clock < now-tryLife && req.GetTxn() == nil,"},
+			{"kv/replica/once.go", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
+			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
+		}},
+		{name: "a request from before a rewind lands behind it", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
+			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
+		}},
+		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
+			{"kv/replica/participant.go", "r.checkSinceRewind(asked.Txn)", "nil"},
+		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
 			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
 		}},

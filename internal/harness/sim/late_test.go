@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,6 +107,39 @@ func TestNodeBehindACutLinkIsNotDeclaredLost(t *testing.T) {
 		resp := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: c.machines[1].id, State: pb.Node_LOST}}})
 		if resp.Error.GetCode() != pb.Code_CONFLICT {
 			c.fail("scenario", "got %v", resp)
+		}
+	})
+}
+
+// A bad deploy is stopped with a write still on its way, which arrives after the repair and before it has expired.
+func TestAbandonedWriteDoesNotLandBehindARewind(t *testing.T) {
+	s := calm(3)
+	s.settings.Retention = 10 * time.Second
+	play(t, s, func(c *cluster) {
+		// The second is decided in a range that the rewind does not touch.
+		for _, written := range [][]string{{"k"}, {"a", "k"}} {
+			before, held := c.write("k"), 0
+			c.write("k")
+			deploy := c.newActor()
+			deploy.put("bad", "a", "k")
+			c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+				if req, _ := message.(*pb.Request); from == deploy.address && req.GetTxn() != nil {
+					held++
+					return 4 * time.Second, false
+				}
+				return 0, false
+			}
+			deploy.timeout = 100 * time.Millisecond
+			late := deploy.put("bad", written...)
+			c.require("the late write", &late.Call, check.Unknown)
+			r := rewindOf([]check.Span{{Start: "k", End: "l"}}, before, "")
+			c.require("the rewind", &c.admin.rewind(r).Call, check.OK)
+			c.driver.Sleep(6 * time.Second)
+			ctx, cancel := c.admin.context()
+			if v, err := c.admin.client.Get(ctx, []byte("k")); err != nil || held == 0 || !strings.HasPrefix(v.Tag, pb.RewindTagPrefix) {
+				c.fail("scenario", "%d tries of %q were held up, and the key has the tag %q: %v", held, written, v.Tag, err)
+			}
+			cancel()
 		}
 	})
 }

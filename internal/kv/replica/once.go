@@ -47,11 +47,23 @@ func (r *Replica) checkOrder(t *pb.Txn) error {
 	if t.Sent < max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold) || t.Attempt < r.lead.retries[id].attempt {
 		return pb.Errorf(pb.Code_STALE, "the write was sent too long ago for range %d", r.desc.Id)
 	}
+	if err := r.checkSinceRewind(t); err != nil {
+		return err
+	}
 	if t.Attempt > 0 {
 		if r.lead.retries == nil {
 			r.lead.retries = map[requestID]retry{}
 		}
 		r.lead.retries[id] = retry{t.Attempt, max(t.Sent, r.lead.retries[id].sent), r.lead.retries[id].logged}
+	}
+	return nil
+}
+
+// checkSinceRewind refuses a try that was sent before the range's latest rewind. Its sender may be the very
+// program whose damage was repaired, and have been stopped since. One that is still there sends it again.
+func (r *Replica) checkSinceRewind(t *pb.Txn) error {
+	if t != nil && t.Sent < r.applied.Rewound {
+		return pb.Errorf(pb.Code_STALE, "the write was sent before a rewind of range %d", r.desc.Id)
 	}
 	return nil
 }

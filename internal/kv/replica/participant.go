@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -16,7 +17,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if l := r.lock(asked.Id); l != nil {
 		return q.reply(r.prepared(q, l.Lock))
 	}
-	if err := r.checkWanted(asked.Id); err != nil {
+	if err := cmp.Or(r.checkWanted(asked.Id), r.checkSinceRewind(asked.Txn)); err != nil {
 		return q.fail(err)
 	}
 	if ok, answered := r.admit(q, writeAccess(asked.Txn, p.Holding)); !ok {

@@ -293,6 +293,9 @@ func (c *call) judge(from target, e *pb.Error) step {
 		}
 		return elsewhere
 	case pb.Code_STALE:
+		if c.req.GetPrepare() != nil {
+			return stop // the date is the transaction's, which only its sender can renew
+		}
 		if c.stales++; c.stales <= 3 {
 			return again
 		}
