@@ -1,13 +1,17 @@
 package etcd_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/ebbkv/ebb/client"
 )
 
 func TestComparingWithWhatWasRead(t *testing.T) {
@@ -59,5 +63,40 @@ func TestLimitedRangeCountsEveryKey(t *testing.T) {
 	resp := must(kv.Get(metadata.AppendToOutgoingContext(ctx, "ebb-skip-count", "yes"), "a/", clientv3.WithPrefix(), clientv3.WithLimit(2)))
 	if len(resp.Kvs) != 2 || !resp.More || resp.Count != 3 {
 		t.Errorf("without the count, got %v", resp)
+	}
+}
+
+var pagedKeys = flag.Int("paged-keys", 6000, "how many keys TestPagingCountsEveryPage pages through")
+
+// Pages come through every node in turn, while the present changes. With -paged-keys it is also a benchmark.
+func TestPagingCountsEveryPage(t *testing.T) {
+	c := start(t)
+	ctx, db, kv, n := t.Context(), c.native(t), c.connect(t, clientv3.Config{}), *pagedKeys
+	key := func(i int) string { return fmt.Sprintf("a/%d/%09d", 1+9*i/n, i) }
+	for i := 0; i < n; i += 2000 {
+		var writes []client.Write
+		for j := i; j < min(i+2000, n); j++ {
+			writes = append(writes, client.Put([]byte(key(j)), nil))
+		}
+		must(db.Txn(ctx, client.Txn{Then: writes}))
+	}
+	revision, limit := int64(must(db.Now(ctx))), min(n/60, 1000)
+	for _, order := range []clientv3.SortOrder{clientv3.SortAscend, clientv3.SortDescend} {
+		began, from, to := time.Now(), "a/", "a0"
+		for left := n; left > 0; left -= limit {
+			page := must(kv.Get(ctx, from, clientv3.WithRange(to), clientv3.WithRev(revision), clientv3.WithLimit(int64(limit)), clientv3.WithSort(clientv3.SortByKey, order)))
+			if page.Count != int64(left) || page.More != (left > limit) {
+				t.Fatalf("with %d keys left, the count is %d and more is %t", left, page.Count, page.More)
+			}
+			if last := string(page.Kvs[len(page.Kvs)-1].Key); order == clientv3.SortAscend {
+				from = last + "\x00"
+			} else {
+				to = last
+			}
+			if left%(20*limit) == 0 {
+				must(kv.Delete(ctx, key(n-left)))
+			}
+		}
+		t.Logf("%d keys took %v", n, time.Since(began))
 	}
 }

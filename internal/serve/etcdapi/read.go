@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -20,10 +19,6 @@ const (
 	kvOverhead = 160
 	// clockPause is how long to wait for a range whose clock is behind a revision that was given out.
 	clockPause = 20 * time.Millisecond
-	// skipCountHeader is the request metadata that spares a limited range from reading every key to count it.
-	// Its count then only exceeds the limit, which is not what etcd's clients expect, so it is off by default.
-	// Turn it on to page through millions of keys. See journal/etcd-versions.md.
-	skipCountHeader = "ebb-skip-count"
 )
 
 // query is a read, and then its answer.
@@ -149,23 +144,10 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 			}
 		}
 	}
-	if q.limit > 0 && q.count > q.limit && len(metadata.ValueFromIncomingContext(c.ctx, skipCountHeader)) == 0 {
+	if q.limit > 0 && q.count > q.limit {
 		return at, c.countRest(q, spans, at)
 	}
 	return at, nil
-}
-
-// countRest counts the keys that lie beyond those which a limited scan has found.
-func (c *call) countRest(q *query, spans []*pb.Span, at int64) error {
-	last := q.kvs[len(q.kvs)-1].Key
-	beyond := &pb.Span{Start: keys.Next(last)}
-	if q.reverse {
-		beyond = &pb.Span{End: last}
-	}
-	rest := &query{countOnly: true}
-	_, err := c.scan(rest, keys.Clip(spans, beyond), at)
-	q.count += rest.count
-	return err
 }
 
 // layOver adds the branch's own puts to an answer.

@@ -58,6 +58,7 @@ type Service struct {
 
 	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
 	begun, ended atomic.Uint64
+	remainders   remainders
 }
 
 // Register adds the service to memory's server. The server must check each call's login, and put its auth.Session in its context.
