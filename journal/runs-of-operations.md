@@ -28,3 +28,57 @@ kept fully loaded, so the times are upper bounds. To repeat them: `go test -tags
 
 On the same machine, `ebb init` of 100 processes with 8,000 ranges took 2.9 s. An idle node exchanges about 300 bytes a second with the meta leader, whatever the size of the cluster. A new meta leader rebuilds
 the directory of 80,000 ranges in 0.11 s of CPU.
+
+## Storage
+
+```
+CGO_ENABLED=0 GOMAXPROCS=2 go test ./internal/storage/query -run '^$' -bench . -benchtime 1x
+```
+
+One engine with 600 MiB, a million keys of 32 bytes, and random values of 256 bytes. Times in µs are processor time, with flushes and compactions.
+Each figure is the range over three runs (two for collection), on a 32-core AMD EPYC virtual machine that other work kept full. Only the Index rows were measured with compression and the index, and with cgo.
+
+| Benchmark | Measure | Result |
+|---|---|---|
+| PlainMix | A write, with skewed keys | 8.1-8.6 µs |
+| | A read that misses the cache of latest values, uniform over 1.7 GB | 14-20 µs |
+| | Disk for each retained version (288 bytes of key and value) | 292 bytes |
+| | A scanned row: current; as of five million writes ago | 0.74-0.84 µs; 1.4 µs |
+| Incident | A scanned row, as of before half the keys were overwritten | 0.55-0.75 µs |
+| | A current row: forward; in reverse | 0.59-0.66 µs; 0.65-0.76 µs |
+| | A changed key in a plan's summary; a diff's summary; activity | 0.8-1.1 µs; 0.7-1.0 µs; 0.7-0.9 µs |
+| Diff | 10,000 scattered changes, just made (a full scan takes 530-630 ms) | 270-310 ms |
+| | The same after two million later writes (a full scan takes 1,470-1,560 ms) | 700-820 ms |
+| Index | Activity over two million writes in 200 ranges (a scan takes 1,300-1,590 ms) | 29-41 ms |
+| | A plan's reading of 1,000 changes buried under those (a scan takes 450-580 ms) | 20-32 ms |
+| | A write (9.4-10.3 µs without the index) | 10.7-11.3 µs |
+| MillionVersions | Cost beside a key with one version: reading it; reading a neighbour | 1.43-1.48; 0.99-1.04 |
+| | Scanning 100 keys across it: forward; in reverse | 1.05-1.18; 1.08-1.34 |
+| BulkLoad | 1 GB as 64 ascending streams; in random order | 7.1-7.2 s; 13-14 s |
+| | The longest commit meanwhile | 21-37 ms |
+| Collection | A write and the collection of an old version | 17 µs |
+| | Peak disk while 580 MB is retained: first; second four million writes | 880-945 MB; 960-1,000 MB |
+| | Disk 15 s after writes stop, with 288 MB left to keep | 290 MB |
+| Snapshots | Ranges of 150 KB, sixteen at a time; one of 290 MB | 250-260 a second; 160 MB/s |
+
+[Markers](markers.md) compares markers with copying old values forward.
+
+A scan steps over each deleted key until that leaves the window. Among a million deleted keys, a scan of 100 live ones took 200 to 430 times as
+long as on their own, and 550 to 800 times in reverse, while reads of one key took at most 1.13 times as long. With no further writes, all of them had left the disk 18 to 22 s after
+retention was cut to 5 s, and every read was back within 10%. These are three runs on a busy 32-core machine of
+`go test -tags long -run '^$' -bench DeletedNeighbours -benchtime 1x ./test/limits`.
+
+## The console
+
+Each page was fetched once with `curl`, after `ebb drill --endpoints 127.0.0.1:7100 --ledger --invoices 1000000 --corrupt 1000000 --rate 500` was stopped at
+845,000 bad transactions. The three nodes had `GOMAXPROCS=4` on one 32-core machine, whose load average from other work was about 200.
+
+| Page | Seconds |
+|---|---|
+| A page of changed keys or of conflicts | under 0.1 |
+| A rewind's result | 1.6 |
+| Timeline of 7 million writes | 2.6 |
+| A page of transactions | 2.1 to 4.6 |
+| Preview of the rewind, or of its undo | 6.2 |
+
+Every page began to arrive within 0.2 s. The slow ones read every change, and show what they have while they count.
