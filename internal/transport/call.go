@@ -25,11 +25,12 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 	}
 	arrived := now()
 	memory, refusal := s.admit(stream.Context(), caller, announced)
-	if refusal != nil {
-		return stream.SendMsg(&pb.Response{Error: refusal})
-	}
 	defer func() { s.release(memory) }()
+	// A large request has yet to be sent. Any other is here already, and is read even to be refused.
 	if announced > largeRequest {
+		if refusal != nil {
+			return stream.SendMsg(&pb.Response{Error: refusal})
+		}
 		if err := stream.SendHeader(metadata.Pairs(roomHeader, "yes")); err != nil {
 			return err
 		}
@@ -39,11 +40,12 @@ func (s *Service) call(stream grpc.ServerStream, caller Caller) error {
 	if err := stream.RecvMsg(&in); err != nil {
 		return err
 	}
-	if refusal = cmp.Or(in.refusal, in.checkKnown(req)); refusal == nil && in.bytes > announced {
+	if refusal = cmp.Or(refusal, in.refusal, in.checkKnown(req)); refusal == nil && in.bytes > announced {
 		s.release(memory)
 		memory, refusal = s.admit(stream.Context(), caller, in.bytes)
 	}
 	if refusal != nil {
+		caller.refused(req)
 		return stream.SendMsg(&pb.Response{Error: refusal})
 	}
 	if spent := uint32((now() - arrived).Milliseconds()); req.TimeoutMs > 0 {

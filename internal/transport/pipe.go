@@ -129,6 +129,7 @@ func (p *pipe) start(in *incoming, requests []*pb.Request) {
 		}
 		memory, refusal := p.service.admit(ctx, p.caller, req.SizeVT())
 		if refusal != nil {
+			p.caller.refused(req)
 			p.answer(&pb.Response{Id: req.Id, Error: refusal, Busy: true})
 			continue
 		}

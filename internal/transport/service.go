@@ -20,12 +20,21 @@ type Caller struct {
 	// Handle serves a request and calls done once, with the request's id set. It never blocks.
 	// It gives up the response: the memory of a page's rows is used again once they are sent.
 	Handle func(req *pb.Request, done func(*pb.Response))
+	// Refused, if set, is told of a request that found no memory. Its sender is told that it had no
+	// effect, so a copy of it that comes later must have none either. It never blocks.
+	Refused func(*pb.Request)
 	// Deliver takes a packet, and never blocks. It is nil unless the caller may send them.
 	Deliver func(*pb.Packet)
 	// DeliverLarge goes with Deliver. It returns when the packet no longer takes up memory.
 	DeliverLarge func(context.Context, *pb.Packet)
 
 	node bool
+}
+
+func (c Caller) refused(req *pb.Request) {
+	if c.Refused != nil {
+		c.Refused(req)
+	}
 }
 
 // Service answers Pools.

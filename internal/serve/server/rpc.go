@@ -89,7 +89,7 @@ const streamWorkers = 128
 func (f *front) newRPCServer() *grpc.Server {
 	f.native = transport.NewService(f.memory, func(ctx context.Context) (transport.Caller, error) {
 		session := auth.SessionOf(ctx)
-		caller := transport.Caller{Handle: session.Restrict(f.node.Handle)}
+		caller := transport.Caller{Handle: session.Restrict(f.node.Handle), Refused: f.spend}
 		if session.IsNode() {
 			caller.Deliver, caller.DeliverLarge = f.node.Deliver, f.node.DeliverLarge
 		}
@@ -98,6 +98,13 @@ func (f *front) newRPCServer() *grpc.Server {
 	server := f.native.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
 	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native, dateOfCall)
 	return server
+}
+
+// spend uses up the number of a try that never reaches the node.
+func (f *front) spend(req *pb.Request) {
+	if router := f.node.Router(); router != nil {
+		_ = router.Admit(req) // it is refused either way
+	}
 }
 
 func dateOfCall(ctx context.Context) (int64, error) {
