@@ -24,7 +24,7 @@ func init() {
 		inRule("a batch is one transaction", "storage/mvcc/replay.go", "if s.Alone {", "if false {"),
 		inRule("an add that fails is not marked", ledger, "return l.numeric && (", "return false && ("),
 		inRule("an overflow is not marked", ledger, " || l.magnitude > math.MaxInt64", ""),
-		inRule("a span delete spares absent keys", "storage/query/chains.go", "return w.Role != chain.StaysOff && (form", "return false && (form"),
+		inRule("a span delete spares absent keys", "storage/query/span_deletes.go", "if !s.reach(key) {", "if true {"),
 		inRule("a put builds on a span delete that found nothing", ledger, "\tif w.Kind == chain.Pass {\n", "\tif w.Kind == chain.Pass && !w.Role.Open() {\n"),
 		inRule("writes outside the spans go unnoticed", "cluster/repair/graph.go", "txn.missing > 0", "false"),
 		inRule("left keys count as outside", "cluster/repair/plan.go", "if len(p.Leave) == 0 ||", "if true ||"),

@@ -120,7 +120,7 @@ func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page 
 	rest = rest[min(q.GetSkip(), uint64(len(rest))):]
 	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), listingLength), listingLength); n > 0; n /= 2 {
 		if page, err = p.withWrites(ctx, rest[:n]); !errors.Is(err, errEnough) {
-			return page, int(n) < len(rest), err
+			return page, len(page) < len(rest), err
 		}
 	}
 	return nil, false, nil
@@ -138,6 +138,7 @@ func (p *Plan) inOrder() []uint32 {
 	return p.listed
 }
 
+// withWrites lists the first few of some transactions, or fails with errEnough if they are too large together.
 func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transaction, error) {
 	page, byTxn, txns := make([]*pb.Transaction, len(nodes)), map[uint64][]*pb.ListedWrite{}, make([]uint64, len(nodes))
 	for i, n := range nodes {
@@ -145,6 +146,9 @@ func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transactio
 	}
 	size, first, last, list := 0, p.nodes.at(nodes[0]).at, p.nodes.at(nodes[len(nodes)-1]).at, chain.List(slices.Clone(txns))
 	take := func(result *pb.PageResult) error {
+		if result.FirstWrite != 0 {
+			last = min(last, result.FirstWrite-1)
+		}
 		for _, w := range result.Writes {
 			byTxn[w.Transaction], size = append(byTxn[w.Transaction], w), size+w.SizeVT()
 		}
@@ -158,6 +162,9 @@ func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transactio
 		err = p.askAll(ctx, [][]*pb.Span{p.Leave}, &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last, Left: true}}, take)
 	}
 	for i, n := range nodes {
+		if p.nodes.at(n).at > last {
+			return page[:i], err
+		}
 		page[i] = &pb.Transaction{At: p.nodes.at(n).at, Writes: inKeyOrder(byTxn[txns[i]])}
 		if p.cut.has(n) {
 			page[i].Fate = pb.Transaction_CUT

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
@@ -94,7 +95,9 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 		if head.Form&Named != 0 {
 			head.Key, head.Base = in.Bytes(), Value{Kind: Kind(in.Fixed(1)[0]), From: origin + in.Varint(), Number: in.Varint()}
 		}
-		for left, at := in.Uvarint(), origin; left > 0 && !in.Malformed; left-- {
+		left := in.Uvarint()
+		p.Writes = slices.Grow(p.Writes, int(min(left, uint64(len(in.Rest)))))
+		for at := origin; left > 0 && !in.Malformed; left-- {
 			bits := in.Fixed(1)[0]
 			at += in.Varint()
 			p.Writes = append(p.Writes, Write{At: at, Kind: Kind(bits & 7), Role: Role(bits >> roleShift & 7), Moved: bits&movedBit != 0, Counted: bits&countedBit != 0})

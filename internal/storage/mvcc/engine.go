@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -163,7 +165,7 @@ type Record struct {
 	Value []byte
 }
 
-// Records returns every range's records, sorted by key.
+// Records returns every range's records, sorted by key, but for those of span deletes.
 func (e *Engine) Records() (map[uint64][]Record, error) {
 	it, err := e.db.NewIter(&pebble.IterOptions{
 		LowerBound: appendPrefix(nil, regionRecords, nil), UpperBound: appendPrefix(nil, regionRecords+1, nil),
@@ -172,12 +174,17 @@ func (e *Engine) Records() (map[uint64][]Record, error) {
 		return nil, err
 	}
 	records := map[uint64][]Record{}
-	for it.First(); it.Valid(); it.Next() {
+	for it.First(); it.Valid(); {
 		id, key, ok := splitRecordKey(it.Key())
 		if !ok {
 			return nil, errors.Join(fmt.Errorf("%w: it holds the malformed record %q", ErrCorrupt, it.Key()), it.Close())
 		}
+		if end := spanDeletesFrom(id, math.MaxInt64); strings.HasPrefix(key, SpanDeleteRecord) && compare(it.Key(), end) < 0 {
+			it.SeekGE(end)
+			continue
+		}
 		records[id] = append(records[id], Record{key, bytes.Clone(it.Value())})
+		it.Next()
 	}
 	return records, it.Close()
 }

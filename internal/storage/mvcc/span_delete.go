@@ -53,52 +53,70 @@ func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Store
 	}))
 }
 
-// SplitSpanDeletes divides a range's records of span deletes between its halves.
+// SplitSpanDeletes divides a range's records of span deletes between its halves. The store's loop waits for it, so it
+// rewrites only those that reach into both.
 func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
-	records, err := b.pendingRecords(spanDeletesFrom(left.Id, 0), spanDeletesFrom(left.Id, math.MaxInt64))
-	b.check(err)
-	for _, key := range slices.Sorted(maps.Keys(records)) {
-		b.check(b.batch.Delete([]byte(key), nil))
-	}
-	for _, key := range slices.Sorted(maps.Keys(records)) {
-		for _, half := range []*pb.Range{left, right} {
-			d := new(pb.SpanDelete)
-			b.check(pb.DecodeStored(d, records[key]))
-			for _, part := range d.Parts {
-				part.Spans = keys.Clip(part.Spans, half.Span)
-			}
-			if d.Parts = slices.DeleteFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return len(p.Spans) == 0 }); len(d.Parts) > 0 {
-				b.check(setSpanDelete(b.batch, half.Id, d))
-			}
+	b.check(b.eachPending(spanDeletesFrom(left.Id, 0), spanDeletesFrom(left.Id, math.MaxInt64), func(key, value []byte) error {
+		_, name, _ := splitRecordKey(key)
+		if name[len(SpanDeleteRecord)+16:] >= string(right.Span.Start) {
+			b.SetRecord(right.Id, name, value)
+			return b.batch.Delete(key, nil)
 		}
-	}
+		d := new(pb.SpanDelete)
+		err := pb.DecodeStored(d, value)
+		if err != nil || !slices.ContainsFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return keys.Overlap(keys.Hull(p.Spans), right.Span) }) {
+			return err
+		}
+		return errors.Join(b.batch.Delete(key, nil), setSpanDelete(b.batch, left.Id, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, clipped(d, right.Span)))
+	}))
 }
 
-// pendingRecords returns what would lie between two keys if the batch were committed. It cannot be
-// yet: it holds part of a log entry.
-func (b *Batch) pendingRecords(lower, upper []byte) (map[string][]byte, error) {
-	it, err := b.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return nil, err
+// clipped returns the part of a span delete within bounds, which it must reach into.
+func clipped(d *pb.SpanDelete, bounds *pb.Span) *pb.SpanDelete {
+	d = d.CloneVT()
+	for _, part := range d.Parts {
+		part.Spans = keys.Clip(part.Spans, bounds)
 	}
-	records := map[string][]byte{}
-	for it.First(); it.Valid(); it.Next() {
-		records[string(it.Key())] = bytes.Clone(it.Value())
-	}
+	d.Parts = slices.DeleteFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return len(p.Spans) == 0 })
+	return d
+}
+
+// eachPending visits what would lie between two keys if the batch were committed. It cannot be yet: it holds part
+// of a log entry. visit may add to the batch.
+func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) error) error {
 	within := func(key, lower, upper []byte) bool { return compare(lower, key) <= 0 && compare(key, upper) < 0 }
-	for reader := b.batch.Reader(); ; {
-		switch kind, key, value, ok, err := reader.Next(); {
-		case !ok:
-			return records, errors.Join(err, it.Close())
+	// changed has the batch's value for each key that it names, or nil for a deletion. cleared has the bounds of its range deletions.
+	changed, cleared := map[string][]byte{}, [][2][]byte{}
+	for reader := b.batch.Reader(); len(reader) > 0; {
+		switch kind, key, value, _, err := reader.Next(); {
+		case err != nil:
+			return err
 		case kind == pebble.InternalKeyKindRangeDelete:
-			maps.DeleteFunc(records, func(k string, _ []byte) bool { return within([]byte(k), key, value) })
+			maps.DeleteFunc(changed, func(k string, _ []byte) bool { return within([]byte(k), key, value) })
+			cleared = append(cleared, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
 		case !within(key, lower, upper):
 		case kind == pebble.InternalKeyKindSet:
-			records[string(key)] = bytes.Clone(value)
+			changed[string(key)] = bytes.Clone(value)
 		default:
-			delete(records, string(key))
+			changed[string(key)] = nil
 		}
 	}
+	it, err := b.engine.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		_, replaced := changed[string(it.Key())]
+		if !replaced && !slices.ContainsFunc(cleared, func(bounds [2][]byte) bool { return within(it.Key(), bounds[0], bounds[1]) }) {
+			err = visit(it.Key(), it.Value())
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(changed)) {
+		if value := changed[key]; value != nil && err == nil {
+			err = visit([]byte(key), value)
+		}
+	}
+	return errors.Join(err, it.Close())
 }
 
 // eachSpanDelete visits the records that were made or switched after a timestamp.

@@ -34,18 +34,27 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	c := &chainsPage{page: p, query: q, passes: passes, known: q.Known}
 	// A new span delete builds on keys that it does not write.
 	var erased []*pb.Span
+	var open []mvcc.SpanDelete
 	for _, d := range passes.all {
 		switch w := d.Writes[0]; {
 		case c.countsOnly():
 		case q.Since != 0 && d.LastSwitch() > q.Since:
 			c.pack(chain.Stale, &chain.Chain{})
+			return nil
 		case w.At > q.Since && w.Role != chain.StaysOff:
 			if erased = append(erased, d.Spans...); w.Role != chain.StaysOn {
-				c.pack(0, d.Chain)
+				open = append(open, d)
 			}
 		}
 	}
-	return c.walk(keys.Normalize(erased))
+	err = c.walk(erased)
+	// These come last, since they could fill the page and leave it room for only one key.
+	for _, d := range open {
+		if p.covered(d.Spans[0].Start) {
+			c.pack(0, d.Chain)
+		}
+	}
+	return err
 }
 
 // walk visits the keys written since the planner last read, and within erased all those written since To.
@@ -54,6 +63,7 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 	if q.Since == 0 || len(erased) == 0 {
 		return c.each(mvcc.Walk{After: max(q.To, q.Since)}, c.visit)
 	}
+	erased = keys.Normalize(erased)
 	stretches := slices.Concat(erased, keys.Subtract([]*pb.Span{keys.Hull(c.request.Spans)}, erased))
 	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	for _, stretch := range stretches {
@@ -80,7 +90,8 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.pack(chain.Stale, &chain.Chain{})
 		return true
 	}
-	if c.gather(writes, form); len(writes.Writes) > c.LongChain && !c.countsOnly() {
+	long := len(writes.Writes) > c.LongChain && !c.countsOnly()
+	if c.gather(writes, form); long {
 		form |= chain.Long
 	}
 	if form == 0 && !slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.HasTxn() }) {
@@ -130,10 +141,10 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	return form, writes
 }
 
-// gather fills c.writes with those of a chain that have a say, and with the span deletes that pass over them.
+// gather sets c.writes to those of a chain that have a say, and the span deletes that build on them. It reuses the chain's memory.
 func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	q, countsOnly := c.query, c.countsOnly()
-	c.writes = c.writes[:0]
+	c.writes = writes.Writes[:0]
 	for _, w := range writes.Writes {
 		w.Counted = w.Counted && w.At > q.Since
 		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {
@@ -143,10 +154,12 @@ func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 			c.writes = append(c.writes, w)
 		}
 	}
+	var since int64
+	if form&chain.Continued != 0 {
+		since = q.Since
+	}
 	if !countsOnly {
-		c.writes = c.passes.over(writes, c.writes, func(w *chain.Write) bool {
-			return w.Role != chain.StaysOff && (form&chain.Continued == 0 || w.At > q.Since)
-		})
+		c.writes = c.passes.buildingOn(writes.Key, c.writes, since)
 	}
 }
 

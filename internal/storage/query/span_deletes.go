@@ -3,7 +3,9 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,43 +14,122 @@ import (
 )
 
 // spanDeletes are those of a page, with their roles in a rewind.
+//
+// A queue that is trimmed up to a cursor has every deletion of a span pass over the keys of all the earlier ones. So a key
+// is shown only those that can matter to it.
 type spanDeletes struct {
 	all []mvcc.SpanDelete // by first key
-	// As the page goes from key to key, ahead has those that it has yet to reach, and reached those that it has not left.
-	ahead, reached []mvcc.SpanDelete
-	byKey          bool
+	// As the page goes from key to key, ahead has those that it has yet to reach. reached has the others by time,
+	// until they are found to have been left.
+	ahead   []mvcc.SpanDelete
+	reached []*mvcc.SpanDelete
+	byKey   bool
+	// returning says that the role of some is chain.Returns.
+	returning bool
 }
 
 func (p *page) spanDeletes(to, upTo int64, rule *pb.Rule) (*spanDeletes, error) {
 	all, err := p.reader.SpanDeletes(p.request.Spans, to, upTo)
+	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey()}
 	for _, d := range all {
 		d.Assign(to, rule)
+		s.returning = s.returning || d.Writes[0].Role == chain.Returns
 	}
-	slices.SortStableFunc(all, func(a, b mvcc.SpanDelete) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
-	return &spanDeletes{all: all, ahead: all, byKey: rule.ByKey()}, err
+	slices.SortFunc(all, func(a, b mvcc.SpanDelete) int {
+		return cmp.Or(bytes.Compare(a.Spans[0].Start, b.Spans[0].Start), cmp.Compare(a.Writes[0].At, b.Writes[0].At))
+	})
+	return s, err
 }
 
-// over merges into some of a chain's writes the span deletes that passed over its key. Keys must come in order.
-//
-// If one found the key, its deletion there stands for it. Only a rewind that cuts can switch the two apart.
-func (s *spanDeletes) over(c *chain.Chain, writes []chain.Write, wanted func(*chain.Write) bool) []chain.Write {
-	for len(s.ahead) > 0 && bytes.Compare(s.ahead[0].Spans[0].Start, c.Key) <= 0 {
-		s.reached, s.ahead = append(s.reached, s.ahead[0]), s.ahead[1:]
-	}
-	s.reached = slices.DeleteFunc(s.reached, func(d mvcc.SpanDelete) bool { return !keys.Below(c.Key, d.Spans[len(d.Spans)-1].End) })
-	var passes []chain.Write
-	for _, d := range s.reached {
-		w, i := d.Writes[0], c.After(d.Writes[0].At-1)
-		stoodFor := i < len(c.Writes) && c.Writes[i].At == w.At && c.Writes[i].Role == w.Role && !s.byKey
-		if w.Counted = false; !stoodFor && w.At > c.Base.From && keys.Has(d.Spans, c.Key) && wanted(&w) {
-			passes = append(passes, w)
+// firstAfter returns the index in reached of the first span delete after a timestamp.
+func (s *spanDeletes) firstAfter(ts int64) int {
+	return sort.Search(len(s.reached), func(i int) bool { return s.reached[i].Writes[0].At > ts })
+}
+
+// reach moves on to a key, and reports whether any span delete may have passed over it. Keys must come in order.
+func (s *spanDeletes) reach(key []byte) bool {
+	for ; len(s.ahead) > 0 && bytes.Compare(s.ahead[0].Spans[0].Start, key) <= 0; s.ahead = s.ahead[1:] {
+		if d := &s.ahead[0]; !endsBy(d, key) {
+			s.reached = slices.Insert(s.reached, s.firstAfter(d.Writes[0].At), d)
 		}
 	}
-	if len(passes) == 0 {
+	return len(s.reached) > 0
+}
+
+func endsBy(d *mvcc.SpanDelete, key []byte) bool {
+	return !keys.Below(key, d.Spans[len(d.Spans)-1].End)
+}
+
+// between visits in order the span deletes that passed over the present key after a timestamp, and before the first of
+// some writes, until visit returns false.
+//
+// If one found the key, its deletion there stands for it. Only a rewind that cuts can switch the two apart. The span delete
+// then comes first, so that it does not seem to build on its own deletion.
+func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visit func(chain.Write) bool) {
+	next := chain.Write{At: math.MaxInt64}
+	if len(later) > 0 {
+		next = later[0]
+	}
+	first, end, left := s.firstAfter(after), 0, false
+	for end = first; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
+		d := s.reached[end]
+		w := d.Writes[0]
+		stoodFor := w.At == next.At && w.Role == next.Role && !s.byKey
+		if w.Counted = false; !keys.Has(d.Spans, key) {
+			left = true
+		} else if !stoodFor && !visit(w) {
+			break
+		}
+	}
+	if left {
+		staying := slices.DeleteFunc(s.reached[first:end], func(d *mvcc.SpanDelete) bool { return endsBy(d, key) })
+		s.reached = slices.Delete(s.reached, first+len(staying), end)
+	}
+}
+
+// buildingOn merges into a key's writes the span deletes whose fate could depend on one of them, or the reverse. If since
+// is not 0, the writes follow others, which are not known, and the span deletes up to then are not wanted.
+func (s *spanDeletes) buildingOn(key []byte, writes []chain.Write, since int64) []chain.Write {
+	if !s.reach(key) {
 		return writes
 	}
-	// A span delete comes before its own deletions, so that it does not seem to build on them.
-	writes = append(passes, writes...)
-	slices.SortStableFunc(writes, func(a, b chain.Write) int { return cmp.Compare(a.At, b.At) })
-	return writes
+	// exposed says that a write whose fate is open has nothing above it that is sure to stay. unsure says that
+	// the writes so far may not be those that a span delete which returns was made on.
+	exposed, unsure := since != 0, since != 0
+	var merged []chain.Write
+	take := func(w chain.Write) bool {
+		if w.Role == chain.Returns && unsure || exposed && (w.Role == chain.Leaves || w.Role == chain.StaysOn) {
+			merged, exposed = append(merged, w), exposed && w.Role != chain.StaysOn
+		}
+		return exposed || unsure && s.returning
+	}
+	for i, after := 0, since; ; i++ {
+		if exposed || unsure && s.returning {
+			s.between(key, after, writes[i:], take)
+		}
+		if i == len(writes) {
+			return merged
+		}
+		w := writes[i]
+		exposed = w.Role.Open() || exposed && (w.Role != chain.StaysOn || w.Kind == chain.Add)
+		merged, after, unsure = append(merged, w), w.At, unsure || w.Moved || w.Role.Open()
+	}
+}
+
+// covering merges into a decided chain's writes, above each, the first span delete that is on afterwards.
+func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
+	if !s.reach(c.Key) {
+		return c.Writes
+	}
+	var merged []chain.Write
+	for i, w := range c.Writes {
+		merged = append(merged, w)
+		s.between(c.Key, w.At, c.Writes[i+1:], func(pass chain.Write) bool {
+			if pass.On != pass.Flips {
+				merged = append(merged, pass)
+			}
+			return pass.On == pass.Flips
+		})
+	}
+	return merged
 }

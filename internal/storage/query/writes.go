@@ -5,11 +5,16 @@ import (
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// writes lists what some transactions wrote, and what a selective rewind does with each write.
+// keyPages is how many pages' worth of one key's writes a page lists.
+const keyPages = 4
+
+// writes lists what some transactions wrote, and what a selective rewind does with each write. If one key has too many, it
+// lists the oldest, and says from when on the list is not whole.
 func (p *page) writes(q *pb.PlanQuery) error {
 	wanted, exceptions := q.Writes, chain.ExceptionsOf(q.Exceptions)
 	isWanted := func(w chain.Write) bool {
@@ -43,9 +48,13 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		if writes.Assign(q.To, q.Rule); !wanted.Left {
 			writes.Decide(q.Rule, exceptions)
 		}
-		all := passes.over(writes, writes.Writes, func(*chain.Write) bool { return true })
+		all, began := passes.covering(writes), p.size
 		for i, cause := range causes(all) {
 			if w := all[i]; w.Kind != chain.Pass && isWanted(w) {
+				if p.size-began >= keyPages*p.Bytes {
+					p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
+					break
+				}
 				version := c.Load(c.AsOf(w.At)).Version(w.At)
 				version.Value = bytes.Clone(version.Value)
 				listed := p.list(w, c.Key(), version)
