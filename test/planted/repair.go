@@ -38,7 +38,7 @@ func init() {
 		inRule("collection takes what an undo needs", "storage/mvcc/collect.go", "if h.view.Rewound > upTo {", "if false {"),
 		inRule("settling forgets what was switched", "storage/mvcc/settle.go", "version.Switched = switched", "_ = switched"),
 		inRule("settling leaves a span delete on", spanDeletes, "if !r.applyMarker(d, m) {", "if true {"),
-		inRule("a split leaves span deletes with the left half", spanDeletes, "range []*pb.Range{left, right}", "range []*pb.Range{left}"),
+		inRule("a split leaves span deletes with the left half", spanDeletes, "b.SetRecord(right.Id, name, value)", "_ = value"),
 
 		// Traffic.
 		inRule("a late span delete is missed", "storage/query/chains.go", "w.After = q.To", ""),
