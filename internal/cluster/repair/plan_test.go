@@ -102,21 +102,34 @@ func TestAMillionAdds(t *testing.T) {
 	s.commit("bad", op{key: "balance", amount: 9})
 	s.round(p, 1)
 	s.mark(p, 1)
-	for key, want := range map[string]int64{"balance": want + 5, "counter": int64(adds/2 + 1)} {
-		// A replay takes over 100 ms. The best of a few tries is not hurt by a busy machine.
-		quickest := time.Hour
-		for range 5 {
-			began := time.Now()
-			if got := s.get(key); got != strconv.FormatInt(want, 10) {
-				t.Fatalf("%s holds %s, want %d", key, got, want)
-			}
-			quickest = min(quickest, time.Since(began))
-		}
-		if t.Logf("%s is read in %v", key, quickest); quickest > 5*time.Millisecond {
-			t.Errorf("reading %s took %v", key, quickest)
-		}
-	}
 	if undone := p.Account().Undone; undone != uint64(adds/2+1) {
 		t.Errorf("%d transactions are undone", undone)
+	}
+	s.readQuickly("balance", want+5)
+	s.readQuickly("counter", int64(adds/2+1))
+
+	// An undo's plan never sees the counter, which has not changed since before the rewind.
+	for job, balance := range []int64{s.values["balance"], want + 5} {
+		undo := New(p.env, Spec{Spans: p.Spans, To: s.now - 1, Rule: &pb.Rule{Undoes: s.now}})
+		s.round(undo, uint64(job+2))
+		s.mark(undo, uint64(job+2))
+		s.readQuickly("balance", balance)
+		s.readQuickly("counter", int64(adds/2+1))
+	}
+}
+
+// readQuickly fails if a read replays a long chain, which takes over 100 ms. The best of a few tries is not hurt by a busy machine.
+func (s *store) readQuickly(key string, want int64) {
+	s.Helper()
+	quickest := time.Hour
+	for range 5 {
+		began := time.Now()
+		if got := s.get(key); got != strconv.FormatInt(want, 10) {
+			s.Fatalf("%s holds %s, want %d", key, got, want)
+		}
+		quickest = min(quickest, time.Since(began))
+	}
+	if quickest > 5*time.Millisecond {
+		s.Errorf("reading %s took %v", key, quickest)
 	}
 }

@@ -74,7 +74,7 @@ func (h *History) AsOf(ts int64) Version {
 		// Markers that cover one key are listed in timestamp order.
 		for i := len(h.memos) - 1; i >= 0; i-- {
 			if m := h.view.Markers[i]; at < m.At && m.At <= ts && h.covered(i) {
-				return h.asOfMarker(i, ts)
+				return h.asOfMarker(i, at, ts)
 			}
 		}
 	}
@@ -105,9 +105,9 @@ func (h *History) covered(i int) bool {
 	return memo.covers
 }
 
-// asOfMarker returns the logical version as of marker i, which covers the key. The key has no stored version
-// from the marker's timestamp to upTo. Without the memo, a stack of undos would take exponential time.
-func (h *History) asOfMarker(i int, upTo int64) Version {
+// asOfMarker returns the logical version as of marker i, which covers the key. The key's newest stored version as of
+// upTo is at stored, below the marker. Without the memo, a stack of undos would take exponential time.
+func (h *History) asOfMarker(i int, stored, upTo int64) Version {
 	memo, m := &h.memos[i], h.view.Markers[i]
 	if memo.resolved {
 		return memo.version
@@ -117,7 +117,7 @@ func (h *History) asOfMarker(i int, upTo int64) Version {
 		h.trailing, h.versionCache = h.serial, h.versionCache[:0]
 	}
 	var v Version
-	if selective && h.judge(i, upTo) {
+	if selective && h.judge(i, stored, upTo) {
 		v = h.Holding(memo.value)
 		v.At, v.marker = m.At, i+1
 	} else if v = h.AsOf(m.At - 1); !selective {

@@ -33,18 +33,31 @@ type foundSwitch struct {
 }
 
 // judge reports whether a selective marker switches any of the key's writes, and leaves the new value in its memo.
-func (h *History) judge(i int, upTo int64) bool {
-	memo := &h.memos[i]
-	if memo.judged {
-		return memo.switched
-	}
-	if known := h.exceptions(i).Value(h.Key()); known != nil {
-		memo.judged, memo.switched = true, known.Switched
-		memo.value = chain.Value{From: known.From, Number: known.Number, Kind: chain.Number}
-	} else {
+func (h *History) judge(i int, stored, upTo int64) bool {
+	if !h.known(i, stored) {
 		h.replay(h.view.Markers[i].To, upTo)
 	}
-	return memo.judged && memo.switched
+	return h.memos[i].judged && h.memos[i].switched
+}
+
+// known judges a marker that covers the key if that takes no replay. Either the planner has logged the key's value, or
+// the key has no version since the marker's To. The planner then never saw it, however long the chain beneath is.
+func (h *History) known(i int, stored int64) bool {
+	memo, to := &h.memos[i], h.view.Markers[i].To
+	if memo.judged {
+		return true
+	}
+	if v := h.exceptions(i).Value(h.Key()); v != nil {
+		memo.judged, memo.switched, memo.value = true, v.Switched, chain.Value{From: v.From, Number: v.Number, Kind: chain.Number}
+		return true
+	}
+	for earlier := i - 1; stored <= to && earlier >= 0 && h.view.Markers[earlier].At > to; earlier-- {
+		if h.covered(earlier) && (!h.known(earlier, stored) || h.memos[earlier].switched) {
+			return false
+		}
+	}
+	memo.judged, memo.switched = stored <= to, false
+	return memo.judged
 }
 
 func (h *History) exceptions(i int) chain.Exceptions {
