@@ -4,7 +4,7 @@
 // # Versions and markers
 //
 // A write adds a stored version. A rewind adds only a marker: spans, the timestamp R at which
-// it committed, the timestamp T that it goes back to, and perhaps a tag to filter by. It means
+// it committed, the timestamp T that it goes back to, and a rule. A plain one means
 // that each key in the spans that was written after T has a new version at R.
 //
 //	time     10      20   T=25     30      40   R=50     60
@@ -17,13 +17,14 @@
 // logical versions, and they are all that a reader sees. As of 55, a holds a2 (written at 50),
 // b holds b1 (written at 10) and c is deleted. As of 45 nothing has changed: a holds a4.
 //
-// With a filter, a key gets a version only if its newest one has the filter's tag, and goes back
-// only as far as the first that has another tag or is at or below T.
+// A filtered rewind or an undo switches only some writes. A key gets a version if any of its own is
+// among them, and that holds the replay of those that are on: see package chain, and replay.go.
 //
 // # Background work
 //
 // Settling writes a marker's versions to disk, after which the marker can be dropped.
-// Collection deletes the versions that no read at or above the threshold can see. Neither
+// Collection deletes the versions that no read at or above the threshold can see, and
+// that no rewind above it was made from. Neither
 // changes an answer, so each replica does them at its own pace, in steps that may stop anywhere.
 //
 // # Finding changes
