@@ -79,7 +79,7 @@ from the network. Every replica checks the order of stamps as it applies.
 `8902ca4` left a learner's log out of what a restarted voter demands, arguing that every quorum had another voter in it. With two voters
 and a learner being promoted, that other voter can be the restarted one. A write of 300 KiB, large enough to be sent right behind the
 promotion, committed on the leader and the learner; the leader came back with an old disk and elected the third. 100,000 seeds and an hour
-of the black-box test had passed on that commit. A reviewer asked to break the argument did so in six minutes, with a scripted run that
+of the black-box test had passed on that commit. A review that set out to break the argument did so in six minutes, with a scripted run that
 failed on six seeds of six. The rule was first narrowed to three voters, which left that script without a leader, and then removed:
 see [changing members](changing-members.md).
 

@@ -1,6 +1,6 @@
 # Markers, or copying old values forward
 
-A filter no longer decides key by key: `whole-transactions.md` has what replaced that. The rest stands.
+A filter no longer decides key by key: [whole transactions](whole-transactions.md) has what replaced that. The rest stands.
 
 A rewind must give millions of keys a new version at one timestamp. It can write those versions while the spans are locked, or
 store one marker and let readers work the versions out. We built both, and kept markers.

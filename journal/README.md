@@ -1,0 +1,105 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what went wrong on the way. An entry describes the code
+as it was when it was written, and may use older names. [The manual](../README.md#documentation) describes the product as it is.
+
+## Rewinds and repairs
+
+- [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.
+- [markers](markers.md): A marker in each range, against copying old values forward. **Partly superseded:** its filter by [whole-transactions](whole-transactions.md).
+- [rewind-jobs](rewind-jobs.md): One record in the meta range decides a rewind.
+- [rewind-time](rewind-time.md): Why a rewind's time followed its bytes, and what stopped that.
+- [freezes](freezes.md): Stopping a deploy's writes, even those already on their way.
+
+## Commands and the console
+
+- [command-line](command-line.md): What the commands refuse, and why.
+- [exit-codes](exit-codes.md): An exit code describes the change, and not the output.
+- [choosing-a-repair](choosing-a-repair.md): How a preview offers the next plan to try.
+- [console](console.md): Why the node renders the pages.
+- [import](import.md): Loading a file in sorted waves.
+- [export-format](export-format.md): An export that cannot pass for whole when it is cut off.
+
+## Serving
+
+- [rights-and-permits](rights-and-permits.md): Reading the present across ranges without the right to the past.
+- [etcd-protocol](etcd-protocol.md): etcd's calls on top of Ebb's transactions. **Partly superseded:** versions, counts and resends by [etcd-versions](etcd-versions.md).
+- [etcd-versions](etcd-versions.md): What etcd's clients are told of versions and counts.
+- [request-memory](request-memory.md): Keeping requests within a node's memory.
+- [overload](overload.md): Serving at the peak when three times that is offered.
+
+## The cluster
+
+- [membership](membership.md): Founding, joining and leaving. **Partly superseded:** lost disks by [addresses](addresses.md).
+- [addresses](addresses.md): Why an address says nothing final about a node.
+- [directory](directory.md): The directory of ranges is soft state.
+- [placement](placement.md): One cost for placing replicas, and a soft limit on neighbours.
+- [horizon](horizon.md): How pins and collection avoid racing, even when clocks jump.
+- [changing-records](changing-records.md): Atomic changes to users, pins and settings.
+
+## Transactions and routing
+
+- [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
+- [commit-protocol](commit-protocol.md): Two-phase commit in which the anchor goes last. **Partly superseded:** the choice of anchor and the queue by [hot-accounts](hot-accounts.md) and [waiting](waiting.md).
+- [adds](adds.md): Adds, and what a version records.
+- [hot-accounts](hot-accounts.md): Many transfers through one account.
+- [hot-keys](hot-keys.md): Fair turns for read-modify-write on a hot key.
+- [waiting](waiting.md): Which requests may keep which waiting.
+- [exactly-once](exactly-once.md): Why a retry never applies twice. **Partly superseded:** copies of a request by [expiry](expiry.md).
+- [expiry](expiry.md): Every request expires, and applies once.
+- [routing](routing.md): Finding a range, and retrying.
+- [cut-links](cut-links.md): Relays, so that one cut link stops nothing.
+- [scans](scans.md): Scans across ranges that cannot miss a key.
+- [scan-speed](scan-speed.md): Making the as-of scan fast.
+- [splits-and-sizes](splits-and-sizes.md): Where to split, and what large things cost.
+- [write-beat](write-beat.md): Gathering writes on a busy node.
+- [background-work](background-work.md): Making background work yield on two cores.
+- [giving-way](giving-way.md): Resting between steps, and making batches wait.
+
+## Replication and time
+
+- [restart-rule](restart-rule.md): When a restarted replica may vote: birth, recall, token and trust.
+- [old-disks](old-disks.md): Recall in place of a counter of restarts. **Partly superseded:** its majority and its splits by [restart-rule](restart-rule.md).
+- [excusing-the-lost](excusing-the-lost.md): Doing without a lost voter. **Superseded** by [restart-rule](restart-rule.md).
+- [reverts](reverts.md): Noticing that a machine has gone back with its memory.
+- [changing-members](changing-members.md): Losing a disk during a change of members.
+- [moving-a-voter](moving-a-voter.md): Moves by joint consensus.
+- [failover](failover.md): Failover, and the length of a lease.
+- [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
+- [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
+- [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
+- [now](now.md): A timestamp above every acknowledged write.
+
+## Storage
+
+- [format-2](format-2.md): Disk format 2, and the cluster version.
+- [raft-log](raft-log.md): The Raft log in plain files, and not in Pebble.
+- [storage-tuning](storage-tuning.md): Tuning Pebble. **Partly superseded:** compression by [format-2](format-2.md).
+- [index-of-changes](index-of-changes.md): Finding changes by time without reading the data.
+- [bad-disks](bad-disks.md): Making a full, hung or failing disk no worse than a dead node.
+- [full-disks](full-disks.md): The ballast, and noticing damaged files. **Partly superseded:** refusing writes by [bad-disks](bad-disks.md).
+
+## Transport
+
+- [transport-cost](transport-cost.md): What a request costs to carry.
+- [silent-peers](silent-peers.md): Telling a dead peer from a slow one.
+- [large-entries](large-entries.md): Large entries from many neighbours.
+
+## Testing
+
+- [simulator](simulator.md): Whole nodes under faults, repeatably.
+- [black-box-test](black-box-test.md): Testing real processes from outside.
+- [operators-and-clouds](operators-and-clouds.md): The ordinary events that the black-box test lacked.
+- [eager-model](eager-model.md): An independent model of the repair rule.
+- [checking-answers](checking-answers.md): How the drill checks every answer at full speed.
+- [bugs-found-by-simulation](bugs-found-by-simulation.md): The bugs that seeds found.
+- [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
+
+## Measurements
+
+- [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
+- [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
+- [runs-of-operations](runs-of-operations.md): Timings of operations, storage and the console.
+- [missed-targets](missed-targets.md): What is known of each missed target.
+- [measuring-etcd](measuring-etcd.md): Giving etcd a fair ladder.
+- [scale](scale.md): What got in the way of scale.
