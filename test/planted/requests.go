@@ -6,7 +6,7 @@ func init() {
 			{"kv/route/replay.go", "case seen&bit != 0:", "case false:"},
 		}},
 		{name: "a request to change the records never grows too old", edits: []edit{
-			{"kv/route/replay.go", "case req.Clock < now-tryLife, req.Clock < r.floor && req.GetTxn() == nil:", "case false:"},
+			{"kv/route/replay.go", "case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):", "case false:"},
 			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
 		}, scenario: "TestLateRequests"},
 		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{

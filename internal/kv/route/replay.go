@@ -41,26 +41,45 @@ var (
 	errTooLate  = pb.Errorf(pb.Code_STALE, "the request was sent too long ago")
 )
 
+// ErrTimeUnknown is the answer of a node whose clock is not set yet.
+var ErrTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has yet to reach enough other nodes to know the time")
+
 // Admit returns nil if the router's node may serve a request that has just arrived.
 func (r *Router) Admit(req *pb.Request) error {
 	if req.Serial == 0 {
 		return nil
 	}
-	return r.replays.admit(req, r.clock.Now())
+	known := r.clock.IsSet()
+	if !known && needsFloor(req) {
+		return ErrTimeUnknown
+	}
+	return r.replays.admit(req, r.clock.Now(), known)
 }
 
-func (r *replays) admit(req *pb.Request, now int64) error {
+// needsFloor reports whether only its date shows that a try was not sent to an earlier life. A leader refuses
+// the transactions that were sent before it began to lead, and trust names the life that it is for.
+func needsFloor(req *pb.Request) bool { return req.GetTxn() == nil && req.GetTrust() == nil }
+
+// restart refuses the tries dated until now, which the node may have served and forgotten.
+func (r *replays) restart() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = 0
+}
+
+func (r *replays) admit(req *pb.Request, now int64, timeKnown bool) error {
 	period := req.Clock / tryLife
 	block, bit := serialBlock{cmp.Or(req.GetTxn().GetClient(), req.Call.GetClient()), req.Serial / 64}, uint64(1)<<(req.Serial%64)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.floor = cmp.Or(r.floor, now)
+	if r.floor == 0 && timeKnown {
+		r.floor = now
+	}
 	seen := r.periods[period][block]
 	switch {
 	case seen&bit != 0:
 		return errReplayed
-	// A transaction needs no floor, since a leader refuses those that were sent before it began to lead.
-	case req.Clock < now-tryLife, req.Clock < r.floor && req.GetTxn() == nil:
+	case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):
 		return errTooLate
 	case r.periods[period] == nil:
 		r.open(period, now)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -35,13 +36,34 @@ func TestEachTryIsAdmittedOnce(t *testing.T) {
 		{tryOf(1, 10, epoch+3*replayMemory), epoch + 3*replayMemory, nil},
 		{tryOf(1, 6, epoch), epoch + 3*replayMemory, errTooLate},
 	} {
-		if err := r.admit(step.req, step.now); !errors.Is(err, step.want) {
+		if err := r.admit(step.req, step.now, true); !errors.Is(err, step.want) {
 			t.Fatalf("step %d: got %v, want %v", i, err, step.want)
 		}
 	}
 	if len(r.periods) != 1 {
 		t.Fatalf("%d periods are remembered", len(r.periods))
 	}
+}
+
+// A node that has just started cannot tell how old a try is, nor whether its last life refused it.
+func TestNoChangeIsAdmittedBeforeTheTimeIsKnown(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		change := func(serial uint64, date int64) error {
+			return f.r.Admit(&pb.Request{Serial: serial, Clock: date, Call: &pb.Call{Client: 1}})
+		}
+		clock := hlc.New(f.r.rt)
+		f.r.clock = clock
+		f.fails(change(1, epoch-1), pb.Code_UNAVAILABLE)
+		f.succeeds(f.r.Admit(tryOf(2, 1, epoch-1)))
+		clock.Set(epoch)
+		f.fails(change(1, epoch-1), pb.Code_STALE)
+		f.succeeds(change(2, f.r.Seen()))
+
+		// A revert takes back what the node had noted.
+		clock.Set(epoch + 2_000_000)
+		f.r.NewLife()
+		f.fails(change(3, epoch+1_000_000), pb.Code_STALE)
+	})
 }
 
 func TestAChangeIsNotSentAfterItsExpiry(t *testing.T) {
@@ -61,7 +83,7 @@ func BenchmarkAdmit(b *testing.B) {
 	req := tryOf(0, 0, 0)
 	for i := uint64(0); b.Loop(); i++ {
 		req.GetTxn().Client, req.Serial, req.Clock = 1+i%100, 1+3*(i/100), epoch+4*int64(i)
-		if err := r.admit(req, req.Clock); err != nil {
+		if err := r.admit(req, req.Clock, true); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -35,6 +35,8 @@ type Network interface {
 type Clock interface {
 	Now() int64
 	Forward(int64)
+	// IsSet is false for a node that has started, and has yet to learn the time.
+	IsSet() bool
 }
 
 // Config is what a Router needs.
@@ -100,7 +102,10 @@ func New(cfg Config) *Router {
 
 // NewLife gives the router's later calls another name. A machine that has gone back to a snapshot of its memory
 // would otherwise use those of calls that it has forgotten. Its random numbers have gone back too, but not the time.
-func (r *Router) NewLife() { r.client.Store((r.rt.Uint64() ^ uint64(r.clock.Now())<<1) | 1) }
+func (r *Router) NewLife() {
+	r.client.Store((r.rt.Uint64() ^ uint64(r.clock.Now())<<1) | 1)
+	r.replays.restart()
+}
 
 // Directory returns the router's cache.
 func (r *Router) Directory() *Directory { return r.dir }
@@ -146,6 +151,8 @@ func (r *Router) Txn(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 type highest struct{ seen atomic.Int64 }
 
 func (h *highest) Now() int64 { return h.seen.Load() }
+
+func (h *highest) IsSet() bool { return true }
 
 func (h *highest) Forward(t int64) {
 	for {
