@@ -58,6 +58,9 @@ func init() {
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "c.plan.Refusal(c.job.MaxDiscards)", "c.plan.Refusal(nil)"),
 		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
 		inCluster("a split leaves exceptions with the left half", "kv/replica/rewind.go", "if keys.Meet(s.Spans, []*pb.Span{half.desc.Span}) {", "if half != right {"),
+		fault{name: "repair: a crash after a split forgets the last rewind", unit: "TestACrashJustAfterASplitLosesNoState", unitIn: "kv/replica", edits: []edit{
+			{"kv/replica/split.go", "right.saveApplied(b)", "a.Rewound = 0\n\tright.saveApplied(b)\n\ta.Rewound = whole.Rewound"},
+		}},
 		inCluster("a restart loses exceptions", "kv/replica/state.go", "s.staged = append(s.staged, piece)", ""),
 	)
 }

@@ -100,7 +100,6 @@ func (r *Replica) divideRewinds(right *state) {
 			}
 		}
 	}
-	right.applied.Rewound = r.applied.Rewound
 	b.SplitSpanDeletes(r.desc, right.desc)
 }
 

@@ -36,8 +36,9 @@ func (r *Replica) applySplit(c *pb.Command) {
 	right.setRange(b, right.desc)
 	r.setRange(b, c.Range.CloneVT())
 
-	a := right.applied
-	a.Stamp, a.Threshold, a.Collected, a.FirstWrite, a.LastWrite = whole.Stamp, whole.Threshold, whole.Collected, whole.FirstWrite, whole.LastWrite
+	a := whole.CloneVT()
+	a.Index, a.Term = right.applied.Index, right.applied.Term
+	right.applied = a
 	a.Bytes = uint64(float64(whole.Bytes) * (1 - float64(c.LeftShare)))
 	whole.Bytes -= min(whole.Bytes, a.Bytes)
 	right.saveApplied(b)
