@@ -55,7 +55,7 @@ func (p *Planner) begin(s *shard, m move) {
 	}
 	m.deadline = p.now + m.deadline<<min(s.failures, maxDoublings)
 	p.tally(s, -1)
-	s.move = &m
+	s.move, s.unmet = &m, false
 	p.order(s)
 	p.tally(s, 1)
 }
@@ -80,7 +80,7 @@ func (p *Planner) pursue(s *shard) {
 	case m.add != nil && (!m.add.Live || !m.add.stays()), m.add == nil && !s.canSpare(m.remove):
 		s.move = nil
 	case p.now > m.deadline:
-		s.move = nil
+		s.move, s.unmet = nil, m.add != nil && desc.Member(m.add.Id) == nil
 		s.failures++
 		for _, n := range []*node{m.add, m.leader} {
 			if n != nil {

@@ -68,7 +68,7 @@ func (r *repairer) mend(s *shard, ideal shape) {
 
 // remedy returns the next move for an ailing range, if there is one that can start now.
 func (r *repairer) remedy(s *shard, ideal shape) (move, bool) {
-	if !s.leader.leads() && s.leader.traffic.handovers < repairPace.handovers {
+	if (!s.leader.leads() || s.unmet) && s.leader.traffic.handovers < repairPace.handovers {
 		if transferee := s.transferee(s.voters, repairPace); transferee != nil {
 			return move{leader: transferee}, true
 		}

@@ -31,6 +31,8 @@ type shard struct {
 	size      amounts
 	refreshed time.Duration
 	failures  int // moves in a row that timed out
+	// unmet says that the last move timed out before its new member was even a learner. The leader may be cut off from that node.
+	unmet bool
 }
 
 // observeRanges brings the tallies up to date, and carries on the moves in flight.
