@@ -103,7 +103,11 @@ func parseCalendar(s string, now time.Time) (time.Time, error) {
 	return now, fmt.Errorf("%q is not a time; type %s", s, Forms)
 }
 
+// nearFuture is how far ahead a time of day may well mean today, from a fast watch or from rounding up.
+const nearFuture = 5 * time.Minute
+
 // mostRecent puts a time of day on today's date, or on yesterday's if today's is still to come.
+// One that is about to come is refused, since going back a whole day is seldom what was meant.
 func mostRecent(clock, now time.Time) (time.Time, error) {
 	year, month, day := now.Date()
 	wall := time.Date(year, month, day, clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), time.UTC)
@@ -113,6 +117,13 @@ func mostRecent(clock, now time.Time) (time.Time, error) {
 	}
 	if candidates[0].After(now) {
 		wall = wall.AddDate(0, 0, -1)
+	}
+	_, next := instants(wall.AddDate(0, 0, 1), now.Location())
+	for _, soon := range next {
+		if ahead := soon.Sub(now); ahead > 0 && ahead <= nearFuture {
+			return wall, fmt.Errorf("%s is still %v ahead by the cluster's clock: type now, or %s for the day before",
+				clock.Format("15:04:05.999999"), max(ahead.Round(time.Millisecond), time.Millisecond), soon.In(now.Location()).AddDate(0, 0, -1).Format(time.RFC3339Nano))
+		}
 	}
 	return only(wall, now.Location())
 }

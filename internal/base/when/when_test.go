@@ -33,7 +33,7 @@ func TestParse(t *testing.T) {
 		{winter, "2027-01-05", "2027-01-04T23:00:00Z"},
 		{winter, " 14:01 ", "2027-01-05T13:01:00Z"},
 		{winter, "14:01:30.5", "2027-01-05T13:01:30.5Z"},
-		{winter, "14:11", "2027-01-04T13:11:00Z"},
+		{winter, "14:16", "2027-01-04T13:16:00Z"},
 		{winter, "14:01Z", "2027-01-04T14:01:00Z"},
 		{winter, "9:05", "2027-01-05T08:05:00Z"},
 		{winter, "-5m", "2027-01-05T13:05:00Z"},
@@ -49,6 +49,20 @@ func TestParse(t *testing.T) {
 		got, err := Parse(c.typed, berlin(t, c.now))
 		if want := berlin(t, c.want).UnixMicro(); err != nil || got != want {
 			t.Errorf("%q at %s: got %s, %v; want %s", c.typed, c.now, Format(got, time.UTC), err, c.want)
+		}
+	}
+}
+
+func TestATimeOfDayThatIsAboutToComeIsNotYesterdays(t *testing.T) {
+	for _, c := range []struct{ now, typed, yesterday string }{
+		{"2027-01-05T14:10:00+01:00", "14:10:00.02", "2027-01-04T14:10:00.02+01:00"},
+		{"2027-01-05T14:10:40+01:00", "14:11", "2027-01-04T14:11:00+01:00"},
+		{"2027-01-05T14:10:00+01:00", "13:12Z", "2027-01-04T13:12:00Z"},
+		{"2027-01-05T23:59:58+01:00", "00:00", "2027-01-05T00:00:00+01:00"},
+	} {
+		now := berlin(t, c.now)
+		if _, err := Parse(c.typed, now); err == nil || !strings.Contains(err.Error(), c.yesterday) {
+			t.Errorf("%q at %s: got %v; want a refusal that offers %s", c.typed, c.now, err, c.yesterday)
 		}
 	}
 }
