@@ -178,6 +178,9 @@ func Hull(set []*pb.Span) *pb.Span {
 
 // Format shows a span in a message.
 func Format(s *pb.Span) string {
+	if IsPoint(s) {
+		return fmt.Sprintf("%q", s.Start)
+	}
 	if len(s.GetEnd()) == 0 {
 		return fmt.Sprintf("%q..", s.GetStart())
 	}
