@@ -38,6 +38,9 @@ func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts Transac
 		if err != nil {
 			return nil, err
 		}
+		if r.Rule == nil && r.OnlyTag != "" {
+			return nil, errorf(ErrInvalid, "rewind %d went key by key, before Ebb recorded which transactions that cut; list its conflicts instead", id)
+		}
 		// The rule held at the commit, so a plan made as of just before it is the one that was carried out.
 		return r.question(Timestamp(r.At - 1)), c.checkWindow(ctx, r, Timestamp(r.At-1))
 	})

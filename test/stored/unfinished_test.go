@@ -117,6 +117,15 @@ func repair(t *testing.T, c *client.Client) {
 	must(c.Undo(ctx, cut.ID, ""))(t)
 	expect(t, c, damaged...)
 
+	// An empty list would say that it cut none.
+	if old := must(c.GetRewind(ctx, filteredRewind))(t); old.Account.Undone == 0 {
+		var refusal error
+		for _, refusal = range c.RewindTransactions(ctx, filteredRewind, client.TransactionOptions{}) {
+		}
+		if !errors.Is(refusal, client.ErrInvalid) {
+			t.Errorf("listing the transactions of a rewind without an account ended with %v", refusal)
+		}
+	}
 	must(c.Undo(ctx, filteredRewind, ""))(t)
 	must(c.Undo(ctx, plainRewind, ""))(t)
 	expect(t, c, "filtered/0=good", "filtered/51=bad", "plain/0=good", "plain/51=bad")
