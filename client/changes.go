@@ -118,6 +118,8 @@ type Summary struct {
 	// Lowered has the prefixes where a filtered rewind lowers what look like counters, the most first: numbers that
 	// only ever rose, by equal steps, among none that fell. If they are counters, they belong in Leave.
 	Lowered []PrefixCount
+	// Fallen has the prefixes where a number that it changes, or leaves in conflict, has fallen. They hold no counters.
+	Fallen []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
 }
@@ -136,7 +138,8 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 	sum.Lowered = slices.DeleteFunc(sum.Lowered, func(lowered *pb.PrefixCount) bool {
 		return slices.ContainsFunc(sum.Fallen, func(fallen *pb.PrefixCount) bool { return bytes.Equal(fallen.Prefix, lowered.Prefix) })
 	})
-	s.Samples, s.Lowered, s.BroughtBack = each(sum.Samples, changeOf), each(sum.Lowered, prefixCountOf), sum.BroughtBack
+	s.Samples, s.BroughtBack = each(sum.Samples, changeOf), sum.BroughtBack
+	s.Lowered, s.Fallen = each(sum.Lowered, prefixCountOf), each(sum.Fallen, prefixCountOf)
 	slices.SortStableFunc(s.Lowered, func(a, b PrefixCount) int { return cmp.Compare(b.Count, a.Count) })
 	return s, nil
 }

@@ -9,6 +9,10 @@ half of the chosen transactions, offered exactly that in the guide's own sixth s
 only if over a third of the transactions are tied up (at a half, a live ledger's outbox was missed, since drawing each number was a transaction too), and it holds more than half as many as the worst. Under `undo` more must be discarded than chosen: a payment for each
 invoice is not, and a counter is. It is still a guess about meaning, so the sentence starts with "If".
 
+That rule still offered balances that are kept by put, and every prefix written outside the spans. Leaving those keeps the wrong amounts for good. A prefix in which
+a number has fallen is now never offered, so the summary follows the numbers of conflicts too. Keys outside the spans have no summary, and a committed rewind's record has none,
+so there the advice is a preview that has one. Balances that never fell since the damage began, or that are not plain numbers, can still be offered.
+
 **Ticking a conflict** used to rewind the key, unfiltered, to the first rewind's time, which lost a good write between that time and the key's damage.
 
 | Option | Why not |

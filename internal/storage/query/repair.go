@@ -110,17 +110,16 @@ func (r *repair) summarize(writes *chain.Chain, after chain.Value, conflict bool
 	if conflict {
 		r.out.written(newest.By.Tag, newest.At).Conflicts++
 	}
-	if switched == nil {
-		return
+	if switched != nil {
+		r.out.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent)
 	}
-	r.out.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent)
-	if r.query.Rule.Undoes != 0 {
+	if r.query.Rule.Undoes != 0 || switched == nil && !conflict {
 		return
 	}
 	switch s, t := r.out.summary, trendOf(writes); {
 	case t.fell:
 		s.Fallen = countUnder(s.Fallen, chain.Prefix(writes.Key))
-	case t.steady && t.rises > 1 && after.Number < t.last:
+	case switched != nil && t.steady && t.rises > 1 && after.Number < t.last:
 		s.Lowered = countUnder(s.Lowered, chain.Prefix(writes.Key))
 	}
 }

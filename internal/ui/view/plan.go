@@ -1,6 +1,7 @@
 package view
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -180,19 +181,18 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	if p != nil && p.Earlier > 0 {
 		offer("Go back to before the first of the chosen writes", func(plan *client.RewindPlan) { plan.To = p.FirstEarlier - 1 })
 	}
-	offerToLeave := func(spans []client.Span) {
-		if len(spans) == 0 || Covers(slices.Concat(o.Plan.Leave, spans), o.Plan.Spans) { // nothing would be left to rewind
-			return
-		}
+	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {
+		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
+		return all // only then can a preview tell their counters from their balances
+	}
+	switch spans := o.worthLeaving(p); {
+	case len(spans) == 0 || Covers(slices.Concat(o.Plan.Leave, spans), o.Plan.Spans): // nothing would be left to rewind
+	case p == nil:
+		offer("See whether counters or outboxes hold them, which can be left", func(*client.RewindPlan) {})
+	default:
 		offer(fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or ")),
 			func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
-	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {
-		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
-		offerToLeave(outside)
-		return all // the rest depends on which
-	}
-	offerToLeave(o.worthLeaving(p))
 	if o.Account.Kept > 0 {
 		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) { plan.Dependents = client.UndoDependents })
 	}
@@ -200,14 +200,17 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 }
 
 // worthLeaving returns the prefixes whose numbers would fall for the first time and, if over a third of the
-// transactions are tied up, those that do most of it. One that ties up only a few is most likely the damaged data itself.
+// transactions are tied up, those that do most of it. One that ties up only a few is most likely the damaged data itself,
+// and one whose numbers have fallen holds balances.
 func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 	var counts []client.PrefixCount
 	if a := o.Account; a.Kept > max(a.Undone/2, 1) || a.Discarded > a.Undone && !o.Done {
 		counts = slices.DeleteFunc(slices.Clone(a.Holding), func(c client.PrefixCount) bool { return 2*c.Count <= a.Holding[0].Count })
 	}
 	if p != nil {
-		counts = append(counts, p.Lowered...)
+		counts = slices.DeleteFunc(append(counts, p.Lowered...), func(c client.PrefixCount) bool {
+			return slices.ContainsFunc(p.Fallen, func(fallen client.PrefixCount) bool { return bytes.Equal(fallen.Prefix, c.Prefix) })
+		})
 	}
 	return prefixSpans(counts)
 }

@@ -32,12 +32,16 @@ func TestAlternatives(t *testing.T) {
 		"a payment for each invoice": {all, client.Account{Undone: 6, Discarded: 6, Holding: counts{under("invoice/", 6)}}, nil, nil},
 		"writes outside": {
 			invoices, client.Account{Undone: 94, Kept: 6, Outside: 94, OutsidePrefixes: counts{under("outbox/", 94)}}, nil,
-			[]string{"2 spans, leave [], keep", "1 spans, leave [prefix outbox/], keep"},
+			[]string{"2 spans, leave [], keep"},
+		},
+		"balances and a counter by put": {
+			all, client.Account{Kept: 100, Holding: counts{under("balance/", 55), under("counter/", 45)}}, nil,
+			[]string{"1 spans, leave [prefix counter/], keep", "1 spans, leave [], undo"},
 		},
 	} {
 		var got []string
 		outcome := view.Outcome{Plan: client.RewindPlan{Spans: c.spans}, Account: c.account}
-		for _, alt := range outcome.Alternatives(&client.Preview{Summary: client.Summary{Lowered: c.lowered}}) {
+		for _, alt := range outcome.Alternatives(&client.Preview{Summary: client.Summary{Lowered: c.lowered, Fallen: counts{under("balance/", 9)}}}) {
 			got = append(got, fmt.Sprintf("%d spans, leave [%s], %s", len(alt.Plan.Spans), view.Spans(alt.Plan.Leave, len(alt.Plan.Leave)), alt.Plan.Dependents))
 		}
 		if !slices.Equal(got, c.want) {
