@@ -4,7 +4,7 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 
 // Filter chooses the writes that a rewind takes back or a freeze refuses. A write must pass three
 // tests: of its tag, its user and its time. A test that is not given passes every write, so the zero
-// Filter chooses them all. An empty string in any list is ErrInvalid.
+// Filter chooses them all. An empty string in any list is ErrInvalid, and so is a test whose lists are empty but not nil.
 type Filter struct {
 	// The write's tag is one of Tags, or starts with one of TagPrefixes, or it has none and Untagged is set.
 	Tags        []string
@@ -22,6 +22,15 @@ func (f Filter) Empty() bool { return f.message().Empty() }
 // Matches reports whether the filter chooses a write with this tag, by this user, committed at this time.
 func (f Filter) Matches(tag, user string, at Timestamp) bool {
 	return f.message().Matches(tag, user, int64(at))
+}
+
+// check refuses an empty list of names, as from an unset variable, where it would leave every write chosen.
+func (f Filter) check() error {
+	noTags := !f.message().ByTag() && (f.Tags != nil || f.TagPrefixes != nil)
+	if noTags || f.Users != nil && len(f.Users) == 0 {
+		return errorf(ErrInvalid, "a list in the filter is empty, and would choose every writer; leave it nil to mean that")
+	}
+	return nil
 }
 
 func (f Filter) message() *pb.Filter {

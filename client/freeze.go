@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,7 +36,7 @@ func freezeOf(f *pb.Freeze) Freeze {
 // can make the freeze last longer. With other spans or another filter, the name gives ErrConflict.
 func (c *Client) Freeze(ctx context.Context, name string, spans []Span, filter Filter, ttl time.Duration) (Freeze, error) {
 	set, err := wireSpans(spans)
-	if err != nil {
+	if err = cmp.Or(err, filter.check()); err != nil {
 		return Freeze{}, err
 	}
 	add := &pb.AddFreeze{Name: name, Spans: set, Filter: filter.message(), Ttl: wireDuration(ttl)}

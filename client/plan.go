@@ -68,8 +68,11 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 	if f := p.filter(); !f.Empty() {
 		start.Filter = f.message()
 	}
-	var err error
-	if start.Spans, err = wireSpans(p.Spans); err == nil {
+	err := p.filter().check()
+	if err == nil {
+		start.Spans, err = wireSpans(p.Spans)
+	}
+	if err == nil {
 		start.Leave, err = wireSpans(p.Leave)
 	}
 	if err == nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,11 +35,15 @@ type Preview struct {
 	FirstEarlier Timestamp
 	// Unmatched are those of the plan's spans that had no key at To, and no write since.
 	Unmatched []Span
-	Warnings  []Warning
+	// UnmatchedLeave is the same for Leave, and UnmatchedNames has the filter's tags, prefixes and users that choose no write.
+	UnmatchedLeave []Span
+	UnmatchedNames Filter
+	Warnings       []Warning
 
 	client     *Client
 	meant      rewinding
 	pin        *route.Pin
+	givenTo    bool
 	lastChosen Timestamp
 }
 
@@ -87,7 +90,23 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 // once the rewind has started, or has been decided against. If the plan's spans or filter match nothing,
 // the error is ErrNotFound.
 func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
-	foundTo := plan.To == 0
+	p, err := c.openPreview(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.compute(ctx); err != nil {
+		p.Close()
+		return nil, err
+	}
+	if plan.Dependents == UndoDependents && plan.MaxDiscards == nil {
+		p.Plan.MaxDiscards = new(2*p.Account.Discarded + 100)
+	}
+	return p, nil
+}
+
+// openPreview pins the history that a plan needs, and counts nothing yet.
+func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
+	givenTo := plan.To != 0
 	plan, start, pin, err := c.complete(ctx, plan)
 	defer pin.Release()
 	if err != nil {
@@ -98,21 +117,14 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 		return nil, err
 	}
 	record := rewindOf(meant.Job)
-	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant}
-	if err := p.compute(ctx, !foundTo && p.Filter.namesTags()); err != nil {
-		p.Close()
-		return nil, err
-	}
-	if plan.Dependents == UndoDependents && plan.MaxDiscards == nil {
-		p.Plan.MaxDiscards = new(2*p.Account.Discarded + 100)
-	}
+	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
+	// If the pin is refused, the ranges decide whether the history can be read.
+	p.pin, _ = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(meant.Spans, meant.Leave)), meant.To)
 	return p, nil
 }
 
-func (p *Preview) compute(ctx context.Context, countEarlier bool) (err error) {
+func (p *Preview) compute(ctx context.Context) error {
 	c, meant := p.client, p.meant
-	// If the pin is refused, the ranges decide whether the history can be read.
-	p.pin, _ = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(meant.Spans, meant.Leave)), meant.To)
 	at, err := c.instant(ctx, p.Spans, AsOfNow, p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
@@ -130,15 +142,15 @@ func (p *Preview) compute(ctx context.Context, countEarlier bool) (err error) {
 			q := meant.query(at, ChangeOptions{}, true)
 			q.opts.Pinned = p.pin.Held()
 			p.Summary, errs[i] = summarize(c.pages(ctx, q))
-		case i == 2 && countEarlier:
-			errs[i] = c.fromEarliest(ctx, meant.switched, func(from Timestamp) (err error) {
-				p.Earlier, p.FirstEarlier, err = c.chosen(ctx, query{spans: each(meant.switched, spanOf), at: p.To}, from, meant.Rule.Filter)
-				return err
-			})
+		case i == 2:
+			errs[i] = p.countEarlier(ctx)
 		}
 	})
 	if err = cmp.Or(errs[:]...); err == nil {
 		err = p.checkChosen(ctx)
+	}
+	if err == nil {
+		err = p.findUnmatchedNames(ctx, at)
 	}
 	if err == nil {
 		p.warn(ctx, uncounted)
@@ -163,26 +175,6 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 		p.Summary, err = summarize(func(yield func(*pb.PageResult, error) bool) { yield(result.Page, nil) })
 	}
 	return false, err
-}
-
-// findUnmatched also has every range check that To is within the window.
-func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
-	// Spans that touch are merged on the wire, and are judged together.
-	var occupied [][]byte
-	q := query{spans: p.Spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
-	if _, err := total(p.client.pages(ctx, q), func(page *pb.PageResult) { occupied = append(occupied, page.Occupied...) }); err != nil || p.Plan.Undo != 0 {
-		return err
-	}
-	if len(occupied) == 0 && !p.meant.selective() {
-		return failure(ctx, keys.NothingToRewind(nil))
-	}
-	slices.SortFunc(occupied, bytes.Compare)
-	for _, span := range p.Spans {
-		if i, _ := slices.BinarySearchFunc(occupied, span.Start, bytes.Compare); i == len(occupied) || !span.Contains(occupied[i]) {
-			p.Unmatched = append(p.Unmatched, span)
-		}
-	}
-	return nil
 }
 
 func vacancies(from int64) *pb.Page {

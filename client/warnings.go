@@ -40,7 +40,7 @@ const (
 	CutsTransactions
 	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier.
 	EarlierWrites
-	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched.
+	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched and UnmatchedLeave.
 	UnmatchedSpans
 	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
 	BringsBack
@@ -48,11 +48,13 @@ const (
 	LowersCounters
 	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
 	DoubtfulKeys
+	// UnmatchedNames is a filter with some tags or users that choose nothing. See Preview.UnmatchedNames.
+	UnmatchedNames
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys")
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.
@@ -88,12 +90,7 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	case a.Outside > 0 && p.Refusal == nil:
 		add(CutsTransactions, "%s also wrote outside the spans, and would be undone only in part%s", text.Count(a.Outside, "transaction"), outsideIn(a))
 	}
-	if p.Earlier > 0 {
-		add(EarlierWrites, "%s that the filter chooses came at or before the time to go back to, and would stay", text.Count(p.Earlier, "write"))
-	}
-	if len(p.Unmatched) > 0 {
-		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
-	}
+	p.Warnings = append(p.Warnings, p.slips()...)
 	if p.BroughtBack > 0 {
 		add(BringsBack, "%s that an earlier rewind took back would be brought back", text.Count(p.BroughtBack, "write"))
 	}

@@ -37,6 +37,15 @@ with "refused in the window", and the checker was right: "no keys" is the true a
 mistake is a person's, who has the wrong time or the wrong cluster. So the policy says when the cluster began, and the commands and the console refuse to show
 keys as of an earlier time. Changes *since* such a time are all that there have been, and get a note. The time is that of a record which every cluster already had.
 
+A program gets "no keys", through the Go client and etcd alike. One that always reads a minute back would otherwise fail on every new cluster, as in its own
+tests, and etcd's clients take "compacted" for lost history. A program that may meet a rebuilt cluster should set `Options.Cluster`, or compare with `Policy.Began`.
+
+**A time of day that had not quite come** was yesterday's. A script that passed `date +%T` to a command was sent back a day, with every clock right to some
+milliseconds, and the default retention just reaches that far. A fast watch or a minute rounded up does the same. Up to five minutes ahead is now refused.
+
+**One mistyped name among several** passed, since the rest matched. So did a mistyped `--leave`, which rewinds the counter. Refusing would stop a script that names
+all of a deploy's tags, some of which wrote nothing, so each is named in a warning. Without a preview the search runs after the commit, for up to 2 s, and so delays no repair.
+
 **An import that was tried twice** had two tags. The second try built on the first, so taking back the first did nothing, and taking back the second
 brought the first's rows back. Printing "add `--tag` when you try again" relies on being read, and `--tag-prefix import:` takes other people's imports. The
 tag is now a checksum of the first 32 MiB of rows, which a pipe has too. The rewind is printed before the first write, since a killed process has no last word.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 )
 
@@ -37,6 +38,36 @@ func TestChoosingTheDamage(t *testing.T) {
 	}
 	s.run("ebb rewind --prefix a --prefix typo/ --to %s --dry-run", before).says("WARNING", "typo/")
 	s.run("ebb rewinds --json").has("id", "1")
+}
+
+func TestSlipsBesideWhatMatchesAreNamed(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "c")
+	s.run("ebb put a 1 --tag bad")
+	late := s.now()
+	s.run("ebb txn --tag bad put b 1 put counter/n 1")
+	for _, how := range []string{"--dry-run", "--yes --no-preview"} {
+		s.run("ebb rewind --range a..d --prefix typo/ --only-tag bad --only-tag bda --leave countre/ --to %s %s --json", late, how).
+			says("earlier_writes", `no write tagged \"bda\"`, `nothing to leave in the prefix \"countre/\"`, `in the prefix \"typo/\"`)
+	}
+	s.exits(2, `ebb rewind --all --to "$(date -d '+30 seconds' +%%T)" --yes`).says("ahead by the cluster's clock")
+	s.run(everything).prints("a=1 ")
+}
+
+func TestBalancesAreNotOfferedForLeaving(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "counter/", "invoice/")
+	s.run("for i in 1 2 3 4 5 6; do ebb txn --tag bad put invoice/$i bad put balance/$((i %% 3)) ${i}000; done")
+	s.run("for i in 0 1 2; do ebb put balance/$i 1$i; done")
+	for _, r := range []result{
+		s.run("ebb rewind --all --only-tag bad --dry-run").says("later writes in balance/", "--dependents undo"),
+		s.exits(2, "ebb rewind --prefix invoice/ --only-tag bad --dependents undo --dry-run").says("--prefix balance/"),
+		s.run("ebb rewind --all --only-tag bad --yes --no-preview").says("later writes in balance/"),
+	} {
+		if strings.Contains(r.stdout, "--leave") {
+			t.Errorf("%s advises leaving the wrong balances:\n%s", r.line, r.stdout)
+		}
+	}
 }
 
 func TestDependents(t *testing.T) {

@@ -56,7 +56,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 		return err
 	}
 	plan.Reason = f.reason
-	result := object{}
+	given, result := plan, object{}
 	if !f.noPreview {
 		progress := a.busy("Counting what would change")
 		preview, err := a.client.Preview(ctx, plan)
@@ -71,7 +71,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 		if proceed, err := a.approve(ctx, preview, f.yes); !proceed {
 			return err
 		}
-		result["warnings"], plan = warningsJSON(preview), preview.Plan // which bounds the discards by what was shown
+		result["warnings"], plan = warningsJSON(preview.Warnings), preview.Plan // which bounds the discards by what was shown
 	}
 	if ctx.Err() != nil {
 		return errDeclined
@@ -91,7 +91,30 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 		return err
 	}
 	a.done()
+	if f.noPreview {
+		result["warnings"] = warningsJSON(a.noteSlips(ctx, given))
+	}
 	return a.reportRewind(ctx, job, plan, result, !f.noPreview)
+}
+
+// slipsTime bounds the search for slips in a plan that was not previewed.
+const slipsTime = 2 * time.Second
+
+// noteSlips waits until the rewind has committed, so that it does not delay the repair.
+func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan) []client.Warning {
+	if plan.Undo != 0 || plan.Filter.Empty() && len(plan.Spans)+len(plan.Leave) == 1 { // all of it has matched
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, slipsTime)
+	defer cancel()
+	warnings, err := a.client.CheckPlan(ctx, plan)
+	for _, w := range warnings {
+		a.notef("WARNING: %s", w.Message)
+	}
+	if err != nil {
+		a.notef("Not checked in time: whether each span and tag matched, and whether chosen writes came earlier. To see: %s", a.previewCommand(plan))
+	}
+	return warnings
 }
 
 func (a *app) explainNoMatch(err error, plan client.RewindPlan) error {

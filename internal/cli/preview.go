@@ -86,7 +86,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 
 func previewJSON(p *client.Preview) object {
 	o := object{
-		"dry_run": true, "to": p.To, "as_of": p.At, "warnings": warningsJSON(p),
+		"dry_run": true, "to": p.To, "as_of": p.At, "warnings": warningsJSON(p.Warnings),
 		"earlier": p.Earlier, "unmatched": spansJSON(p.Unmatched), "lowered": prefixesJSON(p.Lowered),
 	}
 	if p.Refusal != nil {
@@ -177,9 +177,9 @@ func (a *app) printWarnings(warnings []client.Warning) {
 	}
 }
 
-func warningsJSON(p *client.Preview) []object {
+func warningsJSON(all []client.Warning) []object {
 	warnings := []object{}
-	for _, w := range p.Warnings {
+	for _, w := range all {
 		warnings = append(warnings, object{"kind": w.Kind.String(), "message": w.Message})
 	}
 	return warnings

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// CheckPlan looks for slips in a plan without counting what it would change. It returns a preview's warnings of
+// the kinds UnmatchedSpans, UnmatchedNames and EarlierWrites, and with an error, those found by then.
+// It may be called after the rewind too.
+func (c *Client) CheckPlan(ctx context.Context, plan RewindPlan) ([]Warning, error) {
+	p, err := c.openPreview(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	defer p.Close()
+	at, err := c.instant(ctx, p.Spans, AsOfNow, p.To)
+	if err == nil {
+		err = p.findUnmatched(ctx, at)
+	}
+	if err == nil {
+		err = p.findUnmatchedNames(ctx, at)
+	}
+	if err == nil {
+		err = p.countEarlier(ctx)
+	}
+	return p.slips(), err
+}
+
+func (p *Preview) slips() (warnings []Warning) {
+	add := func(kind WarningKind, format string, args ...any) {
+		warnings = append(warnings, Warning{kind, fmt.Sprintf(format, args...)})
+	}
+	if p.Earlier > 0 {
+		add(EarlierWrites, "%s that the filter chooses came at or before the time to go back to, and would stay", text.Count(p.Earlier, "write"))
+	}
+	if len(p.Unmatched) > 0 {
+		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
+	}
+	if len(p.UnmatchedLeave) > 0 {
+		add(UnmatchedSpans, "there is nothing to leave in %s: no key at that time, and no write since", listFew(p.UnmatchedLeave, describeSpan))
+	}
+	names := p.UnmatchedNames
+	for _, f := range []Filter{{Tags: names.Tags, TagPrefixes: names.TagPrefixes}, {Users: names.Users}} {
+		if !f.Empty() {
+			add(UnmatchedNames, "the filter chooses no write %s", keys.FormatFilter(f.message()))
+		}
+	}
+	return warnings
+}
+
+// findUnmatched also has every range check that To is within the window.
+func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
+	unmatched, err := p.vacant(ctx, p.Spans, at)
+	switch {
+	case err != nil || p.Plan.Undo != 0:
+		return err
+	case len(unmatched) == len(p.Spans) && !p.meant.selective():
+		return failure(ctx, keys.NothingToRewind(nil))
+	}
+	if p.Unmatched = unmatched; len(p.Plan.Leave) == 0 {
+		return nil
+	}
+	// What is left may lie outside the spans, where the user needs no right and history no pin.
+	if p.UnmatchedLeave, err = p.vacant(ctx, p.Plan.Leave, at); errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
+		return nil
+	}
+	return err
+}
+
+// vacant returns those of spans that had no key at To, and no write since.
+func (p *Preview) vacant(ctx context.Context, spans []Span, at Timestamp) ([]Span, error) {
+	// Spans that touch are merged on the wire, and are judged together.
+	var occupied [][]byte
+	q := query{spans: spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
+	if _, err := total(p.client.pages(ctx, q), func(page *pb.PageResult) { occupied = append(occupied, page.Occupied...) }); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(occupied, bytes.Compare)
+	return slices.DeleteFunc(slices.Clone(spans), func(span Span) bool {
+		i, _ := slices.BinarySearchFunc(occupied, span.Start, bytes.Compare)
+		return i < len(occupied) && span.Contains(occupied[i])
+	}), nil
+}
+
+// findUnmatchedNames tries each of several tags, or of several users, by itself. A lone one that chooses nothing is ErrNotFound.
+func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err error) {
+	f := p.Filter
+	unmatched := func(names []string, alone func(name string) Filter) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			one := alone(name)
+			// The summary has the tags of the writes that are taken back, so most need no search.
+			if err != nil || len(f.Users) == 0 && slices.ContainsFunc(p.Tags, func(t TagCounts) bool { return t.Discarded > 0 && one.Matches(t.Tag, "", 0) }) {
+				return true
+			}
+			var first Timestamp
+			_, first, err = p.client.chosen(ctx, query{spans: p.Spans, at: at, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}, p.To, one.message())
+			return err != nil || first != 0
+		})
+	}
+	if f.Untagged || len(f.Tags)+len(f.TagPrefixes) > 1 {
+		p.UnmatchedNames.Tags = unmatched(f.Tags, func(tag string) Filter { return Filter{Tags: []string{tag}, Users: f.Users, Until: f.Until} })
+		p.UnmatchedNames.TagPrefixes = unmatched(f.TagPrefixes, func(prefix string) Filter {
+			return Filter{TagPrefixes: []string{prefix}, Users: f.Users, Until: f.Until}
+		})
+	}
+	if len(f.Users) > 1 {
+		p.UnmatchedNames.Users = unmatched(f.Users, func(user string) Filter {
+			one := f
+			one.Users = []string{user}
+			return one
+		})
+	}
+	return err
+}
+
+// countEarlier has nothing to count if To was found from the tags.
+func (p *Preview) countEarlier(ctx context.Context) error {
+	if !p.givenTo || !p.Filter.namesTags() {
+		return nil
+	}
+	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp) error {
+		n, first, err := p.client.chosen(ctx, query{spans: each(p.meant.switched, spanOf), at: p.To}, from, p.meant.Rule.Filter)
+		if err == nil {
+			p.Earlier, p.FirstEarlier = n, first
+		}
+		return err
+	})
+}
