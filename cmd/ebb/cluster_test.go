@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 func TestRunningACluster(t *testing.T) {
@@ -112,18 +113,31 @@ func nodeIndex(s *shell, cluster *devcluster.Cluster) map[string]int {
 // Five nodes keep the meta range up while two of one range's three replicas are stopped.
 func TestRangeWithoutAMajority(t *testing.T) {
 	t.Parallel()
+	t.Run("a follower survives", func(t *testing.T) { loseAMajority(t, false) })
+	t.Run("the leader survives", func(t *testing.T) { loseAMajority(t, true) })
+}
+
+func loseAMajority(t *testing.T, leaderSurvives bool) {
 	s, cluster := startWith(t, devcluster.Options{Nodes: 5, SplitKeys: [][]byte{[]byte("m")}})
 	s.run("ebb txn put a old put z old")
 	before := s.now()
 	s.run("ebb txn put a new put z new; ebb export --all -o kept.jsonl")
-	var stopped struct{ ID, Voters json.RawMessage }
+	var stopped struct{ ID, Leader, Voters json.RawMessage }
 	if err := json.Unmarshal([]byte(s.run("ebb ranges --key z --json").stdout), &stopped); err != nil {
 		t.Fatal(err)
 	}
 	voters, index := strings.Split(strings.Trim(string(stopped.Voters), "[]"), ","), nodeIndex(s, cluster)
+	voters = slices.DeleteFunc(voters, func(id string) bool { return id == string(stopped.Leader) })
+	if !leaderSurvives {
+		voters[0] = string(stopped.Leader)
+	}
 	cluster.Kill(index[voters[0]])
 	cluster.Kill(index[voters[1]])
-	s.eventually("ebb status | grep 'range unavailable'")
+	lapsed := time.After(2 * lease.Duration)
+	// Until its lease ends no other leader can write, so a survivor may still answer about the past, rightly.
+	s.run(`{ rows=$(ebb scan --all --as-of -0s --timeout 1s) && test "$(echo $rows)" = "a new z new"; } || test $? = 5`)
+	s.eventually(fmt.Sprintf("ebb status | grep 'range unavailable  range %s '", stopped.ID))
+	<-lapsed
 
 	s.exits(5, "ebb scan --all --as-of -0s --timeout 1s")
 	s.exits(5, "ebb export --all --timeout 1s -o kept.jsonl")
