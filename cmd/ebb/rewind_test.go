@@ -60,6 +60,9 @@ func TestRewindAndUndo(t *testing.T) {
 	s.run(everything).prints(original)
 	s.run("ebb get invoice/1042 --json").has("at", done.field("at")).has("tag", "rewind:1")
 	s.run("ebb rewinds 1 --changes | ebb scan --keys-from - --count").prints("5\n")
+	s.run("ebb rewinds 1 --changes --json").has("key", "account/1 invoice/1042 invoice/1043 invoice/1044 invoice/1045 invoice/1046").
+		has("change", "restored restored restored revived restored deleted").has("discarded.0.value", "0 0 0-paid <nil> 45-paid 0")
+	s.exits(3, "ebb rewind --all --to %s --only-tag rewind:1 --yes", before).says("ebb undo 1")
 	s.exits(2, "ebb rewinds 1 --transactions").says("--changes")
 	s.exits(1, "ebb rewinds cancel 1")
 	s.exits(3, "ebb undo 9 --yes")

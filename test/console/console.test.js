@@ -252,7 +252,9 @@ test("logs a user in over TLS, and rewinds in their name", async (t) => {
 });
 
 test("shows what holds a rewind up, cancels it, and follows the next to its end", { timeout: 120_000 }, async (t) => {
-  const plan = `${cluster.url}rewind?prefix=invoice/&at=${BigInt(cluster.json("rewinds", "3")[0].at) - 1n}`;
+  const sound = invoices();
+  cluster.ebb(["put", keyOf(101), "stray", "--tag", "stray"]);
+  const plan = `${cluster.url}rewind?prefix=invoice/&tag=stray`;
   const [first, second, health] = [await openConsole(t, browser, plan), await openConsole(t, browser, plan), await openConsole(t, browser, `${cluster.url}health`)];
   /** @param {RegExp} text */
   const refreshUntil = async (text) => {
@@ -284,5 +286,5 @@ test("shows what holds a rewind up, cancels it, and follows the next to its end"
   await see(second, "In progress");
   resume();
   await see(second, "It changed 1 key");
-  assert.deepEqual(invoices(), damaged);
+  assert.deepEqual(invoices(), sound);
 });
