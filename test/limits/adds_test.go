@@ -45,7 +45,8 @@ func TestRepairOfAMillionAdds(t *testing.T) {
 		began := time.Now()
 		job, err := r.Rewind(ctx, plan)
 		r.must(err)
-		visible, got := time.Now(), ""
+		visible := time.Now()
+		var got string
 		if first == "read" {
 			v, err := r.Get(ctx, key)
 			r.must(err)

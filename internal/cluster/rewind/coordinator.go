@@ -63,7 +63,7 @@ func (c *coordinator) run() {
 		case pb.Job_RESOLVING:
 			c.finish()
 		case pb.Job_ARMING:
-			if c.arm() && c.prepare() {
+			if c.prepare() {
 				c.attempt()
 			}
 		default: // the record says FENCING, though no attempt is under way here

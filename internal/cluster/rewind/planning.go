@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
@@ -17,9 +18,8 @@ import (
 //	                                                              └──────── traffic in the spans waits ───────┘
 
 const (
-	// quickRound is a round after which the fence may follow. Under heavy traffic there may never be one.
+	// The fence follows a round that is this quick, or that is not twice as quick as the one before.
 	quickRound = 40 * time.Millisecond
-	maxRounds  = 6
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 	// maxUntold is how many transactions may change sides inside the fence. One late put can hold a chain of millions.
@@ -37,13 +37,20 @@ func (c *coordinator) prepare() bool {
 	ctx, cancel := c.rt.WithCancel(c.ctx)
 	defer cancel()
 	c.interrupt.Store(&cancel)
-	attempt, err := c.job.Attempt, c.checkMatch(ctx)
+	id, attempt := c.job.Id, c.job.Attempt
+	var err error
+	asking := sched.NewGroup(c.rt) // beside arming, so that it adds no round trip
+	asking.Go(func() { err = c.checkPriority(ctx, id) })
+	armed := c.arm()
+	if asking.Wait(); !armed {
+		return false
+	}
 	if err == nil {
-		err = c.checkPriority(ctx)
+		err = c.checkMatch(ctx)
 	}
 	if err == nil && c.job.Rule.Selective() {
 		if err = c.catchUp(ctx, attempt); err == nil {
-			err = c.checkPriority(ctx)
+			err = c.checkPriority(ctx, id)
 		}
 	}
 	if err != nil {
@@ -71,7 +78,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			c.plan = repair.New(c.plans, spec)
 		}
 	}
-	for range maxRounds {
+	for last := sched.Forever; ; {
 		began := c.rt.Mono()
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
 		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
@@ -82,11 +89,13 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			c.plan.Restart()
 			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
 		}
-		if err := c.plan.Stage(ctx, c.staged); err != nil || c.rt.Mono()-began < quickRound {
+		err := c.plan.Stage(ctx, c.staged)
+		took := c.rt.Mono() - began
+		if err != nil || took < quickRound || took > last/2 {
 			return err
 		}
+		last = took
 	}
-	return nil
 }
 
 // solve follows a reading, and returns its error, or a refusal.

@@ -32,10 +32,10 @@ func notePriority(tx *meta.Tx, job *pb.Job, had bool) {
 }
 
 // checkPriority fails with CONFLICT if an earlier job over the same keys has priority.
-func (c *coordinator) checkPriority(ctx context.Context) error {
+func (c *coordinator) checkPriority(ctx context.Context, id uint64) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
-	entries, err := c.cfg.Meta.List(ctx, priorityPrefix, meta.Below(keyOf(priorityPrefix, c.job.Id)))
+	entries, err := c.cfg.Meta.List(ctx, priorityPrefix, meta.Below(keyOf(priorityPrefix, id)))
 	for i := 0; i < len(entries) && err == nil; i++ {
 		var other *pb.Job
 		var spans []*pb.Span

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -66,7 +67,11 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool
-	matched, unmatched := j.match(ctx, plan)
+	var matched bool
+	var unmatched error
+	matching := sched.NewGroup(j.rt) // beside the reads of the records, so that it adds no round trip
+	matching.Go(func() { matched, unmatched = j.match(ctx, plan) })
+	defer matching.Wait()
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		token, err := tx.Get(tokenKey)
 		if err != nil {
@@ -80,12 +85,13 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		if job, err = j.record(ctx, tx, plan); err == nil && unmatched != nil {
-			return unmatched
-		} else if err == nil && len(req.Token) > 0 {
+		if job, err = j.record(ctx, tx, plan); err != nil {
+			return err
+		}
+		if matching.Wait(); len(req.Token) > 0 {
 			tx.Put(tokenKey, encodeID(job.Id))
 		}
-		return err
+		return unmatched
 	})
 	if err != nil {
 		return nil, err
