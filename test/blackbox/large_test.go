@@ -59,11 +59,7 @@ func TestLargeWritesUnderFaults(t *testing.T) {
 		n := s.wantParcels(parcels)
 		t.Logf("seed %d, round %d: %d of %d parcels were acknowledged, through %d faults", seed, round, n, len(parcels), len(made))
 		acknowledged += n
-		select {
-		case err := <-s.Crashes():
-			t.Fatal(err)
-		default:
-		}
+		s.must(s.Crashed())
 		_, err = s.Admin.Txn(s.ctx, client.Txn{Then: []client.Write{client.DeleteSpan(client.Prefix([]byte("0")))}})
 		s.must(err)
 	}

@@ -23,6 +23,9 @@ import (
 // tidyEvery is how many rounds pass between checks that nothing is left behind, which need some idle seconds.
 const tidyEvery = 5
 
+// remindEvery is how often a long wait says what it is for.
+const remindEvery = 15 * time.Second
+
 type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
@@ -216,11 +219,17 @@ func (r *runner) await(ctx context.Context, what string, lacks func(context.Cont
 	defer cancel()
 	var crash error
 	began := time.Now()
+	told := began
 	err := faults.Await(ctx, func(ctx context.Context) error {
 		if crash = r.cluster.Crashed(); crash != nil {
 			return nil
 		}
-		return lacks(ctx)
+		err := lacks(ctx)
+		if err != nil && time.Since(told) > remindEvery {
+			told = time.Now()
+			fmt.Fprintf(r.out, "%6v  waiting for the cluster to %s: %.300v\n", r.clock().Round(time.Second), what, err)
+		}
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("the cluster did not %s in %v: %w", what, r.patience, err)

@@ -69,7 +69,7 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	case errors.Is(j.Refusal, ErrNothing):
 		return errors.New("it matches nothing, and should not have been found")
 	case r.Refused != j.Refused():
-		return fmt.Errorf("refused is %t, and the model says: %v %q", r.Refused, j.Refusal, j.Outside)
+		return fmt.Errorf("refused is %t, and the model discards %v and finds %q outside", r.Refused, j.Discarded, j.Outside)
 	}
 	var err error
 	if want := j.counts(r); r.Counts != nil && *r.Counts != want {

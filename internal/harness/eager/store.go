@@ -152,13 +152,15 @@ func (s *Store) Commit(t *Txn) error {
 	steps := s.expand(t)
 	results := make([]Version, len(steps))
 	for i, w := range steps {
-		old, ok := last(s.versions[w.Key]), false
+		old := last(s.versions[w.Key])
 		if w.Op != pass && old.At >= t.At {
 			return fmt.Errorf("%s wrote %q at %d, which has a version at %d", t.Name, w.Key, t.At, old.At)
 		}
-		if results[i], ok = w.apply(old); !ok {
+		next, ok := w.apply(old)
+		if !ok {
 			return ErrNotNumber
 		}
+		results[i] = next
 	}
 	for i, step := range steps {
 		if i == 0 || t.Alone {

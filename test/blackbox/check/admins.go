@@ -12,12 +12,12 @@ import (
 func (t *trial) checkAdmins() {
 	added, removing, removed := map[string]*record.Op{}, map[string]*record.Op{}, t.removed
 	for _, op := range t.round.Ops { // each item's calls are in order
-		switch {
-		case op.Kind == record.AddItem:
+		switch op.Kind {
+		case record.AddItem:
 			if added[op.Items[0]] = op; op.Outcome != record.OK && op.Outcome != record.Unknown {
 				removed[op.Items[0]] = op.Return
 			}
-		case op.Kind == record.RemoveItem:
+		case record.RemoveItem:
 			if removing[op.Items[0]] == nil {
 				removing[op.Items[0]] = op
 			}

@@ -55,6 +55,8 @@ func (t *trial) settleOutcomes() {
 		case op.Outcome != record.Unknown && op.Outcome != record.Unexpected:
 			if len(landed) > 0 {
 				t.violate(FailureApplied, op, firstKey(op), "its client was told that it changed nothing, and it was applied at %d", landed[0].at)
+			} else if op.Unlisted {
+				t.Tally["rewinds not on record, shown not to run"]++
 			} else if op.Kind == record.Rewind && op.Cancel {
 				t.Tally["rewinds cancelled"]++
 			} else if op.Outcome != record.OK {

@@ -224,6 +224,8 @@ type Op struct {
 	Items       []string         `json:",omitzero"`
 	// Cancel is set if the client tried to cancel its rewind.
 	Cancel bool `json:",omitzero"`
+	// Unlisted is set if its outcome was unknown, and a listing then lacked it.
+	Unlisted bool `json:",omitzero"`
 
 	// Born is when the oldest timestamp that it names was the present, if that is known.
 	Born Interval `json:",omitzero"`

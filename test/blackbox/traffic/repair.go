@@ -163,7 +163,7 @@ func (n native) plan(ctx context.Context, op *record.Op) (err error) {
 
 // lacksRewind reports whether the list of rewinds, as far back as requests made at a time, has none with a reason.
 func (n native) lacksRewind(reason string, since record.Timestamp) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout) // a listing may wait for starts that are under way
 	defer cancel()
 	for job, err := range n.Rewinds(ctx) {
 		if err != nil || job.Reason == reason {
@@ -179,6 +179,7 @@ func (n native) lacksRewind(reason string, since record.Timestamp) bool {
 func (n native) rewind(ctx context.Context, op *record.Op) error {
 	job, err := n.StartRewind(ctx, n.rewindPlan(op))
 	if op.Job = job.ID; errors.Is(err, client.ErrUnknownOutcome) && n.lacksRewind(record.Mark(op.ID, true), op.Since) {
+		op.Unlisted = true
 		return fmt.Errorf("%w: it is not on record, and so must never run", client.ErrUnavailable)
 	} else if err != nil {
 		return err

@@ -5,7 +5,6 @@ package traffic
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -181,10 +180,11 @@ func (t *Traffic) takePulse(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		now, err := t.admin().Clock(attempt)
+		var policy client.Policy
 		if err == nil {
-			_, err = t.admin().GetRewind(attempt, math.MaxUint32)
+			policy, err = t.admin().Policy(attempt)
 		}
-		if cancel(); errors.Is(err, client.ErrNotFound) {
+		if cancel(); err == nil && !policy.Stale {
 			t.mu.Lock()
 			t.pulses = append(t.pulses, record.Pulse{When: t.Clock(), Now: record.Timestamp(now)})
 			t.mu.Unlock()

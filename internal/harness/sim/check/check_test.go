@@ -40,9 +40,7 @@ func (s *story) add(at, amount, sum int64) *Txn {
 }
 
 func (s *story) freeze() *Freeze {
-	call := s.call()
-	call.Clock = 65
-	s.Freezes = append(s.Freezes, &Freeze{Call: call, Spans: everything, Filter: eager.Filter{Tags: []string{"bad"}}, At: 65, Expires: 100})
+	s.Freezes = append(s.Freezes, &Freeze{Call: s.call(), Spans: everything, Filter: eager.Filter{Tags: []string{"bad"}}, At: 65, Expires: 100})
 	return s.Freezes[0]
 }
 

@@ -35,8 +35,7 @@ func (j *judge) checkFreezes() error {
 			if !committed || f.Outcome != OK || at >= f.Expires || f.Releasing != 0 && t.Decided >= f.Releasing {
 				continue
 			}
-			// A freeze that expired before it could return has no reason to wait for what was prepared earlier.
-			if (at > f.At || t.Decided > f.Returned && f.Clock < f.Expires) && j.chooses(f, t, j.taken[t]) {
+			if (at > f.At || t.Decided > f.Returned) && j.chooses(f, t, j.taken[t]) {
 				return violation("frozen write", "%v committed at %d, decided at %v, under %v from %d to %d", t, at, t.Decided, f, f.At, f.Expires)
 			}
 		}

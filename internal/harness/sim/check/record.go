@@ -29,11 +29,11 @@ type Record struct {
 	Retention int64
 }
 
-// The model's terms.
-type (
-	Span    = eager.Span
-	Version = eager.Version
-)
+// Span is the model's.
+type Span = eager.Span
+
+// Version is the model's.
+type Version = eager.Version
 
 // Point returns the span of one key.
 func Point(key string) Span { return eager.Point(key) }

@@ -81,7 +81,7 @@ func (j *judge) checkFoundTo(r *Rewind) error {
 				break
 			}
 			if e.At <= r.To && r.Chooses(&eager.Txn{At: e.At, Tag: e.Tag, User: e.User}) && e.writer.acknowledgedBefore(&r.Call) {
-				return errors.New("it chose a To after " + e.Version.String())
+				return errors.New("it chose a To after " + e.String())
 			}
 		}
 	}
