@@ -41,7 +41,7 @@ before the call and the call's end, until one state agrees. That found the false
 | The store | A coordinator that stalled inside the fence refused a rewind of all keys, for "writes outside the spans". Its fences had lapsed, so ranges answered for different moments. | 1 seed in about 6,000 |
 | The store | A wide repair never committed while narrow ones went on: each voided its plan. One job had 32 attempts. | Both black-box runs, in round 1 |
 | The store | Without `--to`, the time found was refused as too old, once because the edge had moved and once because another client's pin had gone. | 1 seed in 1,000; 1 in 300 that pile rewinds up |
-| The store | After a cut, a span delete was counted as on where the model had it off. | 1 seed in 1,000 |
+| The store | A span delete that a plain rewind had switched off was counted as on. | 1 seed in 1,000 |
 | The model | A span delete also passes over the keys that it does find. Only a cut can switch the two apart. | 1 seed in 300 |
 | The model | Spans can meet between two keys, so it needs a key in each gap. | The property test |
 
