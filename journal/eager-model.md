@@ -12,7 +12,7 @@ across ranges. A checker that borrowed any of that would share its mistakes.
 | One model in each test | Three statements of one rule, which would drift. |
 | One eager model, written from the rule's text before the store's code existed | A misreading is shared by all three tests. |
 
-We chose the last, `internal/harness/eager`. Against its drawback, the store was written from the same text without it, and the model has invariants of its own: no
+We chose the last, `internal/harness/eager`. Against its drawback, the store was written from the same text and not from the model, and the model has invariants of its own: no
 transaction is cut unreported, `keep` loses no good write, `undo` leaves no bad one, every put rests on what it read, and an immediate undo restores everything. `-histories N` runs more than the default 5,000.
 
 ## Where the text was silent
@@ -38,10 +38,10 @@ before the call and the call's end, until one state agrees. That found the false
 
 | In | Fault | Found by |
 |---|---|---|
-| The store | A coordinator that stalled inside the fence refused a rewind of all keys, for "writes outside the spans". Its fences had lapsed, so ranges answered for different moments. | 1 seed in about 6,000 |
+| The store | A coordinator that stalled inside the fence refused a rewind of all keys, for "writes outside the spans". Its fences had lapsed, so ranges answered for different moments. | 1 seed in 4,000 |
 | The store | A wide repair never committed while narrow ones went on: each voided its plan. One job had 32 attempts. | Both black-box runs, in round 1 |
 | The store | Without `--to`, the time found was refused as too old, once because the edge had moved and once because another client's pin had gone. | 1 seed in 1,000; 1 in 300 that pile rewinds up |
-| The store | A span delete that a plain rewind had switched off was counted as on. | 1 seed in 1,000 |
+| The store | A repair over earlier span deletes and plain rewinds counted one transaction too many as undone. | 1 seed in 1,000 |
 | The model | A span delete also passes over the keys that it does find. Only a cut can switch the two apart. | 1 seed in 300 |
 | The model | Spans can meet between two keys, so it needs a key in each gap. | The property test |
 
