@@ -26,7 +26,7 @@ descending writes, at 16,000 to 30,000 a second, each left one.
 ## A million versions
 
 Through the client, against a key with one version: a current read costs 1.00, its neighbour 0.99, a read as of now 0.99, a scan across it 1.03 and
-a reverse scan 1.08. The round trip hides most of the engine's own ratio, which `docs/storage.md` has. At four times the range size the key
+a reverse scan 1.08. The round trip hides most of the engine's own ratio, which [the runs](runs-of-operations.md#storage) have. At four times the range size the key
 was cut off from its neighbours and stayed writable. Its 278 MiB were rebuilt on a new node in 6.6 s and 142 MiB of memory. Nine seconds after the retention
 was shortened, they were gone.
 
