@@ -39,8 +39,10 @@ func (p *Plan) stretches(spans []*pb.Span) (found [][]*pb.Span) {
 // ask returns a query of the rewind for a stretch, with the options of another.
 func (p *Plan) ask(stretch []*pb.Span, options *pb.PlanQuery) *pb.Page {
 	var exceptions []uint64
-	for _, part := range p.parts {
-		exceptions, _ = p.gather(exceptions, nil, part, keys.Hull(stretch), p.exceptions)
+	if !options.GetWrites().GetLeft() { // the keys that are left need none, and may lie on both sides of all the others
+		for _, part := range p.parts {
+			exceptions, _ = p.gather(exceptions, nil, part, keys.Hull(stretch), p.exceptions)
+		}
 	}
 	return &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
 		To: p.To, Rule: p.Rule, Exceptions: []*pb.Exceptions{{Transactions: chain.List(exceptions)}}, Writes: options.GetWrites(),

@@ -70,10 +70,13 @@ func TestPlansStayWithinTheirMemory(t *testing.T) {
 	env.Memory = idle.held * 3 / 2
 
 	second := New(env, idle.Spec)
-	if err := second.Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
-		t.Fatalf("a plan with no room: %v", err)
+	if err := second.Advance(t.Context(), s.now); !pb.Is(err, pb.Code_OVERLOADED) {
+		t.Fatalf("a plan that another leaves no room: %v", err)
 	}
 	second.Close()
+	if err := New(&Env{Runtime: env.Runtime, Router: s, Memory: idle.held / 2}, idle.Spec).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
+		t.Fatalf("a plan that is too large: %v", err)
+	}
 	env.Reclaim = idle.Close
 	third := New(env, idle.Spec)
 	s.must(third.Advance(t.Context(), s.now))

@@ -123,18 +123,23 @@ func (p *Plan) inTurn(packed []byte, origin int64, take func(*chain.Page) error)
 	}
 	grown := p.graph.bytes() + p.ledgers.bytes + p.located - p.held
 	p.held += grown
+	held := p.held
 	p.mu.Unlock()
-	return cmp.Or(err, p.env.charge(grown))
+	return cmp.Or(err, p.env.charge(grown, held))
 }
 
-func (e *Env) charge(bytes int64) error {
+// charge counts what a plan has grown by. Only one that is too large by itself is refused for good.
+func (e *Env) charge(grown, held int64) error {
 	limit := min(e.Memory, maxMemory)
-	if e.used.Add(bytes) > limit && e.Reclaim != nil {
+	if e.used.Add(grown) > limit && e.Reclaim != nil {
 		e.Reclaim()
 	}
-	if bytes > 0 && e.used.Load() > limit {
+	switch {
+	case held > limit:
 		return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: "+
 			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(limit)))
+	case grown > 0 && e.used.Load() > limit:
+		return pb.Errorf(pb.Code_OVERLOADED, "other rewinds and previews are using the %s that the node has for plans", text.Bytes(uint64(limit)))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -53,7 +54,7 @@ func TestAQueueTrimmedUpToACursorCostsItsLength(t *testing.T) {
 	}
 }
 
-func TestSpanDeletesLeaveAPageRoomForKeys(t *testing.T) {
+func TestManySpanDeletesHoldUpNoStep(t *testing.T) {
 	const deletes = 150_000
 	s := newStore(t)
 	to := s.now
@@ -67,6 +68,31 @@ func TestSpanDeletesLeaveAPageRoomForKeys(t *testing.T) {
 	s.round(p, 1)
 	if undone := p.Account().Undone; undone != deletes+deletes/100 {
 		t.Errorf("%d transactions are undone", undone)
+	}
+
+	// The last round comes inside the fence, and the store's loop applies each step of settling.
+	p.env.Router = s
+	if allocs := testing.AllocsPerRun(1, func() { s.commit("good", put("cart/", "x")); s.round(p, 1) }); allocs > deletes/10 {
+		t.Errorf("a round with one new write made %v allocations", allocs)
+	}
+	s.mark(p, 1)
+	var from []byte
+	for steps := 0; steps == 0 || from != nil; steps++ {
+		reader, err := s.engine.NewReader(s.views[0])
+		s.must(err)
+		edits, resume, err := reader.Settle(from, 10_000)
+		s.must(errors.Join(err, reader.Close()))
+		before := s.batch.Written()
+		s.batch.Apply(edits)
+		s.must(s.batch.Commit())
+		if from = resume; s.batch.Written()-before > 4<<20 || steps > 100 {
+			t.Fatalf("step %d of settling wrote %d bytes", steps, s.batch.Written()-before)
+		}
+	}
+	s.views[0].Markers = nil
+	again := s.plan(to, pb.Rule_KEEP)
+	if s.round(again, 2); again.Account().Undone != 0 {
+		t.Errorf("settling left %d transactions on", again.Account().Undone)
 	}
 }
 

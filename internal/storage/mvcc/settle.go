@@ -1,11 +1,17 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
 // maxEditBytes ends a step of settling, whatever its budget, since the store's loop must apply it.
 const maxEditBytes = 1 << 20
+
+// pastEveryKey is where a pass resumes once it has only span deletes left.
+var pastEveryKey = bytes.Repeat([]byte{0xff}, keys.MaxKey+1)
 
 // Settle takes one step towards storing the versions that the view's oldest marker makes.
 // A pass starts with from nil and goes on from resume until that is nil; then the marker can be
@@ -39,7 +45,10 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 		return true
 	})
 	if err == nil && resume == nil {
-		err = r.settleSpanDeletes(edits)
+		var done bool
+		if done, err = r.settleSpanDeletes(edits, max(budget, 1)); !done {
+			resume = pastEveryKey
+		}
 	}
 	if err != nil {
 		return nil, nil, err

@@ -119,9 +119,9 @@ func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) e
 	return errors.Join(err, it.Close())
 }
 
-// eachSpanDelete visits the records that were made or switched after a timestamp.
-func (r *Reader) eachSpanDelete(after int64, visit func(key []byte, d *pb.SpanDelete) error) error {
-	it, err := r.clone(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, math.MaxInt64))
+// eachSpanDelete visits the records that were made or last switched between two timestamps.
+func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, d *pb.SpanDelete) error) error {
+	it, err := r.clone(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, before))
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, m *pb.Marker) (changed bool) {
 
 // SpanDeletes returns, as of upTo, the span deletes within spans that were made or switched after a timestamp.
 func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanDelete, err error) {
-	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), func(_ []byte, d *pb.SpanDelete) error {
+	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, d *pb.SpanDelete) error {
 		for _, m := range r.view.Markers {
 			r.applyMarker(d, m)
 		}
@@ -195,14 +195,25 @@ func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanD
 	return found, err
 }
 
-func (r *Reader) settleSpanDeletes(edits *Edits) error {
+var errEditsFull = errors.New("the step has enough edits")
+
+// settleSpanDeletes switches the records that the oldest marker does, and reports whether it has got through them all.
+// Each then has the marker's timestamp, so the next step need not be told where to go on.
+func (r *Reader) settleSpanDeletes(edits *Edits, budget int) (done bool, err error) {
 	m := r.view.Markers[0]
-	return r.eachSpanDelete(m.To, func(key []byte, d *pb.SpanDelete) error {
+	err = r.eachSpanDelete(m.To, m.At, func(key []byte, d *pb.SpanDelete) error {
 		if !r.applyMarker(d, m) {
 			return nil
 		}
+		if budget--; budget < 0 {
+			return errEditsFull
+		}
 		return errors.Join(edits.batch.Delete(key, nil), setSpanDelete(&edits.batch, r.view.Range, d))
 	})
+	if errors.Is(err, errEditsFull) {
+		return false, nil
+	}
+	return true, err
 }
 
 // collectSpanDeletes drops the records that no rewind to upTo or later can need. One that an undo could switch

@@ -21,23 +21,27 @@ type chainsPage struct {
 	known  [][]byte
 	writes []chain.Write
 	begun  bool
+	older  *bool // hasSpanDeletes, once it is known
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {
 	if err := p.reader.Readable(q.To); err != nil {
 		return err
 	}
-	passes, err := p.spanDeletes(q.To, p.request.At, q.Rule)
-	if err != nil {
+	c := &chainsPage{page: p, query: q, known: q.Known}
+	if c.countsOnly() {
+		return c.walk(nil)
+	}
+	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
+	passes, err := p.spanDeletes(max(q.To, q.Since), q.To, q.Rule)
+	if c.passes = passes; err != nil {
 		return err
 	}
-	c := &chainsPage{page: p, query: q, passes: passes, known: q.Known}
 	// A new span delete builds on keys that it does not write.
 	var erased []*pb.Span
 	var open []mvcc.SpanDelete
 	for _, d := range passes.all {
 		switch w := d.Writes[0]; {
-		case c.countsOnly():
 		case q.Since != 0 && d.LastSwitch() > q.Since:
 			c.pack(chain.Stale, &chain.Chain{})
 			return nil
@@ -135,10 +139,19 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 		return chain.Stale, nil
 	}
 	// A span delete that an undo brings back rests on every key in its span.
-	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && len(c.passes.all) > 0) {
+	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && c.hasSpanDeletes()) {
 		return chain.Stale, nil
 	}
 	return form, writes
+}
+
+// hasSpanDeletes reports whether the page's spans may have any that the rewind concerns, however old.
+func (c *chainsPage) hasSpanDeletes() bool {
+	if c.older == nil {
+		all, err := c.reader.SpanDeletes(c.request.Spans, c.query.To, c.request.At)
+		c.older = new(len(all) > 0 || err != nil) // the next plan meets the error
+	}
+	return *c.older
 }
 
 // gather sets c.writes to those of a chain that have a say, and the span deletes that build on them. It reuses the chain's memory.

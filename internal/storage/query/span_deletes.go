@@ -28,8 +28,9 @@ type spanDeletes struct {
 	returning bool
 }
 
-func (p *page) spanDeletes(to, upTo int64, rule *pb.Rule) (*spanDeletes, error) {
-	all, err := p.reader.SpanDeletes(p.request.Spans, to, upTo)
+// spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later.
+func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error) {
+	all, err := p.reader.SpanDeletes(p.request.Spans, after, p.request.At)
 	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey()}
 	for _, d := range all {
 		d.Assign(to, rule)

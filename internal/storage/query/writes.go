@@ -23,7 +23,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if err := p.reader.Readable(q.To); err != nil {
 		return err
 	}
-	passes, err := p.spanDeletes(q.To, p.request.At, q.Rule)
+	passes, err := p.spanDeletes(q.To, q.To, q.Rule)
 	if err != nil {
 		return err
 	}
