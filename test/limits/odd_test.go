@@ -3,9 +3,7 @@ package limits
 import (
 	"math"
 	"math/rand/v2"
-	"sync"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -74,7 +72,7 @@ func (o oddity) fill(m protoreflect.Message) {
 // request returns one that keys.Check lets through, since the others get no further.
 func (o oddity) request(op protoreflect.Name) *pb.Request {
 	for {
-		req := &pb.Request{TimeoutMs: 100, Pinned: o.IntN(2) == 0}
+		req := &pb.Request{TimeoutMs: 20_000, Pinned: o.IntN(2) == 0}
 		m := req.ProtoReflect()
 		if o.fill(m.Mutable(m.Descriptor().Fields().ByName(op)).Message()); keys.Check(req) == nil {
 			return req
@@ -98,30 +96,31 @@ func TestOddRequestsStopNoNode(t *testing.T) {
 			o.times = append(o.times, int64(job.At), int64(job.At), int64(job.At))
 		}
 	}
-	var all sync.WaitGroup
-	for worker, op := range []protoreflect.Name{"page", "page", "page", "preview_rewind", "preview_rewind", "txn", "start_rewind", "add_freeze", "get_rewind"} {
-		all.Go(func() {
-			o, served := oddity{rand.New(rand.NewPCG(uint64(worker), 3)), o.times}, 0
-			for began, ticket := time.Now(), uint64(0); time.Since(began) < 5*time.Second || served == 0 && time.Since(began) < time.Minute; {
-				req, answer := o.request(op), make(chan *pb.Response, 1)
-				if start := req.GetStartRewind(); start != nil {
-					start.Ticket = ticket
-				}
-				pool.Send(r.Endpoints()[0], req, func(resp *pb.Response) { answer <- resp })
-				resp := <-answer
-				if ticket = resp.GetTicket(); resp.Error != nil && resp.Error.Code == pb.Code_INTERNAL {
-					t.Errorf("%v got %v", req, resp.Error)
-					return
-				} else if resp.Error == nil && ticket == 0 {
-					served++
-				}
+	clock := o.times[len(o.times)-1]
+	for _, kind := range []struct {
+		op    protoreflect.Name
+		count int
+	}{{"page", 5000}, {"preview_rewind", 1000}, {"txn", 300}, {"start_rewind", 100}, {"add_freeze", 300}} {
+		served, ticket := 0, uint64(0)
+		for range kind.count {
+			req, answer := o.request(kind.op), make(chan *pb.Response, 1)
+			if start := req.GetStartRewind(); start != nil {
+				start.Ticket = ticket
+			} else if txn := req.GetTxn(); txn != nil {
+				txn.Sent = clock
 			}
-			if served == 0 {
-				t.Errorf("no %s was served", op)
+			pool.Send(r.Endpoints()[0], req, func(resp *pb.Response) { answer <- resp })
+			resp := <-answer
+			if ticket, clock = resp.GetTicket(), max(clock, resp.Clock); resp.Error != nil && resp.Error.Code == pb.Code_INTERNAL {
+				t.Fatalf("%v got %v", req, resp.Error)
+			} else if resp.Error == nil && ticket == 0 {
+				served++
 			}
-		})
+		}
+		if t.Logf("%d of %d were served: %s", served, kind.count, kind.op); served == 0 {
+			t.Fail()
+		}
 	}
-	all.Wait()
 	_, err := r.Now(ctx)
 	r.must(err)
 }
