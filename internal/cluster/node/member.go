@@ -92,6 +92,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.records = meta.New(m.rt, m.router)
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
+		Simulated: cfg.Simulated,
 	})
 	var err error
 	m.store, err = store.Open(store.Config{

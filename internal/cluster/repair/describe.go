@@ -110,17 +110,11 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 	return result, err
 }
 
-const (
-	// A page of transactions has at most so many, and is halved until its writes fit in listingBytes.
-	listingLength = 4096
-	listingBytes  = 12 << 20
-)
-
 // Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.
 func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page []*pb.Transaction, more bool, err error) {
 	rest := p.inOrder()
 	rest = rest[min(q.GetSkip(), uint64(len(rest))):]
-	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), listingLength), listingLength); n > 0; n /= 2 {
+	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), p.env.ListingLength), p.env.ListingLength); n > 0; n /= 2 {
 		if page, err = p.withWrites(ctx, rest[:n]); !errors.Is(err, errEnough) {
 			return page, len(page) < len(rest), err
 		}
@@ -154,7 +148,7 @@ func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transactio
 		for _, w := range result.Writes {
 			byTxn[w.Transaction], size = append(byTxn[w.Transaction], w), size+w.SizeVT()
 		}
-		if size > listingBytes && len(nodes) > 1 {
+		if size > p.env.ListingBytes && len(nodes) > 1 {
 			return errEnough
 		}
 		return nil

@@ -121,7 +121,7 @@ func (s *store) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 
 func (s *store) plan(to int64, dependents pb.Rule_Dependents, leave ...*pb.Span) *Plan {
 	rule := &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}, Dependents: dependents}
-	return New(&Env{Runtime: sched.Real, Router: s, Memory: 8 << 30}, Spec{Spans: keys.Subtract([]*pb.Span{keys.All()}, leave), Leave: leave, To: to, Rule: rule})
+	return New(&Env{Runtime: sched.Real, Router: s, Memory: 8 << 30, Limits: NodeLimits}, Spec{Spans: keys.Subtract([]*pb.Span{keys.All()}, leave), Leave: leave, To: to, Rule: rule})
 }
 
 // round brings a plan up to date and tells the ranges, as a coordinator does.

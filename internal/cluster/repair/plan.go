@@ -39,9 +39,27 @@ type Env struct {
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()
+	Limits
 
 	used atomic.Int64
 }
+
+// Limits say how much of a plan is passed on at once.
+type Limits struct {
+	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is a multiple of 8.
+	PieceBytes int
+	// A page of transactions has at most ListingLength, and is halved until its writes fit in ListingBytes.
+	ListingLength uint64
+	ListingBytes  int
+	// MaxUntold is how many transactions may change sides inside the fence. One late put can hold a chain of millions.
+	MaxUntold uint64
+}
+
+// NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
+var (
+	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 4096, ListingBytes: 12 << 20, MaxUntold: 50_000}
+	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4}
+)
 
 // Spec is a rewind, as far as its plan goes.
 type Spec struct {

@@ -18,12 +18,8 @@ type staging struct {
 	sequence             atomic.Uint64
 }
 
-const (
-	// pieceBytes keeps a piece from holding up a range's other writes.
-	pieceBytes = 256 << 10
-	// stagers is how many ranges are told at once.
-	stagers = 1024
-)
+// stagers is how many ranges are told at once.
+const stagers = 1024
 
 // Restart forgets what the ranges have been told, for a new attempt.
 func (p *Plan) Restart() {
@@ -59,7 +55,7 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 				added, _ = p.gather(added, nil, p.parts[i], hull, p.exceptions)
 			}
 		}
-		for _, piece := range pieces(chain.List(added), chain.List(withdrawn), within(values, hull)) {
+		for _, piece := range p.env.pieces(chain.List(added), chain.List(withdrawn), within(values, hull)) {
 			piece.Sequence = p.sequence.Add(1)
 			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
 			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
@@ -93,9 +89,9 @@ func (p *Plan) gather(exceptions, others []uint64, part *part, span *pb.Span, am
 }
 
 // pieces divides what one range is to be told.
-func pieces(added, withdrawn []byte, values []*ledger) (all []*pb.Exceptions) {
+func (l Limits) pieces(added, withdrawn []byte, values []*ledger) (all []*pb.Exceptions) {
 	for len(added)+len(withdrawn)+len(values) > 0 {
-		piece, room := new(pb.Exceptions), pieceBytes
+		piece, room := new(pb.Exceptions), l.PieceBytes
 		cut := func(list *[]byte) []byte {
 			head := (*list)[:min(len(*list), room)]
 			*list, room = (*list)[len(head):], room-len(head)

@@ -53,6 +53,8 @@ type Config struct {
 	Policy func() *pb.Policy
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
+	// Simulated gives plans repair.SmallLimits.
+	Simulated bool
 }
 
 // Jobs is one node's part in rewinds. It is safe for concurrent use.
@@ -79,7 +81,10 @@ func New(cfg Config) *Jobs {
 	j := &Jobs{cfg: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}}
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
 	j.previews = &previews{Jobs: j}
-	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim}
+	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits}
+	if cfg.Simulated {
+		j.plans.Limits = repair.SmallLimits
+	}
 	return j
 }
 

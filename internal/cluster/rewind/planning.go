@@ -22,8 +22,6 @@ const (
 	quickRound = 40 * time.Millisecond
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
-	// maxUntold is how many transactions may change sides inside the fence. One late put can hold a chain of millions.
-	maxUntold = 50_000
 )
 
 var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
@@ -126,7 +124,7 @@ func (c *coordinator) decide(fenced []repair.Reading) error {
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
-	case err == nil && c.plan.Untold() > maxUntold:
+	case err == nil && c.plan.Untold() > c.plans.MaxUntold:
 		err = errTooManyChanged
 	case err == nil:
 		err = c.plan.Stage(ctx, c.staged)

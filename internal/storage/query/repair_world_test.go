@@ -53,7 +53,7 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.names = append(l.names, string(rune('a'+i)))
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
-	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30}
+	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
 	if l.coin() {
 		l.startIndexing()
 	}
