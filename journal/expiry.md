@@ -23,8 +23,11 @@ The simulator never repeated a request, never held one up for more than 5 s, and
 | **Number the tries, and serve each number once** | Chosen (`route/replay.go`). |
 
 A node keeps one bit for each try, in words of 64 by sender, grouped by the try's date. A try is refused 10 s after its date, so a whole group is dropped at once.
-A sender that uses every third number costs a word for 21 writes. The worst case is a word for each write, when each sender spreads over more than 64 nodes: about 180,000 words at 4,167 writes a second.
+A sender counts its tries to each node apart, so 64 writes share a word. With one counter, a sender that spread over more than 64 nodes cost a word for each write: 11 million words on a node that takes 250,000 writes a second.
 `BenchmarkAdmit` took 151 ns a try, on a machine with three times as much work as cores.
+
+A number must be used up by whatever refuses its try, and not only by the node that would serve it. The port refused for want of memory, and a relay for want of a path, before the number was looked at. The sender then wrote under a new one, and a copy of the first wrote again.
+Both now use the number up. A try dated over 10 s ahead is not remembered, or a user could fill the node's memory with dates that never pass. It is answered "interrupted", since its copy may be served in time.
 
 A copy is answered "interrupted", never "refused", because on one connection its answer can overtake the first one's. For the same reason the bits outlast the 10 s by the longest try.
 
@@ -39,9 +42,16 @@ We rejected sending the edition of the users that the carrier had used: any chan
 
 Requests from etcd's clients and from browsers carry no date, and may wait out a pause in the kernel's buffers. The node takes a leap of over 5 s in cluster time or in its monotonic clock for a stall, refuses what comes on its old connections, and closes them a second later (`server/stalls.go`).
 We first watched cluster time alone, and the test of this failed on a busy machine: a paused process can read a request before its loop has moved that clock.
-A try that the node had already queued for another is past its checks. It can land after a pause of under 10 s, even behind a rewind, unless its right was revoked or a freeze refuses it.
-Ranges could refuse every try dated before their last rewind, but each write that a rewind held up would then pay another round trip, so we have not built that.
 Refusing only for a while after waking is not enough, since TCP may take minutes to send again to a machine that was frozen. Closing at once would make the npm client repeat the calls that were under way.
+
+The network can still hold such a request for 90 s, until the connection's keepalive fails. Pinging every connection each few seconds would shorten that, but would drop clients whose process stalls for as long, and the npm client then sends its writes again.
+
+## A write that lands behind a rewind
+
+A try that a paused node has already queued, or that the network holds, is good for 10 s. That is long enough to stop a bad deploy and repair its damage, and the try then damaged the key again. We first took this for a limit to state, and made a test that had met it avoid it.
+
+A range now refuses every try dated before its latest rewind, at the anchor and at each prepare. It already stored that timestamp. A sender that is still there sends the try again, so a write that the fence held up pays one more round trip.
+Sparing the writes that reached the leader before the rewind would save half of those trips, but the rule would then rest on when a clock was read.
 
 ## A rewind that is not on record
 

@@ -238,7 +238,7 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 		r.cfg.Local(req, p.done)
 	} else {
 		if c.hasEffect() {
-			req.Serial = r.serial.Add(1)
+			req.Serial = r.serials.next(to.node)
 		}
 		r.cfg.Network.Send(address, req, p.done)
 	}

@@ -210,8 +210,10 @@ func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Resp
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
 	}
-	if resp.Error.GetCode() == pb.Code_STALE {
-		resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+	for range 2 { // a relay may want a newer date, and then the node a newer one still
+		if resp.Error.GetCode() == pb.Code_STALE && c.hasEffect() {
+			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+		}
 	}
 	if resp.Error != nil {
 		return nil, resp.Error

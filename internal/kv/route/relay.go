@@ -16,7 +16,7 @@ import (
 // direct path works again.
 //
 // A relay passes each try on once, with the date, the serial number and the login that it came with, and
-// returns whatever comes back. It decides nothing, so a relayed try expires, applies once and is authorized
+// returns whatever comes back. It decides nothing more, so a relayed try expires, applies once and is authorized
 // just as a direct one is. It never uses a relay itself, so no request can go round in a circle.
 
 const (
@@ -197,7 +197,7 @@ func (r *Router) firstPath(node uint32, relays []target) (_ target, found bool) 
 	return target{}, false
 }
 
-// Relay passes a request on to the node that it is meant for, and calls done with the answer. It modifies req.
+// Relay passes a request on to the node that it is meant for, and calls done with the answer. It modifies req, but not its id.
 func (r *Router) Relay(req *pb.Request, done func(*pb.Response)) {
 	id, address := req.Id, r.dir.Address(req.Node)
 	answer := func(resp *pb.Response) {
@@ -207,11 +207,20 @@ func (r *Router) Relay(req *pb.Request, done func(*pb.Response)) {
 		resp.Id = id
 		done(resp)
 	}
+	// If the relay says that a try was not delivered, the node that it is for cannot know to refuse a copy.
+	if err := r.Admit(req); err != nil {
+		refusal := &pb.Response{Id: id, Error: pb.AsError(err)}
+		if pb.Is(err, pb.Code_STALE) {
+			refusal.Clock = r.clock.Now()
+		}
+		done(refusal)
+		return
+	}
 	if address == "" {
 		answer(pb.Failure(errNoAddress))
 		return
 	}
-	req.Id, req.Relay = 0, false
+	req.Relay = false
 	req.TimeoutMs -= min(req.TimeoutMs/10, uint32(relayTime.Milliseconds()))
 	r.cfg.Network.Send(address, req, answer)
 }

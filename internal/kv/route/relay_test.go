@@ -55,3 +55,28 @@ func TestADeadNodeIsSoughtThroughFewOthers(t *testing.T) {
 		f.require(f.r.detours.byNode[1].failures < 30, "%d searches in a minute", f.r.detours.byNode[1].failures)
 	})
 }
+
+// The sender was told that the first was not delivered, and has since written under another number.
+func TestARelayDoesNotPassOnTheCopyOfATryThatItRefused(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.succeeds(f.get(f.ctx, key(0)))
+		relay := func(date int64) (resp *pb.Response) {
+			txn := &pb.Txn{Client: 9, Sequence: 1, Start: date, Sent: date, Then: []*pb.Write{{Key: key(0)}}}
+			req := &pb.Request{Id: 7, Node: 1, Relay: true, Serial: 1, Clock: date, Op: &pb.Request_Txn{Txn: txn}}
+			f.r.Relay(req, func(r *pb.Response) { resp = r })
+			f.rt.Sleep(100 * time.Millisecond)
+			f.require(resp.Id == 7 && req.Id == 7, "request %d was answered as %d", req.Id, resp.Id)
+			return resp
+		}
+		date := f.r.Seen()
+		f.cut = map[uint32]bool{1: true}
+		f.fails(relay(date).Error, pb.Code_UNREACHABLE)
+		f.cut = nil
+		f.fails(relay(date).Error, pb.Code_INTERRUPTED)
+
+		f.r = New(f.r.cfg) // the relay restarts
+		f.succeeds(f.get(f.ctx, key(0)))
+		f.fails(relay(date).Error, pb.Code_STALE)
+		f.require(len(f.applied) == 0, "the copy was applied")
+	})
+}

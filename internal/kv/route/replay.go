@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -35,9 +36,19 @@ type replays struct {
 // serialBlock names 64 consecutive serial numbers of one sender.
 type serialBlock struct{ sender, block uint64 }
 
+// serials numbers a sender's tries. Each node has a run of numbers, or shares one with few others, so that its blocks fill.
+type serials [512]atomic.Uint64
+
+func (s *serials) next(node uint32) uint64 {
+	run := uint64(node) % uint64(len(s))
+	return run<<48 | s[run].Add(1)
+}
+
 var (
 	// The first copy may be under way, so the sender must ask again to learn its outcome.
 	errReplayed = pb.Errorf(pb.Code_INTERRUPTED, "the request was delivered twice")
+	// A date that is not remembered may be served when its time has come, if the try is delivered again.
+	errTooEarly = pb.Errorf(pb.Code_INTERRUPTED, "the request is dated far ahead of the node's clock")
 	errTooLate  = pb.Errorf(pb.Code_STALE, "the request was sent too long ago")
 )
 
@@ -57,8 +68,10 @@ func (r *Router) Admit(req *pb.Request) error {
 }
 
 // needsFloor reports whether only its date shows that a try was not sent to an earlier life. A leader refuses
-// the transactions that were sent before it began to lead, and trust names the life that it is for.
-func needsFloor(req *pb.Request) bool { return req.GetTxn() == nil && req.GetTrust() == nil }
+// the transactions that were sent before it began to lead, which says nothing of a relay's life. Trust names the life that it is for.
+func needsFloor(req *pb.Request) bool {
+	return (req.GetTxn() == nil || req.Relay) && req.GetTrust() == nil
+}
 
 // restart refuses the tries dated until now, which the node may have served and forgotten.
 func (r *replays) restart() {
@@ -81,6 +94,8 @@ func (r *replays) admit(req *pb.Request, now int64, timeKnown bool) error {
 		return errReplayed
 	case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):
 		return errTooLate
+	case req.Clock > now+tryLife && timeKnown:
+		return errTooEarly
 	case r.periods[period] == nil:
 		r.open(period, now)
 	}

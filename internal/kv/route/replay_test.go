@@ -88,3 +88,30 @@ func BenchmarkAdmit(b *testing.B) {
 		}
 	}
 }
+
+func TestTriesFromTheFutureAreNotRemembered(t *testing.T) {
+	var r replays
+	for i := range int64(1000) {
+		if err := r.admit(tryOf(1, uint64(i+1), epoch+i*tryLife), epoch, true); (i > 1) != pb.Is(err, pb.Code_INTERRUPTED) {
+			t.Fatalf("a try that is %d lives ahead got %v", i, err)
+		}
+	}
+	if len(r.periods) > 2 {
+		t.Fatalf("%d periods are remembered", len(r.periods))
+	}
+}
+
+// On a large cluster a sender's consecutive tries go to different nodes. A relay may see those of several.
+func TestTheTriesToANodeShareAWord(t *testing.T) {
+	var sender serials
+	var relay replays
+	const nodes = 300
+	for i := range uint32(nodes * 63) {
+		if err := relay.admit(tryOf(1, sender.next(1+i%nodes), epoch), epoch, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if words := len(relay.periods[epoch/tryLife]); words != nodes {
+		t.Fatalf("63 tries to each of %d nodes take %d words", nodes, words)
+	}
+}

@@ -65,8 +65,8 @@ type Router struct {
 	// client and sequence name each transaction, so that a range can recognize its retries.
 	client   atomic.Uint64
 	sequence atomic.Uint64
-	// serial numbers the tries of changes, so that a node can recognize a copy of one.
-	serial  atomic.Uint64
+	// serials numbers the tries of changes, so that a node can recognize a copy of one.
+	serials serials
 	replays replays
 
 	identifying sched.Mutex

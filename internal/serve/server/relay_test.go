@@ -86,6 +86,20 @@ func TestOneForwardedPortServesWithTheUsersRights(t *testing.T) {
 		_, err := billing.Put(ctx, key(i), nil)
 		denied("writing after the revocation", err)
 	}
+	// The front door of the relay looks into some requests itself, before and after it passes them on.
+	pool := transport.NewPool(transport.Config{TLS: trust, Token: strings.TrimSpace(string(rootToken))})
+	defer pool.Close()
+	ask := func(req *pb.Request) *pb.Response {
+		answer := make(chan *pb.Response, 1)
+		req.TimeoutMs = 10_000
+		pool.Send(cluster.Endpoints()[3], req, func(resp *pb.Response) { answer <- resp })
+		return <-answer
+	}
+	hello := ask(&pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}).GetHello()
+	other := hello.GetNode().GetId()%4 + 1
+	if resp := ask(&pb.Request{Relay: true, Cluster: hello.GetCluster(), Node: other, Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: 9}}}); resp.Error.GetCode() != pb.Code_NOT_FOUND {
+		t.Errorf("a relayed question about a rewind got %v", resp)
+	}
 	_, err = root.Rewind(ctx, client.RewindPlan{Spans: all, To: before})
 	check(t, err)
 	if n, _, err := root.Count(ctx, all, client.Current); n != 0 || err != nil {
