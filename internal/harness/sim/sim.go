@@ -58,8 +58,8 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
-// One in 16 brings back a disk from before its ranges moved, and one in 16 piles rewinds on each other. One in 32 has a bad disk and no other fault.
-// One in 32 has only a cut link, and one in 64 only requests that are minutes late.
+// One in 16 brings back a disk from before its ranges moved, and one in 16 piles rewinds on each other. One in 32 begins with a lone bad disk.
+// One in 32 begins with a lone cut link, and one in 64 with requests that are minutes late.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -72,14 +72,21 @@ func Run(opts Options) Result {
 		s.nodes = pick(w, 2, 2, 3, 3, 4, 5)
 		return run(w, opts, s, func(c *cluster) { c.reshuffle(length, pick(w, gap, length)) })
 	}
+	beforeStorm := func(lone func(*cluster)) func(*cluster) {
+		return func(c *cluster) {
+			lone(c)
+			c.settle()
+			c.storm(length, gap)
+		}
+	}
 	if opts.Seed%32 == 22 {
-		return run(w, opts, s, (*cluster).loneBadDisk)
+		return run(w, opts, s, beforeStorm((*cluster).loneBadDisk))
 	}
 	if opts.Seed%32 == 6 {
-		return run(w, opts, s, (*cluster).loneCutLink)
+		return run(w, opts, s, beforeStorm((*cluster).loneCutLink))
 	}
 	if opts.Seed%64 == 14 {
-		return run(w, opts, s, (*cluster).lateRequests)
+		return run(w, opts, s, beforeStorm((*cluster).lateRequests))
 	}
 	if opts.Seed%16 == 1 {
 		return run(w, opts, s, (*cluster).repairAfterRepair)
