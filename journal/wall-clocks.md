@@ -24,8 +24,19 @@ A majority that is over 5 s away is not followed while any clock still agrees wi
 mislabel history by 30 s, with nothing to show for it afterwards. If none agrees, as after a pause of every machine, time slews, and an operator may step it.
 
 **Starting.** A node holds no lease until it knows the time. It takes it from any node that does. Otherwise it needs a majority of the clocks to within 100 ms.
-After 3 s it makes do with the earliest of two or more, because time that is behind can be stepped and time that is ahead cannot. Waiting for ever would
-assume nothing, but three nodes of seven could then not serve the range that they hold. Its ceiling is passed by cluster time, or by waiting 2.3 s.
+Once a range has elected it and no further clock has answered for 3 s, it makes do with the earliest of two or more, because time that is behind can be stepped and time
+that is ahead cannot. Waiting for ever would assume nothing, but three nodes of seven could then not serve the range that they hold. Its ceiling is passed by cluster time, or by waiting 2.3 s.
+
+A review broke the first form of this in four ways, each now a scenario.
+
+| First form | What happened | Now |
+|---|---|---|
+| Any two nodes made do after 3 s | Machines boot further apart than that. Two wrong clocks of five came up first, and put time a day ahead. | Only a node that has been elected makes do. After a full stop that takes every replica of a range, or an operator's trust. |
+| A sample of 31 stood for a large cluster | With 22 wrong clocks of 45, some node's sample was mostly wrong, and the fastest wins. | A sample only finds a node that knows. The meta range's members, and nodes that make do, ask all. |
+| One clock was never enough | A cluster of one took in a node that died before it had a vote. After a restart it never served again. | One is enough for the meta range's only voter. |
+| A reading's age was the difference between the two nodes' times | Two operators stepped a day at once. One node was stepped while its readings were on their way, and stepped a second day. | The age is at most the time that the answer took. |
+
+A step also counts from the time with which the clocks were compared. Adding it to a fresh reading would have doubled it if the clock was lifted in between, which only real threads can do.
 
 **Two things that the check found,** neither of which I had foreseen.
 

@@ -18,6 +18,8 @@ type Walls struct {
 	Ahead []time.Duration
 	// Asked counts the silent nodes too.
 	Asked int
+	// At is the physical time that they were compared with. A step must count from it, since the clock may have been lifted since.
+	At int64
 }
 
 // Bounds returns the offsets that a majority of all the clocks is at or above, and at or below.
@@ -70,9 +72,10 @@ func (w Walls) Start() (by time.Duration, ok bool) {
 
 // StartAnyway is Start for when the silent nodes have been waited for long enough. It takes the earliest
 // clock, since time that is behind can be stepped later and time that is ahead cannot. It passes over a
-// minority that is behind what the disks have already seen. One clock alone is never enough.
-func (w Walls) StartAnyway() (by time.Duration, ok bool) {
-	if len(w.Ahead) < 2 {
+// minority that is behind what the disks have already seen. One clock is enough only for a node that is
+// alone, in that no other has a vote.
+func (w Walls) StartAnyway(alone bool) (by time.Duration, ok bool) {
+	if len(w.Ahead) < 2 && !alone {
 		return 0, false
 	}
 	credible := slices.DeleteFunc(slices.Clone(w.Ahead), func(ahead time.Duration) bool { return ahead < -Tolerance })

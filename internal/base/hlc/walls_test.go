@@ -60,7 +60,7 @@ func TestTimeAfterAFullStop(t *testing.T) {
 			}
 			return waits
 		}
-		if atOnce, anyway := verdict(c.Start()), verdict(c.StartAnyway()); atOnce != c.atOnce || anyway != c.anyway {
+		if atOnce, anyway := verdict(c.Start()), verdict(c.StartAnyway(false)); atOnce != c.atOnce || anyway != c.anyway {
 			t.Errorf("%s: steps by %v at once and %v anyway, want %v and %v", name, atOnce, anyway, c.atOnce, c.anyway)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Cluster time is stepped on two occasions only: when nodes start and none of them knows it, and when an
@@ -16,9 +17,9 @@ import (
 // nodes slew it. No node goes by its own neighbours, since a few wrong clocks can be a majority of those.
 
 const (
-	// startSample bounds the nodes that a starting one asks for the time.
+	// startSample bounds the nodes that a starting one first asks for the time.
 	startSample = 31
-	// startPatience is how long nodes that start wait for a majority of the wall clocks to agree.
+	// startPatience is how long nodes that start wait for one more wall clock, while no majority agrees.
 	startPatience = 3 * time.Second
 	// firstAsk is how long a starting node first waits for answers, and askPause how long it rests between tries.
 	firstAsk = 400 * time.Millisecond
@@ -44,7 +45,7 @@ func (m *member) keepTime() {
 			reference += m.rt.Mono().Microseconds()
 		}
 		_, walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
-		reference = m.clock.Read() + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
+		reference = walls.At + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
@@ -53,28 +54,51 @@ func (m *member) keepTime() {
 }
 
 // setClock returns once the node knows the time: from any node that does, or else from the wall clocks.
+//
+// It makes do without a majority of those only when a range waits for it, and no more nodes have come up for
+// a while. Until then nothing is lost by waiting, and the first few machines to boot may be the wrong ones.
 func (m *member) setClock() {
-	var accompanied time.Duration // since when another node has answered
+	most, grew := 0, m.rt.Mono() // the most clocks that have answered, and since when
 	for limit := firstAsk; !m.clock.IsSet() && m.ctx.Err() == nil; limit = min(2*limit, 2*callTimeout) {
-		ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
-		_, walls := m.readClocks(ctx, m.sampleNodes(), 0, func(hlc.Walls) bool { return m.clock.IsSet() })
-		cancel()
-		if len(walls.Ahead) < 2 {
-			accompanied = 0
-		} else {
-			accompanied = cmp.Or(accompanied, m.rt.Mono())
+		nodes, meta := m.activeNodes(), m.router.Directory().Meta().GetRange()
+		anyway := m.rt.Mono()-grew >= startPatience && m.hasBeenElected()
+		walls := m.askTime(m.sampleNodes(), limit)
+		// Some node's sample is always unlucky, so a sample decides nothing. A few nodes go on to ask all.
+		if _, likely := walls.Start(); walls.Asked < len(nodes) && (anyway || likely && meta.Member(m.id) != nil) {
+			walls = m.askTime(nodes, limit+2*time.Duration(len(nodes))*route.ConnectShare)
+		}
+		if len(walls.Ahead) > most {
+			most, grew, anyway = len(walls.Ahead), m.rt.Mono(), false
 		}
 		by, ok := walls.Start()
-		if !ok && accompanied != 0 && m.rt.Mono()-accompanied >= startPatience {
-			by, ok = walls.StartAnyway()
+		if !ok && anyway {
+			by, ok = walls.StartAnyway(m.votesAlone(meta))
 		}
-		if ok && !m.clock.IsSet() {
-			m.clock.Set(m.clock.Read() + by.Microseconds())
+		if ok && walls.Asked >= len(nodes) && !m.clock.IsSet() {
+			m.clock.Set(walls.At + by.Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {
-			sched.Sleep(m.ctx, m.rt, askPause+time.Duration(walls.Asked)*retryShare)
+			sched.Sleep(m.ctx, m.rt, askPause+time.Duration(min(walls.Asked, startSample))*retryShare)
 		}
 	}
+}
+
+// askTime reads the wall clocks of nodes, unless one of them knows the time.
+func (m *member) askTime(nodes []*pb.Node, limit time.Duration) hlc.Walls {
+	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
+	defer cancel()
+	_, walls := m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() })
+	return walls
+}
+
+// hasBeenElected reports whether some range has made this node its leader, and so could serve.
+func (m *member) hasBeenElected() bool {
+	state, err := m.store.State(m.ctx)
+	return err == nil && state.Elections > 0
+}
+
+func (m *member) votesAlone(desc *pb.Range) bool {
+	return desc != nil && !slices.ContainsFunc(desc.Members, func(other *pb.Member) bool { return other.Node != m.id && !other.Learner })
 }
 
 // sampleNodes returns this node and enough others, at random, to stand for the cluster.
@@ -93,21 +117,22 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 	// Each wall clock is kept as its lead over the monotonic clock, since physical time may be stepped meanwhile.
 	var leads []int64
 	read := func() hlc.Walls {
-		base := m.clock.Read() - m.rt.Mono().Microseconds()
-		walls := hlc.Walls{Asked: len(nodes)}
+		walls := hlc.Walls{Asked: len(nodes), At: m.clock.Read()}
+		base := walls.At - m.rt.Mono().Microseconds()
 		for _, lead := range leads {
 			walls.Ahead = append(walls.Ahead, time.Duration(lead-base)*time.Microsecond)
 		}
 		return walls
 	}
-	ask := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}
+	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
 		wall := reading.GetWall()
 		if reading.GetPhysical() != 0 {
 			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
+			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
 			m.clock.Set(reading.Physical)
-			wall += m.clock.Read() - reading.Physical
+			wall += min(m.clock.Read()-reading.Physical, (m.rt.Mono() - asked).Microseconds())
 		}
 		ids, leads = append(ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
 		return enough != nil && enough(read())
@@ -135,12 +160,10 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: reading}}
 }
 
-var errTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has reached no other node to learn the time from")
-
 // clocks answers GetClocks.
 func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, error) {
 	if !m.clock.IsSet() {
-		return nil, errTimeUnknown
+		return nil, route.ErrTimeUnknown
 	}
 	ids, walls := m.readClocks(ctx, m.activeNodes(), 0, func(w hlc.Walls) bool { return get.GetUntilAgreed() && 2*w.Agreeing() > w.Asked })
 	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(walls.Asked)}
@@ -154,7 +177,7 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 // stepClock answers StepClock. It steps to a time and not by an amount, so a second try changes nothing.
 func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Response, error) {
 	if !m.clock.IsSet() {
-		return nil, errTimeUnknown
+		return nil, route.ErrTimeUnknown
 	}
 	_, walls := m.readClocks(ctx, m.activeNodes(), 0, nil)
 	by, _, ok := walls.Bounds()
@@ -166,7 +189,7 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
 	case by > 0:
-		m.clock.Set(m.clock.Read() + by.Microseconds())
+		m.clock.Set(walls.At + by.Microseconds())
 		m.log.Warn("an operator has stepped cluster time", "by", by)
 	}
 	return m.clocks(ctx, nil) // which tells every node

@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -25,6 +26,9 @@ const (
 // usually that among all but one. Otherwise the ranges' leaders are asked. If some range has none,
 // the rest must still be readable: a majority of nodes then waits out the spread of the clocks.
 func (m *member) now(ctx context.Context) (int64, error) {
+	if !m.clock.IsSet() {
+		return 0, route.ErrTimeUnknown
+	}
 	nodes := m.activeNodes()
 	// A node gives its status only once its clock has passed all that it reached in an earlier life.
 	var heard []*pb.Node

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
+)
+
+// These scenarios are about who may step cluster time. Each reads the result itself, whatever the final check excuses.
+
+func (c *cluster) requireTrueTime() {
+	c.succeed(15*time.Second, "a write", func() *check.Call { return &c.admin.put("", "a").Call })
+	if off := time.Duration(c.write("a")-world.Timestamp(c.world.Now())) * time.Microsecond; off.Abs() > time.Second {
+		c.fail("wrong time", "cluster time is %v ahead", off)
+	}
+}
+
+// Machines take longer to boot than nodes wait for each other. These two could serve nothing meanwhile.
+func TestFirstToStartHaveWrongClocks(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.onAll(c.machines, c.powerOff)
+		defer c.stepEach(c.machines[:2], day)()
+		c.start(c.machines[0])
+		c.start(c.machines[1])
+		c.driver.Sleep(20 * time.Second)
+		c.heal()
+		c.requireTrueTime()
+	})
+}
+
+// The wrong clocks are a minority of all, and most of some sample.
+func TestLargeClusterStartsWithAMinorityOfWrongClocks(t *testing.T) {
+	s := steady(45)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		c.onAll(c.machines, c.powerOff)
+		defer c.stepEach(c.machines[23:], day)()
+		c.heal()
+		c.requireTrueTime()
+	})
+}
+
+// The second node died before it had a vote, so the first is all of every range, and half of the clocks.
+func TestOnlyVoterRestartsBesideADeadNode(t *testing.T) {
+	play(t, steady(1), func(c *cluster) {
+		first, second := c.machines[0], c.addMachine()
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			_, lose := message.(*pb.Packet)
+			return 0, lose
+		}
+		c.start(second)
+		c.driver.Sleep(2 * time.Second)
+		if second.life.node.Router() == nil {
+			c.fail("scenario", "the second node has not joined")
+		}
+		defer c.powerOff(second)()
+		c.network.Divert = nil
+		c.during(c.powerOff(first), time.Second)
+		c.requireTrueTime()
+	})
+}
+
+// One node has read the wall clocks, and is stepped by another before the readings reach it.
+func TestTwoStepsAtOnceStepOnce(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.mislead()
+		c.stepEach(c.machines, day)
+		slow := c.machines[0]
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			if resp, _ := message.(*pb.Response); to == slow.address && resp.GetClockReading() != nil {
+				return 200 * time.Millisecond, false
+			}
+			return 0, false
+		}
+		steps := sched.NewGroup(c.driver)
+		for _, m := range slices.Clone(c.machines[:2]) {
+			steps.Go(func() {
+				if resp := c.newActor().ask(m, &pb.Request{Op: &pb.Request_StepClock{StepClock: &pb.StepClock{By: day.Microseconds()}}}); resp.Error != nil {
+					c.fail("scenario", "a step failed: %v", resp.Error)
+				}
+			})
+		}
+		steps.Wait()
+		c.network.Divert = nil
+		if ahead := time.Duration(c.write("a")-world.Timestamp(c.world.Now())) * time.Microsecond; (ahead - day).Abs() > time.Second {
+			c.fail("wrong time", "cluster time was stepped by %v", ahead)
+		}
+	})
+}
