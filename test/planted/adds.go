@@ -73,7 +73,7 @@ func init() {
 			{"kv/replica/conflict.go", " || keys.Has(q.elsewhere(), l.Anchor)", ""},
 		}},
 		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
-			{"kv/replica/participant.go", "r.turnAway(res.Id)", ""},
+			{"kv/replica/participant.go", "r.turnAway(res.Id)\n", "\n"},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
 			{"kv/replica/read.go", "l.Stamp <= q.since &&", "$0 false &&"},

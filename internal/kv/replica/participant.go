@@ -86,6 +86,9 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})
 	}
+	if l := r.lock(res.Id); l != nil && l.Fence != nil {
+		r.turnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
+	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	r.env.Clock.Forward(res.Outcome.GetAt())
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})
