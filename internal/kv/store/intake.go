@@ -15,6 +15,8 @@ import (
 type intake struct {
 	// bytes counts the entries of ordinary packets, from Deliver until they are synced.
 	bytes atomic.Int64
+	// missed are the ranges whose entries found no room. The inbox's lock guards it.
+	missed []uint64
 	// large is held by the one large packet that is on its way to disk.
 	large sched.Mutex
 	// postponed are the replicas that have much to apply, and wait for a flush.
@@ -37,7 +39,29 @@ func (s *Store) admitEntries(p *pb.Packet) *pb.Packet {
 		s.intake.bytes.Add(entryBytes(p))
 		return p
 	}
-	return p.With(slices.DeleteFunc(slices.Clone(p.Messages), func(m *pb.RangeMessage) bool { return len(m.Entries) > 0 }))
+	return p.With(slices.DeleteFunc(slices.Clone(p.Messages), func(m *pb.RangeMessage) bool {
+		if len(m.Entries) > 0 && !slices.Contains(s.intake.missed, m.Range) {
+			s.intake.missed = append(s.intake.missed, m.Range)
+		}
+		return len(m.Entries) > 0
+	}))
+}
+
+// releaseEntries gives back the room of entries that are on disk. Once half is free, it asks for those that were
+// turned away, since their leaders would take two heartbeats to miss the answer.
+func (s *Store) releaseEntries(bytes int64) {
+	if s.intake.bytes.Add(-bytes) > s.sizes.intake/2 {
+		return
+	}
+	s.inbox.mu.Lock()
+	missed := s.intake.missed
+	s.intake.missed = nil
+	s.inbox.mu.Unlock()
+	for _, id := range missed {
+		if r := s.replicas.byID[id]; r != nil {
+			r.Group().PokeLeader()
+		}
+	}
 }
 
 // receiveAll takes a turn's packets.
@@ -48,7 +72,7 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 		s.receive(p, false)
 	}
 	if bytes > 0 {
-		s.afterSync(func() { s.intake.bytes.Add(-bytes) })
+		s.afterSync(func() { s.releaseEntries(bytes) })
 	}
 }
 

@@ -129,7 +129,7 @@ func (g *Group) tickFollower(covered bool) (awake bool) {
 	if g.now()-e.heard >= pokeAfter {
 		e.heard = g.now()
 		if supporting {
-			g.post(&pb.RangeMessage{Kind: pb.RangeMessage_POKE, To: e.support.leader, Term: e.support.term})
+			g.PokeLeader()
 			return true
 		}
 		for _, f := range g.others {
@@ -137,6 +137,13 @@ func (g *Group) tickFollower(covered bool) (awake bool) {
 		}
 	}
 	return true
+}
+
+// PokeLeader asks the leader that this replica supports, if any, to speak of the range.
+func (g *Group) PokeLeader() {
+	if s := g.election.support; g.supporting() {
+		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_POKE, To: s.leader, Term: s.term})
+	}
 }
 
 func (g *Group) hearPoke(m *pb.RangeMessage) {
