@@ -136,6 +136,7 @@ func TestOldDiskWhileALostNodeIsStillBeingRebuilt(t *testing.T) {
 		// The other range may have both the old disk and the lost one. No rule brings that back, so once the rest has
 		// recovered the operator takes the risk, and the record must show that it was none.
 		c.driver.Sleep(10 * time.Second)
+		c.require("a read before anyone has trusted the old disk", &c.admin.get(0, "a").Call, check.OK)
 		c.restored = nil
 	})
 }
@@ -202,16 +203,24 @@ func TestRestartBeforeHearingThatANodeWasRemoved(t *testing.T) {
 	play(t, calm(4), func(c *cluster) {
 		r := c.replicasOf("a")
 		restarts, wiped, leaver := r[0], r[1], r[2]
+		known := func() *pb.LookupResult {
+			return c.admin.ask(restarts, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}}).GetLookup()
+		}
 		c.decommission(leaver)
 		c.awaitRebuilt("a", leaver.id)
-		restore := c.rollBackLater(restarts) // in place of a crash just before it heard
-		c.retire(leaver)
-		c.driver.Sleep(2 * time.Second)
-		c.loseRequests(func(from string, req *pb.Request) bool {
-			return req.GetControl().GetMeet() != nil || req.GetReport() != nil && from == restarts.address
-		})
-		together(c.wipe(wiped), restore)()
-		c.restored = nil // so the operator may trust it
+		if known().GetMeta().GetLeader() == restarts.id { // which would hear without the network
+			restarts, wiped = wiped, restarts
+		}
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			resp, _ := message.(*pb.Response)
+			return 0, to == restarts.address && slices.ContainsFunc(resp.GetReport().GetUpdate().GetNodes(), (*pb.Node).Gone)
+		}
+		c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetControl().GetMeet() != nil })
+		c.driver.Sleep(6 * time.Second)
+		if nodes := known().GetNodes(); !leaver.registered().Gone() || len(nodes) == 0 || slices.ContainsFunc(nodes, (*pb.Node).Gone) {
+			c.fail("scenario", "the node that leaves is %v, and the other has heard %v", leaver.registered(), nodes)
+		}
+		together(c.wipe(wiped), c.powerOff(restarts))()
 		c.succeed(10*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
 		c.network.Divert = nil
 	})

@@ -22,7 +22,7 @@ func (c *cluster) attend() {
 			c.giveUpStrays()
 		}
 		for _, m := range c.machines {
-			if c.forgot || len(c.lost)+len(c.leaving) > 0 {
+			if c.forgot || len(c.lost) > 0 {
 				c.trust(m, c.goneForGood)
 			}
 		}
