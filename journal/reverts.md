@@ -13,7 +13,8 @@ No rule can catch every revert. If B's machine was frozen for as long as C lost,
 | A neighbour's monotonic clock is further on than it can be | That case | A neighbour that has restarted, or lost as much time; a hypervisor that corrects the guest's clock |
 | The generation id changes | A snapshot started in a new QEMU | `loadvm` in the same one, which keeps the id |
 
-Linux 6.1 shows the id's change only as a line in the kernel's log, so that is what the node reads. It takes `CAP_SYSLOG`, which the shipped unit does not give.
+Linux 6.1 shows the id's change only as a line in the kernel's log, so that is what the node reads. It takes `CAP_SYSLOG`, which the shipped unit gives without the call that clears the log.
+Having systemd open the file would need no capability, but only from version 253.
 
 A heartbeat that echoes one of ours bounds the neighbour's clock from above, whatever the delays. So there is no false alarm from a slow network,
 and a property test says so. The bound loosens by 6% of the time since, for drift. A loss counts from 600 ms. With less, every live migration would
@@ -29,8 +30,12 @@ something newer. Dropping every late message was simpler, but would starve large
 **Memory holds more than votes.** Unused range ids, the router's request ids and the times that a leader has closed all go back, and are given up.
 So do random numbers, so the new boot id has the clock mixed in.
 
-**What is left.** The cases in the last column, together. And until its first packet, for at most the rest of its lease, a reverted leader can answer a read as of
-the moments after the snapshot without the writes that it made then. Current reads wait for an echo, which gives the revert away.
+**A reverted leader lives through the same moments twice.** Until its first packet it closed them again, without the writes that it had made then, and a leader that was
+cut off kept that answer for good. So a leader now counts a time as closed only up to what its clock read when it sent a packet that a quorum has echoed. A read of a later time waits for an echo,
+as a current one does. That costs a round trip for times under about 200 ms old, and nothing after a probe or a release, whose own echo counts.
+
+**What is left.** The cases in the last column, together. And a node that is stopped cleanly before any packet has reached it leaves tokens for its old disk. Naming only a holder that was heard
+in the last 600 ms closes that. I tried it, and a node that is cut off while it stops beside a dead one then needs trust, which is the likelier event.
 
 **In the simulator** a process cannot be copied. The original is frozen and set aside, the machine restarts from a copy of its disk and works on, and the revert
 brings the original back. That is a real history, but it has no process with two futures under one boot id. Unit tests and QEMU cover those.

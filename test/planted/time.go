@@ -27,6 +27,9 @@ func init() {
 		}},
 
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
+		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
+			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},
+		}},
 		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: []edit{
 			{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},
 		}},
@@ -47,7 +50,19 @@ func init() {
 			{"replication/lease/lease.go", "t.clock.Lift(h.Physical)", "t.clock.Set(h.Physical)"},
 		}},
 		{name: "time: believing the first clocks that start", scenario: "TestFullStopWithAMinorityOfWrongClocks", edits: []edit{
-			{"cluster/node/clock.go", "m.rt.Mono()-accompanied >= startPatience", "true"},
+			{"cluster/node/clock.go", "!ok && anyway {", "!ok {"},
+		}},
+		{name: "time: believing a minority that has nothing to serve", scenario: "TestFirstToStartHaveWrongClocks", edits: []edit{
+			{"cluster/node/clock.go", " && m.hasBeenElected()", ""},
+		}},
+		{name: "time: believing a sample of the clocks", scenario: "TestLargeClusterStartsWithAMinorityOfWrongClocks", edits: []edit{
+			{"cluster/node/clock.go", "ok && walls.Asked >= len(nodes) &&", "ok &&"},
+		}},
+		{name: "time: the only voter waits for a second clock", scenario: "TestOnlyVoterRestartsBesideADeadNode", edits: []edit{
+			{"cluster/node/clock.go", "m.votesAlone(meta)", "false"},
+		}},
+		{name: "time: taking a step for a slow answer", scenario: "TestTwoStepsAtOnceStepOnce", edits: []edit{
+			{"cluster/node/clock.go", "(m.rt.Mono() - asked).Microseconds()", "int64(asked) | 1<<62"},
 		}},
 		{name: "time: passing the ceiling by the wall clock", scenario: "TestQuickRestartWithAWrongClock", edits: []edit{
 			{"kv/store/loop.go", "clock.Read() < ceiling &&", "s.rt.Wall().UnixMicro() < ceiling &&"},

@@ -184,3 +184,18 @@ func TestRevertedFollowerHeedsANewGeneration(t *testing.T) {
 		})
 	})
 }
+
+// The leader cannot know that it has not been reverted, and has not written in those moments once already.
+func TestLeaderClosesNoTimeForItselfWithoutAnEcho(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		at := c.write("a")
+		c.driver.Sleep(time.Second)
+		leader := c.replicasOf("a")[0]
+		defer c.isolate(leader)()
+		since := c.admin.probe(leader, "a", at)
+		c.require("a read of a time that is long closed", &since.Call, check.OK)
+		if read := c.admin.probe(leader, "a", c.witness.clock+150_000); read.Outcome == check.OK {
+			c.fail("wrong answer", "%v was answered on the leader's word alone", read)
+		}
+	})
+}

@@ -24,10 +24,12 @@ func (r *Replica) safeTime() (safe int64, ok bool) {
 }
 
 // closedTime returns the highest timestamp up to which this replica has applied every entry.
-// A lock may still commit below it.
+// A lock may still commit below it. A leader's safe time counts only as far as echoes have followed it,
+// since one that has been reverted lives through moments in which it has already written.
 func (r *Replica) closedTime() int64 {
-	safe, _ := r.safeTime()
-	r.published = max(r.published, safe)
+	if safe, leased := r.safeTime(); leased {
+		r.published = max(r.published, min(safe, r.group.Witnessed()))
+	}
 	return max(r.published, r.applied.Stamp, r.tracker.At(r.applied.Index))
 }
 

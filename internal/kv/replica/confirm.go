@@ -15,7 +15,7 @@ import (
 // serve marks every request that it lets past the lease, and reply keeps back every answer to a marked
 // request, so a new kind of answer is covered unless it is excused here. The answer to a logged command
 // does not pass through reply: its commit shows the same thing. Nor is a read at a closed timestamp
-// marked, since every later leader stamps above it.
+// marked, since every later leader stamps above it, and closedTime counts only what echoes have followed.
 
 // maxUnconfirmed bounds the answers that one range keeps back.
 const maxUnconfirmed = 8192
@@ -28,6 +28,8 @@ type confirmation struct {
 	lead *leadership
 	// turn is one whose packets left after the request arrived.
 	turn uint64
+	// safe is the range's safe time as the wait began. The echo shows that too to be closed.
+	safe int64
 
 	awaited           bool
 	parts             atomic.Int32
@@ -89,6 +91,7 @@ func (q *Request) awaitEcho() {
 			r.env.confirming = append(r.env.confirming, r)
 		}
 		c.awaited, c.turn = true, r.env.Leases.Turn() // which keeps the queue in order
+		c.safe, _ = r.safeTime()
 		r.lead.unconfirmed = append(r.lead.unconfirmed, q)
 	}
 }
@@ -128,6 +131,7 @@ func (e *Env) SendConfirmed() (earliest uint64) {
 		}
 		waiting, confirmed, n := r.lead.unconfirmed, r.group.Confirmed(), 0
 		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
+			r.published = max(r.published, waiting[n].confirmation.safe)
 			waiting[n].endWait(nil)
 		}
 		if r.lead.unconfirmed = slices.Delete(waiting, 0, n); n == len(waiting) {

@@ -71,6 +71,9 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 		why = describe(l.Lock)
 	} else if at <= r.closedTime() {
 		return r.read(q, at, false)
+	} else if safe, _ := r.safeTime(); leased && at <= safe {
+		r.underLease(q)
+		return r.read(q, at, false)
 	}
 	if !leased {
 		return r.withoutLease(q)

@@ -28,7 +28,8 @@ func (r *Replica) State() *pb.RangeState {
 // Closed returns the timestamp up to which the whole range can be read here without waiting,
 // and what keeps it from being later.
 func (r *Replica) Closed() (at int64, cause string) {
-	at, cause = r.closedTime(), "the leader's next heartbeat"
+	safe, _ := r.safeTime()
+	at, cause = max(safe, r.closedTime()), "the leader's next heartbeat"
 	switch {
 	case !r.group.Led():
 		cause = "a leader"

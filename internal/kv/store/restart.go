@@ -18,6 +18,9 @@ func (s *Store) newLife(why string) {
 	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
 	// The random numbers have gone back too, and a second revert could draw the same.
 	s.boot = s.rt.Uint64() ^ uint64(s.cfg.Clock.Now())<<1 | 1
+	for _, n := range s.neighbours.addressed {
+		n.packet, n.bytes = nil, 0 // it names the old life
+	}
 	s.cfg.NewLife()
 	s.env.Leases.NewLife(s.boot)
 	s.env.Trusted, s.env.Tokens = false, replica.Tokens{}

@@ -20,6 +20,16 @@ func (g *Group) Confirmed() uint64 {
 	}))
 }
 
+// Witnessed returns a timestamp at or below which this leader has stamped nothing that a revert has made it forget.
+func (g *Group) Witnessed() int64 {
+	return reached(g.desc, func(node uint32) int64 {
+		if node == g.env.Node {
+			return math.MaxInt64
+		}
+		return g.otherOn(node).peer.Witnessed()
+	})
+}
+
 // NextToPing returns a follower to ping so that a turn is confirmed. It returns nil once enough
 // echoes are on their way and none is late, or there is nobody left to ask.
 func (g *Group) NextToPing(turn uint64) *lease.Peer {

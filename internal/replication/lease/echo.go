@@ -29,6 +29,9 @@ type echoes struct {
 	timed     uint64
 	timedAt   time.Duration
 	roundTrip time.Duration
+	// marked is the turn of a packet that has yet to be echoed, or 0, and markedClock the clock as it left.
+	marked                 uint64
+	markedClock, witnessed int64
 }
 
 // Turn returns the number of the present turn. Whatever arrived before the last Advance did so before
@@ -40,6 +43,9 @@ func (t *Table) Stamp(p *Peer, packet *pb.Packet) {
 	packet.Turn, packet.Sent, packet.Clock = t.turn, int64(t.now), t.clock.Now()
 	packet.EchoBoot, packet.Echo, packet.Epoch = p.boot, p.echoes.heard, p.given.epoch
 	packet.Ping = p.echoes.pinged == t.turn
+	if e := &p.echoes; e.marked == 0 {
+		e.marked, e.markedClock = t.turn, packet.Clock
+	}
 }
 
 // Hear takes the echo from a packet of the peer's newest life.
@@ -52,6 +58,9 @@ func (t *Table) Hear(p *Peer, packet *pb.Packet) {
 		return
 	}
 	e.turn, e.epoch = packet.Echo, packet.Epoch
+	if e.marked != 0 && e.turn >= e.marked {
+		e.marked, e.witnessed = 0, e.markedClock
+	}
 	if e.timed != 0 && e.turn >= e.timed {
 		took := min(t.now-e.timedAt, Duration)
 		if e.timed = 0; e.roundTrip == 0 {
@@ -76,6 +85,10 @@ func (p *Peer) Echoed(epoch uint64) uint64 {
 	}
 	return 0
 }
+
+// Witnessed returns a timestamp that this node's clock had reached before the peer last echoed it. Had the
+// node been reverted by then, the echo would have shown it.
+func (p *Peer) Witnessed() int64 { return p.echoes.witnessed }
 
 // Pinged returns the latest turn in which the peer was pinged.
 func (p *Peer) Pinged() uint64 { return p.echoes.pinged }
