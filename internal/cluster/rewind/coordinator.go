@@ -2,6 +2,7 @@ package rewind
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -201,7 +202,9 @@ func (c *coordinator) setback(t trouble) {
 	if c.setbacks == 0 || t.final() {
 		c.log.Warn("rewind held up", "phase", c.job.Phase.String(), "cause", t.detail())
 	}
-	if c.owns(c.job) {
+	if behind, queued := errors.AsType[errBehind](t.err); queued && c.owns(c.job) {
+		c.queue(behind.earlier)
+	} else if c.owns(c.job) {
 		c.pause()
 	}
 }

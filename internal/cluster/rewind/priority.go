@@ -3,6 +3,7 @@ package rewind
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -31,20 +32,48 @@ func notePriority(tx *meta.Tx, job *pb.Job, had bool) {
 	}
 }
 
-// checkPriority fails with CONFLICT if an earlier job over the same keys has priority.
+// errBehind is the CONFLICT of a job that must wait for an earlier one.
+type errBehind struct{ earlier uint64 }
+
+func (e errBehind) Error() string { return e.Unwrap().Error() }
+
+func (e errBehind) Unwrap() error {
+	return pb.Errorf(pb.Code_CONFLICT, "waiting for rewind %d, which started earlier and covers the same keys", e.earlier)
+}
+
+// checkPriority fails with errBehind, naming the latest, if earlier jobs over the same keys have priority.
 func (c *coordinator) checkPriority(ctx context.Context, id uint64) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
 	entries, err := c.cfg.Meta.List(ctx, priorityPrefix, meta.Below(keyOf(priorityPrefix, id)))
-	for i := 0; i < len(entries) && err == nil; i++ {
+	for i := len(entries) - 1; i >= 0 && err == nil; i-- {
 		var other *pb.Job
 		var spans []*pb.Span
 		if other, err = c.read(ctx, decodeID(entries[i].Value)); err == nil {
 			spans, err = c.allSpans(ctx, other)
 		}
 		if err == nil && other.Priority && keys.Meet(keys.Subtract(spans, other.Leave), c.spans) {
-			err = pb.Errorf(pb.Code_CONFLICT, "waiting for rewind %d, which started earlier and covers the same keys", other.Id)
+			err = errBehind{other.Id}
 		}
 	}
 	return err
+}
+
+// queueFor is the longest that a job watches an earlier one before it looks at its own record again.
+const queueFor = 2 * time.Second
+
+// queue waits until an earlier job has lost its priority, as it does by committing. A pause that grew, as after other
+// setbacks, would be added to the time of every job in a queue.
+func (c *coordinator) queue(earlier uint64) {
+	ctx, cancel := c.rt.WithTimeout(c.ctx, queueFor)
+	defer cancel()
+	signal, stop := c.watch()
+	defer stop()
+	for ctx.Err() == nil {
+		if other, err := c.read(ctx, earlier); err == nil && !other.Priority {
+			c.setbacks = 0
+			return
+		}
+		signal.Wait(ctx, longestPoll/2)
+	}
 }
