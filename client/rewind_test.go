@@ -100,6 +100,7 @@ func TestFilteredRewindAndItsUndo(t *testing.T) {
 	undo, err := s.Rewind(ctx, keyByKey)
 	s.ok(err)
 	s.same(s.rows(client.Current), "[0=since 2=paid 3=X 4=e]")
+	s.same(s.changes(s.RewindChanges(ctx, undo.ID, client.ChangeOptions{Discarded: true})), "[conflict:0:since>X deleted:1:b>,b created:3:>X,]")
 	_, err = s.Undo(ctx, undo.ID, "")
 	s.ok(err)
 	s.same(s.rows(client.Current), "[0=since 1=b 2=paid 4=e]")

@@ -79,15 +79,25 @@ func (r *repair) visit(c *mvcc.Cursor) bool {
 		change.After = c.Copy(c.Holding(value))
 	}
 	if q.Discarded && !q.Summary {
-		listed := 0
-		for _, w := range slices.Backward(writes.Writes) {
-			if w.Flips && w.On {
-				listed = r.out.listDiscarded(change, c, c.AsOf(w.At), listed)
-			}
-		}
+		r.listDiscarded(change, c, writes)
 	}
 	r.out.add(change)
 	return true
+}
+
+// listDiscarded lists the writes that are switched off. For an undo, the undone rewind's version stands for those before it.
+func (r *repair) listDiscarded(change *pb.Change, c *mvcc.Cursor, writes *chain.Chain) {
+	undoes, listed := r.query.Rule.Undoes, 0
+	for _, w := range slices.Backward(writes.Writes) {
+		if w.Flips && w.On && w.At > undoes {
+			listed = r.out.listDiscarded(change, c, c.AsOf(w.At), listed)
+		}
+	}
+	if undoes != 0 && change.Rewound {
+		if v := c.AsOf(undoes); v.At == undoes {
+			r.out.listDiscarded(change, c, v, listed)
+		}
+	}
 }
 
 // summarize counts a changed key under the tag of the newest write switched, since good adds may lie above that, and a
