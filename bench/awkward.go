@@ -46,7 +46,7 @@ func (t *trial) stacked(ctx context.Context) error {
 		}
 		took, meaning.At, meaning.Tag = time.Since(start), int64(job.At), record.RewindTag(job.ID)
 		done = append(done, meaning)
-		plan, meaning = client.RewindPlan{Undo: job.ID}, record.Rewind{To: meaning.At - 1, Only: meaning.Tag}
+		plan, meaning = client.RewindPlan{Undo: job.ID, Dependents: client.CutTransactions}, record.Rewind{To: meaning.At - 1, Only: meaning.Tag}
 	}
 	after, err := t.timeScanThen(ctx, done[len(done)-1].At, func() {
 		for _, rewind := range done {

@@ -30,7 +30,7 @@ func totalsOf(s client.Summary) totals {
 // find narrows a plan to the bad deploy's writes, using only what Ebb says, and checks what it said.
 func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64) (client.RewindPlan, error) {
 	d.enter(report.Find)
-	plan.OnlyTag = record.BadDeploy.String()
+	plan.OnlyTag, plan.Dependents = record.BadDeploy.String(), client.CutTransactions // the record judges key by key
 	found, err := team.Lead(ctx, d.team, func() (findings, error) { return d.investigate(ctx, plan, firstBad) })
 	if err != nil {
 		return plan, err

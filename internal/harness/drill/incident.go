@@ -50,17 +50,22 @@ func (d *drill) incident(ctx context.Context) error {
 }
 
 func (d *drill) undoAndRedo(ctx context.Context, plan client.RewindPlan, repair rewound) error {
-	undo, err := d.rewindAndVerify(ctx, report.Undo, &d.report.UndoS, "Undid it", client.RewindPlan{Undo: repair.ID, Reason: "drill: undo the repair"},
+	undo, err := d.rewindAndVerify(ctx, report.Undo, &d.report.UndoS, "Undid it", undoKeyByKey(repair.ID, "drill: undo the repair"),
 		record.Rewind{To: repair.At - 1, Only: repair.Tag})
 	if err != nil {
 		return err
 	}
 	meaning := record.Rewind{To: int64(plan.To)}
 	if d.Filtered { // the damage now has the undo's tag, so the way back is to undo the undo
-		plan, meaning = client.RewindPlan{Undo: undo.ID, Reason: plan.Reason}, record.Rewind{To: undo.At - 1, Only: undo.Tag}
+		plan, meaning = undoKeyByKey(undo.ID, plan.Reason), record.Rewind{To: undo.At - 1, Only: undo.Tag}
 	}
 	_, err = d.rewindAndVerify(ctx, report.RewindAgain, &d.report.RewindAgainS, "Rewound again", plan, meaning)
 	return err
+}
+
+// undoKeyByKey plans an undo by the rule that the record models. The ledger's incident checks the other rules.
+func undoKeyByKey(id uint64, reason string) client.RewindPlan {
+	return client.RewindPlan{Undo: id, Dependents: client.CutTransactions, Reason: reason}
 }
 
 // deploy does the damage, and returns the timestamp of the first bad write.
