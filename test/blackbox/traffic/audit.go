@@ -162,7 +162,9 @@ func (t *Traffic) Serve(ctx context.Context) error {
 			op := w.newOp(record.Rewind, all)
 			op.Since = w.latest()
 			return op
-		}, w.native.rewind)
+		}, func(_ context.Context, op *record.Op) error {
+			return w.native.rewind(ctx, op) // to give up on a job and start another would only queue them
+		})
 	}
 	return err
 }
