@@ -16,7 +16,11 @@ Ebb keeps neither a key's creation nor a count of its writes, and answered 0 for
 ## Counts
 
 A limited range's `count` was the limit plus one, and clients use it as a total. It is now exact, by counting the rest of the range on the nodes, at the same timestamp.
-Paging through n keys then costs n²/limit, as it does in etcd, which holds far fewer keys. So the metadata `ebb-skip-count` turns the count off. It is not the default, because a wrong total is silent and a slow page is not.
+Paging through n keys then cost n²/limit, as it does in etcd, which holds far fewer keys. That is how our own docs said to read a large range, so we had made those programs slow.
+A count as of a revision never changes. So a node now remembers what lay beyond each client's last page, and counts only the keys passed since, which also works when pages go to each node in turn.
+A million keys in pages of 1,000 through three nodes took 93 s, and now take 4.8 s (one run each on a busy machine; `TestPagingCountsEveryPage` with `-paged-keys`).
+
+A read of the present has no such shortcut, so the metadata `ebb-skip-count` turns the count off. It is not the default, because a wrong total is silent and a slow page is not.
 
 ## Resends
 
