@@ -14,7 +14,7 @@ func init() {
 			{"kv/replica/once.go", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
 			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
 		}},
-		{name: "a request from before a rewind lands behind it", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
+		{name: "a request from before a rewind lands behind it", edits: []edit{
 			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{

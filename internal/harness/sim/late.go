@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -89,11 +91,21 @@ func (a *actor) saysNotOnRecord(r *rewind) bool {
 	return true
 }
 
-// checkExpiry refuses a transaction that committed long after its sender had given up.
+// checkExpiry refuses a transaction that committed long after its sender had given up, or behind a rewind that came after that.
 func (c *cluster) checkExpiry() error {
 	for _, t := range c.record.Txns {
-		if n := len(t.Logged); n > 0 && t.Logged[n-1] > t.Clock+(route.TryLife+time.Second).Microseconds() {
+		if len(t.Logged) == 0 {
+			continue
+		}
+		at := t.Logged[len(t.Logged)-1]
+		if at > t.Clock+(route.TryLife+time.Second).Microseconds() {
 			return &check.Violation{Rule: "expired write", Detail: t.String()}
+		}
+		for _, r := range c.record.Rewinds {
+			rewound := func(w check.Write) bool { return eager.Covers(r.Spans, w.Key) && !r.Leaves(w.Key) }
+			if t.Clock < r.At && r.At < at && slices.ContainsFunc(slices.Concat(t.Then.Writes, t.Otherwise.Writes), rewound) {
+				return &check.Violation{Rule: "write behind a rewind", Detail: fmt.Sprintf("%v follows %v", t, &r.Call)}
+			}
 		}
 	}
 	return nil
