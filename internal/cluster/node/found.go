@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -158,7 +159,9 @@ func (n *Node) awaitAll(ctx context.Context, addresses []string, patience time.D
 			return hellos, nil
 		}
 		if tried && (rt.Mono() > deadline || !sched.Sleep(ctx, rt, 5*foundingPause)) {
-			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "no node answers at %q; start it, or take it out of --endpoints and --join", missing[0])
+			_, why := n.greet(ctx, missing[0]) // it may be running, with another build or other certificates
+			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "no node answers at %q; start it, or take it out of --endpoints and --join (%v)",
+				missing[0], cmp.Or(why, errors.New("it has only just answered")))
 		}
 		slices.Sort(missing)
 		missing = slices.Compact(missing)
