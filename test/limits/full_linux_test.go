@@ -110,7 +110,14 @@ func TestDiskFilledByAnotherProgram(t *testing.T) {
 			if most {
 				l.audit()
 			} else {
+				// The replicas that are left behind may be unable to answer. No other may, and none may answer wrongly.
 				l.must(l.compare(0))
+				behind := fmt.Sprintf("(node %d: ", l.node(0).ID)
+				for n := 1; n <= 3; n++ {
+					if err := l.compare(n); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), behind) {
+						l.must(err)
+					}
+				}
 			}
 
 			leave()

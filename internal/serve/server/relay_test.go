@@ -80,6 +80,13 @@ func TestOneForwardedPortServesWithTheUsersRights(t *testing.T) {
 	_, err = root.Pin(ctx, "hold", all, before, time.Hour)
 	check(t, err)
 	denied("releasing another's pin", billing.Unpin(ctx, "hold"))
+	supportToken := client.NewToken()
+	check(t, root.AddUser(ctx, client.User{Name: "support", Grants: []client.Grant{{Prefix: []byte("a/"), Rights: []client.Right{client.CanReadHistory}}}}, supportToken))
+	support := through(supportToken)
+	_, err = support.Pin(ctx, "own", all, before, time.Hour)
+	check(t, err)
+	_, err = support.Pin(ctx, "hold", all, before, 2*time.Hour)
+	denied("renewing another's pin", err)
 	_, err = root.Revoke(ctx, "billing", writing)
 	check(t, err)
 	for i := range 8 {

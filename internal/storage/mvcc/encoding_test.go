@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"reflect"
 	"testing"
 )
@@ -105,7 +106,7 @@ func TestFormatTwo(t *testing.T) {
 			}
 		}
 	}
-	if new(Stored).decode([]byte("\x91\x04\x01v")) {
+	if new(Stored).decode(append(binary.AppendUvarint(nil, flagExists|flagCount|(knownFlags+1)), "\x01v"...)) {
 		t.Error("a version with an unknown flag was read")
 	}
 }
