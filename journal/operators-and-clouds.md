@@ -60,7 +60,7 @@ The [model](eager-model.md) has the findings about rewinds.
 | A certificate that expires or is replaced; nodes of two releases | Not added |
 | A drive that lies about its cache, on several machines | Outside the promises |
 
-The test was wrong once. It took the meta range's pulse by asking for a rewind that does not exist, which now waits up to 2 s for starts that are under way. The pulse had gaps, so in some
+The test was wrong twice. A trial gave up on its rewind after 5 s and started another, so on a crowded machine wide rewinds queued for minutes; it now waits for the one. And it took the meta range's pulse by asking for a rewind that does not exist, which now waits up to 2 s for starts that are under way. The pulse had gaps, so in some
 runs no expired read was judged, and `TestExpiredReadsAreJudged` said so. It now reads the policy.
 
 Processes on one machine share a wall clock. To try `--endpoints` under steps, we built nodes that add an offset from a file, and for 5 minutes stepped one to five of them by 5 s to a day, amid kills of all. It passed.
