@@ -83,6 +83,7 @@ func TestCheck(t *testing.T) {
 		{txn(&pb.Txn{Reads: checkedSpans("c", "d", "a", "b")}), "INVALID spans must be sorted"},
 		{tagged(string(long(MaxTag))), ""},
 		{tagged(string(long(MaxTag + 1))), "LIMIT the tag"},
+		{txn(&pb.Txn{Then: []*pb.Write{{Key: k}}, User: string(long(MaxUserName + 1))}), "LIMIT the user"},
 		{tagged("rewind:1"), "INVALID tags that start with"},
 		{tagged("\xff"), "INVALID the tag is not valid UTF-8"},
 		{given(&pb.Condition{Key: k}), ""},

@@ -93,6 +93,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
 	}
 	c.init(it, &r.view)
+	c.longestChain = r.longestChain
 	c.beginIndex()
 	for c.next() {
 		if !visit(c) {

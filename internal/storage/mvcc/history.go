@@ -39,6 +39,8 @@ type History struct {
 	// replayer is made when a chain is first needed.
 	replayer *replayer
 	digits   []byte
+	// longestChain bounds Chain and Since, unless it is 0.
+	longestChain int
 }
 
 // memo is what is known of one marker and one key.

@@ -40,6 +40,9 @@ type Reader struct {
 	ration int
 	// yield is called between the steps of a long pass.
 	yield func()
+	// memory is the engine's, and longestChain what BoundChains has made of it.
+	memory       int64
+	longestChain int
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.
@@ -51,7 +54,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield}
+	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield, memory: e.options.Memory}
 	r.key.init(nil, &r.view)
 	r.key.point = true
 	return r, nil
@@ -91,6 +94,10 @@ func (r *Reader) Close() error {
 // Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
 // this many steps.
 func (r *Reader) Ration(steps int) { r.ration = steps }
+
+// BoundChains makes a pass fail with LIMIT if it asks for a chain that would not fit in the node's memory. Reading a
+// key's versions never does, and nor must settling.
+func (r *Reader) BoundChains() { r.longestChain = longestChain(r.memory) }
 
 func (r *Reader) checkRation() error {
 	if r.ration > 0 {

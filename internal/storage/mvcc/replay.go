@@ -35,7 +35,7 @@ type foundSwitch struct {
 // judge reports whether a selective marker switches any of the key's writes, and leaves the new value in its memo.
 func (h *History) judge(i int, stored, upTo int64) bool {
 	if !h.known(i, stored) {
-		h.replay(h.view.Markers[i].To, upTo)
+		h.replay(h.view.Markers[i].To, upTo, 0)
 	}
 	return h.memos[i].judged && h.memos[i].switched
 }
@@ -83,7 +83,7 @@ func (v *View) exceptions(m *pb.Marker) chain.Exceptions {
 // is valid until the history moves to another key, or is asked about a time outside it.
 func (h *History) Chain(after, upTo int64) *chain.Chain {
 	if p := h.replayer; p == nil || p.serial != h.serial || p.upTo != upTo || p.Base.From > after {
-		h.replay(after, upTo)
+		h.replay(after, upTo, h.longestChain)
 	}
 	p := h.replayer
 	p.serial = 0
@@ -100,6 +100,7 @@ func (h *History) Since(after, upTo int64) *chain.Chain {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
 		} else {
 			c.Writes = append(c.Writes, h.writeOf(v.At, s))
+			h.checkLength(len(c.Writes), h.longestChain)
 		}
 	}
 	slices.Reverse(c.Writes)
@@ -108,7 +109,7 @@ func (h *History) Since(after, upTo int64) *chain.Chain {
 }
 
 // replay builds the chain in one walk down the key's stored versions, and judges every marker that it passes.
-func (h *History) replay(after, upTo int64) {
+func (h *History) replay(after, upTo int64, longest int) {
 	old := h.format1Versions(upTo)
 	p := h.scratch()
 	p.versions, p.switches, p.switched = p.versions[:0], p.switches[:0], p.switched[:0]
@@ -144,11 +145,24 @@ func (h *History) replay(after, upTo int64) {
 			break
 		}
 		if p.versions = append(p.versions, w); !isOld {
+			h.checkLength(len(p.versions), longest)
 			at = h.leave(at)
 		}
 	}
 	h.forward()
 	p.serial, p.upTo = h.serial, upTo
+}
+
+// longestChain returns how many writes of one key a query may hold in an engine with so much memory. A chain takes
+// about 110 bytes a write while it grows. The most keeps the version that settles it within a snapshot's packet.
+func longestChain(memory int64) int { return int(min(max(memory/64, 2_000_000), 20_000_000)) }
+
+// checkLength ends the history once a chain has more than longest writes, unless that is 0.
+func (h *History) checkLength(writes, longest int) {
+	if longest > 0 && writes > longest {
+		h.fail(pb.Errorf(pb.Code_LIMIT, "%.200q has had more than %d writes since that time, which is the most that a node of this size can replay: "+
+			"go back less far, or use a rewind without a filter", h.Key(), longest))
+	}
 }
 
 // leave moves on from the stored version at a timestamp to the one before, and returns its timestamp.

@@ -36,6 +36,7 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	if err := r.Readable(request.At); err != nil {
 		return nil, err
 	}
+	r.BoundChains()
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
 	var err error
 	switch q := request.Query.(type) {
