@@ -91,14 +91,14 @@ func (h *History) Chain(after, upTo int64) *chain.Chain {
 	return &p.Chain
 }
 
-// Since returns the key's writes after a timestamp, without a look at earlier ones. The chain has no base, and
+// Since returns the key's writes after a timestamp that a filter chooses, or all if it is nil. The chain has no base, and
 // its switches no effect: it serves only if it has none, or if it does not matter which writes are on.
-func (h *History) Since(after, upTo int64) *chain.Chain {
+func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 	c := &chain.Chain{Key: h.Key()}
 	for v := h.AsOf(upTo); v.At > after; v = h.Before(v) {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
-		} else {
+		} else if f.Matches(s.Tag, s.User, v.At) {
 			c.Writes = append(c.Writes, h.writeOf(v.At, s))
 			h.checkLength(len(c.Writes), h.longestChain)
 		}

@@ -20,7 +20,8 @@ func TestAChainTooLongForMemoryIsRefusedButItsKeyIsRead(t *testing.T) {
 	}{
 		"the longest chain": {func(c *Cursor) { c.Chain(2, 199) }, false},
 		"a longer one":      {func(c *Cursor) { c.Chain(1, 199) }, true},
-		"its writes alone":  {func(c *Cursor) { c.Since(1, 199) }, true},
+		"its writes alone":  {func(c *Cursor) { c.Since(1, 199, nil) }, true},
+		"the chosen ones":   {func(c *Cursor) { c.Since(1, 199, f.view.Markers[0].Rule.Filter) }, false},
 		"a read": {func(c *Cursor) {
 			if got := c.Copy(c.AsOf(200)); string(got.Value) != "50" {
 				t.Errorf("the key holds %v", got)

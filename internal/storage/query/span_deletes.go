@@ -71,8 +71,9 @@ func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visi
 	if len(later) > 0 {
 		next = later[0]
 	}
-	first, end, left := s.firstAfter(after), 0, false
-	for end = first; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
+	first := s.firstAfter(after)
+	end, left := first, false
+	for ; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
 		d := s.reached[end]
 		w := d.Writes[0]
 		stoodFor := w.At == next.At && w.Role == next.Role && !s.byKey
