@@ -145,15 +145,26 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 // If the plan's spans or filter match nothing, the error is ErrNotFound.
 // After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
-	plan, start, pin, err := c.complete(ctx, plan)
-	defer pin.Release()
-	if err != nil {
-		return Rewind{}, err
+	const searches = 3
+	for search := 1; ; search++ {
+		completed, start, pin, err := c.complete(ctx, plan)
+		if err != nil {
+			pin.Release()
+			return Rewind{}, err
+		}
+		r, err := c.start(ctx, start)
+		// A To that was found while it could not be pinned may have left the window since.
+		if pin.Release(); completed.To == plan.To || search == searches || !errors.Is(err, ErrTooOld) {
+			return r, err
+		}
 	}
+}
+
+func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
-	if plan.Token == "" {
-		req.GetStartRewind().Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
+	if len(start.Token) == 0 {
+		start.Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
