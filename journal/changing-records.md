@@ -13,6 +13,12 @@ We then read every other change to the records. Settings, node states, the regis
 A pin's owner was checked at the front door, against a policy that could be old, and is now checked in the transaction. The question before shortening retention was about a value that could change while the person thought, so the change now names the longest retention that it may replace.
 A node that could not read the meta range also gave its cached pins and settings without a word. The answer is now marked as stale.
 
+## When a revocation is done
+
+A change waited for the live nodes to hear of it, but succeeded even if they had not. So a node that was out of touch for a second still let the user write after `users revoke` had exited with 0.
+A change that may take a right away now ends in "outcome unknown" until every live node has confirmed it. The client's retry finds the receipt and asks again, so the command waits at most until a silent node counts as down, which takes 3 s.
+A node that is cut off for longer goes by the users that it knows. Only a lease on rights would close that, and every write would then need the meta range.
+
 ## Renewing a pin
 
 `pin add` with the same name replaced the pin, and its start defaulted to the window's edge. So the obvious way to keep history longer destroyed it.

@@ -81,7 +81,11 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 	case req.GetGetStatus() != nil:
 		return &pb.Response{Result: &pb.Response_Status{Status: l.status(ctx, records)}}, nil
 	case req.GetControl().GetPublish() != nil:
-		return &pb.Response{}, l.publish(ctx)
+		silent, err := l.announce(ctx)
+		if silent != nil { // a code that is not retried, since few callers care
+			err = pb.Errorf(pb.Code_CONFLICT, "node %d has not confirmed it", silent.Id)
+		}
+		return &pb.Response{}, err
 	case req.GetControl().GetReserve() != nil:
 		first, err := l.reserve(ctx, req.GetControl().GetReserve().Count)
 		return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{FirstRange: first}}}, err

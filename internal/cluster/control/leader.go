@@ -197,12 +197,29 @@ func (l *leader) reserve(ctx context.Context, count uint64) (uint64, error) {
 
 // publish returns when the live nodes have the current records, or have had their time to get them.
 func (l *leader) publish(ctx context.Context) error {
+	_, err := l.announce(ctx)
+	return err
+}
+
+// announce is publish, and returns a node that has neither confirmed nor been silent for long, or nil.
+func (l *leader) announce(ctx context.Context) (silent *pb.Node, _ error) {
 	records, err := l.refresh(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	l.nudge(ctx, l.likelyLive(records), &pb.Control_Nudge{Wait: true})
-	return nil
+	nodes, confirmed := l.likelyLive(records), map[uint32]bool{}
+	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true}) {
+		confirmed[nodes[i].Id] = answer.GetError() == nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range records.Nodes {
+		// One that has yet to report to a new leader may well be up.
+		if now := l.Runtime.Mono(); !n.Gone() && !confirmed[n.Id] && now-l.picture.heardFrom(now, n.Id).at < liveFor {
+			return n, nil
+		}
+	}
+	return nil, nil
 }
 
 func (l *leader) likelyLive(records *meta.Snapshot) []*pb.Node {
