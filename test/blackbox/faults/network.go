@@ -15,6 +15,8 @@ type Flow struct {
 	Dialler, From, To int
 	// Opened is when the connection was made.
 	Opened time.Time
+	// Size is that of the next piece.
+	Size int
 }
 
 // network carries every connection to a node, through a proxy at the node's advertised address.
@@ -125,7 +127,7 @@ func (n *network) relay(caller net.Conn, dialler, node int, back string) {
 	n.mu.Unlock()
 	opened := time.Now()
 	go func() {
-		flow := Flow{dialler, dialler, node, opened}
+		flow := Flow{Dialler: dialler, From: dialler, To: node, Opened: opened}
 		if taping != nil {
 			if delay, taped := taping(flow); taped {
 				t := &tape{began: opened}
@@ -137,7 +139,7 @@ func (n *network) relay(caller net.Conn, dialler, node int, back string) {
 		}
 		n.pump(flow, caller, callee, nil)
 	}()
-	n.pump(Flow{dialler, node, dialler, opened}, callee, caller, nil)
+	n.pump(Flow{Dialler: dialler, From: node, To: dialler, Opened: opened}, callee, caller, nil)
 	n.mu.Lock()
 	delete(n.conns, caller)
 	n.mu.Unlock()
@@ -152,6 +154,7 @@ func (n *network) pump(flow Flow, from, to net.Conn, t *tape) {
 		if t != nil && !t.take(buffer[:size]) {
 			size = 0
 		}
+		flow.Size = size
 		time.Sleep(n.await(flow))
 		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
 			return

@@ -33,6 +33,8 @@ func trials(all int, volumes bool) []trial {
 		{"one link cut one way", 2, (*lane).cutLinkOneWay},
 		{"all crash, and two stay down", all, stopAll(2, false)},
 		{"all stop cleanly, and one stays down", all, stopAll(1, true)},
+		{"one link drops large packets", 2, (*lane).dropLarge},
+		{"one node's links drop large packets", 1, (*lane).dropLarge},
 	}
 	if volumes {
 		list = slices.Insert(list, 0, trial{"a full disk", 1, (*lane).fillDisk}, trial{"a hung disk", 1, (*lane).hangDisk},
@@ -69,6 +71,14 @@ func (l *lane) cutLink(nodes []int, serve func() error) error {
 
 func (l *lane) cutLinkOneWay(nodes []int, serve func() error) error {
 	defer l.cluster.network.hold(func(f Flow) bool { return f.From == nodes[0] && f.To == nodes[1] })()
+	return serve()
+}
+
+// dropLarge is the wrong MTU, between two nodes or between one and all the others. Connections open, and each stalls at its first full packet.
+func (l *lane) dropLarge(nodes []int, serve func() error) error {
+	defer l.cluster.network.hold(func(f Flow) bool {
+		return f.Size > 1400 && f.Dialler != Clients && !slices.ContainsFunc(nodes, func(i int) bool { return f.From != i && f.To != i })
+	})()
 	return serve()
 }
 
