@@ -537,6 +537,7 @@ type Control struct {
 	//	*Control_Survey_
 	//	*Control_Publish_
 	//	*Control_Reserve_
+	//	*Control_TestLink_
 	Op            isControl_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -624,6 +625,15 @@ func (x *Control) GetReserve() *Control_Reserve {
 	return nil
 }
 
+func (x *Control) GetTestLink() *Control_TestLink {
+	if x != nil {
+		if x, ok := x.Op.(*Control_TestLink_); ok {
+			return x.TestLink
+		}
+	}
+	return nil
+}
+
 type isControl_Op interface {
 	isControl_Op()
 }
@@ -648,6 +658,10 @@ type Control_Reserve_ struct {
 	Reserve *Control_Reserve `protobuf:"bytes,5,opt,name=reserve,proto3,oneof"`
 }
 
+type Control_TestLink_ struct {
+	TestLink *Control_TestLink `protobuf:"bytes,6,opt,name=test_link,json=testLink,proto3,oneof"`
+}
+
 func (*Control_Nudge_) isControl_Op() {}
 
 func (*Control_Meet_) isControl_Op() {}
@@ -658,11 +672,14 @@ func (*Control_Publish_) isControl_Op() {}
 
 func (*Control_Reserve_) isControl_Op() {}
 
+func (*Control_TestLink_) isControl_Op() {}
+
 type ControlResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Meet          *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
 	Survey        *Report                `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
 	FirstRange    uint64                 `protobuf:"varint,3,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	TestLink      *Control_TestLink      `protobuf:"bytes,4,opt,name=test_link,json=testLink,proto3" json:"test_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +733,13 @@ func (x *ControlResult) GetFirstRange() uint64 {
 		return x.FirstRange
 	}
 	return 0
+}
+
+func (x *ControlResult) GetTestLink() *Control_TestLink {
+	if x != nil {
+		return x.TestLink
+	}
+	return nil
 }
 
 // PinRecord is a pin as the meta range keeps it.
@@ -1162,6 +1186,68 @@ func (x *Control_Reserve) GetCount() uint64 {
 	return 0
 }
 
+// TestLink asks for its padding back, to learn whether a link carries messages of that size.
+type Control_TestLink struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Padding []byte                 `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	// In the answer: whether most of that node's own links have failed their last test, and how many of its tests have passed.
+	Suspect       bool   `protobuf:"varint,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Passed        uint64 `protobuf:"varint,3,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_TestLink) Reset() {
+	*x = Control_TestLink{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_TestLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_TestLink) ProtoMessage() {}
+
+func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_TestLink.ProtoReflect.Descriptor instead.
+func (*Control_TestLink) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 5}
+}
+
+func (x *Control_TestLink) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *Control_TestLink) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
+}
+
+func (x *Control_TestLink) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -1205,13 +1291,14 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xf9\x03\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\x8a\x05\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
 	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
-	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x1aR\n" +
+	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x127\n" +
+	"\ttest_link\x18\x06 \x01(\v2\x18.ebb.v1.Control.TestLinkH\x00R\btestLink\x1aR\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
@@ -1223,13 +1310,18 @@ const file_control_proto_rawDesc = "" +
 	"\x06Survey\x1a\t\n" +
 	"\aPublish\x1a\x1f\n" +
 	"\aReserve\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05countB\x04\n" +
-	"\x02op\"\x82\x01\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x1aV\n" +
+	"\bTestLink\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\x12\x18\n" +
+	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x16\n" +
+	"\x06passed\x18\x03 \x01(\x04R\x06passedB\x04\n" +
+	"\x02op\"\xb9\x01\n" +
 	"\rControlResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
 	"\x06survey\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06survey\x12\x1f\n" +
 	"\vfirst_range\x18\x03 \x01(\x04R\n" +
-	"firstRange\"<\n" +
+	"firstRange\x125\n" +
+	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\"<\n" +
 	"\tPinRecord\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\"N\n" +
@@ -1259,76 +1351,79 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_control_proto_goTypes = []any{
-	(*Bootstrap)(nil),       // 0: ebb.v1.Bootstrap
-	(*Join)(nil),            // 1: ebb.v1.Join
-	(*JoinResult)(nil),      // 2: ebb.v1.JoinResult
-	(*Edition)(nil),         // 3: ebb.v1.Edition
-	(*Update)(nil),          // 4: ebb.v1.Update
-	(*Report)(nil),          // 5: ebb.v1.Report
-	(*ReportResult)(nil),    // 6: ebb.v1.ReportResult
-	(*Control)(nil),         // 7: ebb.v1.Control
-	(*ControlResult)(nil),   // 8: ebb.v1.ControlResult
-	(*PinRecord)(nil),       // 9: ebb.v1.PinRecord
-	(*Identity)(nil),        // 10: ebb.v1.Identity
-	(*Known)(nil),           // 11: ebb.v1.Known
-	(*Control_Nudge)(nil),   // 12: ebb.v1.Control.Nudge
-	(*Control_Meet)(nil),    // 13: ebb.v1.Control.Meet
-	(*Control_Survey)(nil),  // 14: ebb.v1.Control.Survey
-	(*Control_Publish)(nil), // 15: ebb.v1.Control.Publish
-	(*Control_Reserve)(nil), // 16: ebb.v1.Control.Reserve
-	(*Node)(nil),            // 17: ebb.v1.Node
-	(*Range)(nil),           // 18: ebb.v1.Range
-	(*Settings)(nil),        // 19: ebb.v1.Settings
-	(*Route)(nil),           // 20: ebb.v1.Route
-	(*Policy)(nil),          // 21: ebb.v1.Policy
-	(*UserList)(nil),        // 22: ebb.v1.UserList
-	(*NodeStatus)(nil),      // 23: ebb.v1.NodeStatus
-	(*RangeState)(nil),      // 24: ebb.v1.RangeState
-	(*Order)(nil),           // 25: ebb.v1.Order
-	(*Pin)(nil),             // 26: ebb.v1.Pin
-	(*User)(nil),            // 27: ebb.v1.User
+	(*Bootstrap)(nil),        // 0: ebb.v1.Bootstrap
+	(*Join)(nil),             // 1: ebb.v1.Join
+	(*JoinResult)(nil),       // 2: ebb.v1.JoinResult
+	(*Edition)(nil),          // 3: ebb.v1.Edition
+	(*Update)(nil),           // 4: ebb.v1.Update
+	(*Report)(nil),           // 5: ebb.v1.Report
+	(*ReportResult)(nil),     // 6: ebb.v1.ReportResult
+	(*Control)(nil),          // 7: ebb.v1.Control
+	(*ControlResult)(nil),    // 8: ebb.v1.ControlResult
+	(*PinRecord)(nil),        // 9: ebb.v1.PinRecord
+	(*Identity)(nil),         // 10: ebb.v1.Identity
+	(*Known)(nil),            // 11: ebb.v1.Known
+	(*Control_Nudge)(nil),    // 12: ebb.v1.Control.Nudge
+	(*Control_Meet)(nil),     // 13: ebb.v1.Control.Meet
+	(*Control_Survey)(nil),   // 14: ebb.v1.Control.Survey
+	(*Control_Publish)(nil),  // 15: ebb.v1.Control.Publish
+	(*Control_Reserve)(nil),  // 16: ebb.v1.Control.Reserve
+	(*Control_TestLink)(nil), // 17: ebb.v1.Control.TestLink
+	(*Node)(nil),             // 18: ebb.v1.Node
+	(*Range)(nil),            // 19: ebb.v1.Range
+	(*Settings)(nil),         // 20: ebb.v1.Settings
+	(*Route)(nil),            // 21: ebb.v1.Route
+	(*Policy)(nil),           // 22: ebb.v1.Policy
+	(*UserList)(nil),         // 23: ebb.v1.UserList
+	(*NodeStatus)(nil),       // 24: ebb.v1.NodeStatus
+	(*RangeState)(nil),       // 25: ebb.v1.RangeState
+	(*Order)(nil),            // 26: ebb.v1.Order
+	(*Pin)(nil),              // 27: ebb.v1.Pin
+	(*User)(nil),             // 28: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
-	17, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
-	18, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
-	18, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
-	19, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
-	17, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	20, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	18, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
+	19, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
+	19, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
+	20, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
+	18, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	21, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
 	4,  // 6: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
 	3,  // 7: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
-	21, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
-	17, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
-	22, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	23, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	24, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	22, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	18, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	23, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	24, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	25, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
 	3,  // 13: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
 	4,  // 14: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	25, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	20, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	26, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	21, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
 	12, // 17: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
 	13, // 18: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
 	14, // 19: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
 	15, // 20: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
 	16, // 21: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	13, // 22: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	5,  // 23: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	26, // 24: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	3,  // 25: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	21, // 26: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	17, // 27: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	27, // 28: ebb.v1.Known.users:type_name -> ebb.v1.User
-	20, // 29: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	20, // 30: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	17, // 31: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	20, // 32: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 22: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	13, // 23: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	5,  // 24: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	17, // 25: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	27, // 26: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	3,  // 27: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	22, // 28: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	18, // 29: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	28, // 30: ebb.v1.Known.users:type_name -> ebb.v1.User
+	21, // 31: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	21, // 32: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	18, // 33: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	21, // 34: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1345,6 +1440,7 @@ func file_control_proto_init() {
 		(*Control_Survey_)(nil),
 		(*Control_Publish_)(nil),
 		(*Control_Reserve_)(nil),
+		(*Control_TestLink_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1352,7 +1448,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,13 +94,13 @@ func (c *cluster) loneBadDisk() {
 
 func (c *cluster) doWithout(m *machine) {
 	c.admin.timeout = 2 * time.Second
-	c.within(8*time.Second, "every range to take a write beside a bad disk", func() error {
+	c.within(8*time.Second, "every range to take a write beside a sick node", func() error {
 		if len(c.record.Freezes) > 0 {
 			_ = c.admin.thaw() // the write shows whether it worked
 		}
 		return c.admin.writeEverywhere()
 	})
-	c.within(8*time.Second, "a scan beside a bad disk", func() error { return c.admin.scan(0, 0).Err })
+	c.within(8*time.Second, "a scan beside a sick node", func() error { return c.admin.scan(0, 0).Err })
 	c.within(10*time.Second, "status to name the node", func() error {
 		status := c.admin.ask(pick(c.world, c.machines...), &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}}).GetStatus()
 		if !slices.ContainsFunc(status.GetProblems(), func(p *pb.Problem) bool {
@@ -111,7 +111,7 @@ func (c *cluster) doWithout(m *machine) {
 		return nil
 	})
 	if len(c.machines) > 3 {
-		c.within(patience, "the bad disk's replicas to be rebuilt", func() error {
+		c.within(patience, "the sick node's replicas to be rebuilt", func() error {
 			ctx, cancel := c.admin.context()
 			defer cancel()
 			for rg, err := range c.admin.client.Ranges(ctx, client.All()) {

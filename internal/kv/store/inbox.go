@@ -86,7 +86,7 @@ func (s *Store) enqueue(q *replica.Request) {
 	// The later steps of a commit release locks, so shedding them would only add to the load.
 	sheddable := !q.Meta && (q.GetGet() != nil || q.GetTxn() != nil || q.GetPage() != nil)
 	in.mu.Lock()
-	open, full := in.open && !s.disk.hung.Load(), sheddable && len(in.requests) >= maxQueuedRequests
+	open, full := in.open && !s.aside(), sheddable && len(in.requests) >= maxQueuedRequests
 	first := len(in.requests) == 0
 	if full {
 		in.refused.Add(1)
@@ -112,7 +112,7 @@ func (in *inbox) takeRequests() (requests []*replica.Request) {
 }
 
 func (s *Store) notServing() *pb.Response {
-	if err := s.checkHung(); err != nil {
+	if err := s.checkAside(); err != nil {
 		return pb.Failure(err)
 	}
 	return pb.Failure(pb.Errorf(pb.Code_NOT_LEADER, "node %d is starting or stopping", s.cfg.Node))
@@ -120,7 +120,7 @@ func (s *Store) notServing() *pb.Response {
 
 // Deliver takes a packet from a neighbour. It never blocks.
 func (s *Store) Deliver(p *pb.Packet) {
-	if p.Cluster != s.cfg.Cluster || p.To != s.cfg.Node || s.disk.hung.Load() {
+	if p.Cluster != s.cfg.Cluster || p.To != s.cfg.Node || s.aside() {
 		return
 	}
 	in := &s.inbox

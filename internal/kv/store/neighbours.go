@@ -93,7 +93,7 @@ func (s *Store) flushPackets() {
 }
 
 func (s *Store) flushPacket(n *neighbour) {
-	if n.packet != nil && s.ctx.Err() == nil && !s.disk.hung.Load() {
+	if n.packet != nil && s.ctx.Err() == nil && !s.aside() {
 		s.env.Leases.Stamp(n.Peer, n.packet)
 		s.cfg.Send(n.packet)
 		s.neighbours.sent++

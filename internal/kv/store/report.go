@@ -11,7 +11,7 @@ const maxProblems = 8
 
 // State describes the node's replicas.
 func (s *Store) State(context.Context) (*pb.StoreState, error) {
-	if err := s.checkHung(); err != nil {
+	if err := s.checkAside(); err != nil {
 		return nil, err
 	}
 	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes()}
@@ -21,6 +21,9 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.Problems = append(state.Problems, &pb.Problem{
 				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: "the disk is full, so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
 			})
+		}
+		if s.links.choked.Load() {
+			state.Problems = append(state.Problems, &pb.Problem{Kind: pb.Problem_NODE_DOWN, Node: s.cfg.Node, Message: s.whyChoked()})
 		}
 		for r := range s.replicas.all() {
 			r.Count(state)

@@ -100,6 +100,7 @@ type Store struct {
 	traffic               traffic
 	batches               batches
 	neighbours            neighbours
+	links                 linkState
 	strays                strays
 	cleanStop             *pb.CleanStop
 	disk                  disk
@@ -184,6 +185,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.tasks.Go(s.run)
 	s.tasks.Go(s.watchDisk)
+	s.tasks.Go(s.watchLinks)
 	s.tasks.Go(s.watchRoom)
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.maintain)

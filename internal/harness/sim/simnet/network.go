@@ -46,6 +46,7 @@ type Network struct {
 	wire      *world.Process // carries messages, so they outlive their senders
 	endpoints map[string]*Endpoint
 	cut       map[link]int
+	narrow    map[link]int
 	slow      map[string]time.Duration
 	quietAt   time.Duration
 }
@@ -56,7 +57,7 @@ type link struct{ from, to string }
 func New(w *world.World, weather Weather) *Network {
 	return &Network{
 		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
-		endpoints: map[string]*Endpoint{}, cut: map[link]int{}, slow: map[string]time.Duration{},
+		endpoints: map[string]*Endpoint{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
 	}
 }
 
@@ -67,13 +68,21 @@ func (n *Network) Cut(from, to string) (mend func()) {
 	return func() { cuts[l]-- }
 }
 
+// Narrow loses the messages of over limit bytes that one address sends to another, until the returned function is called.
+func (n *Network) Narrow(from, to string, limit int) (mend func()) {
+	l := link{from, to}
+	n.narrow[l] = limit
+	return func() { delete(n.narrow, l) }
+}
+
 // Slow delays all that an address sends by d more.
 func (n *Network) Slow(address string, d time.Duration) { n.slow[address] = d }
 
-// Heal mends every cut and slow link, and leaves of the weather only its latency.
+// Heal mends every cut, narrow and slow link, and leaves of the weather only its latency.
 func (n *Network) Heal() {
 	n.cut, n.Divert, n.Lag, n.Weather = map[link]int{}, nil, nil, Weather{Latency: n.Weather.Latency}
 	clear(n.slow)
+	clear(n.narrow)
 }
 
 // QuietAt returns the time by which every request sent so far will have arrived or been lost.
@@ -91,6 +100,9 @@ func (n *Network) launch(from, to string, m message) (data []byte, delay time.Du
 	}
 	if n.Divert != nil {
 		delay, lost = n.Divert(from, to, m)
+	}
+	if limit, narrow := n.narrow[link{from, to}]; narrow && len(data) > limit {
+		lost = true
 	}
 	return data, delay + n.delay(from), lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds)
 }

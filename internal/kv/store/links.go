@@ -1,0 +1,295 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A link with a wrong MTU carries heartbeats and loses data. A node with only such links would keep its leases
+// while nothing commits. So each node sends a padded message on one link after another. Once one is lost it tests
+// them all, each with an empty message and, as soon as that is answered, a padded one. Load, loss and death fail both alike.
+//
+// A link is narrow when only the padded message has failed, several times running. A node is choked when most
+// of its links are narrow, and at least two, since one link does not show which end is at fault. It then
+// stands aside, unless one of its ranges has nobody better. No answer's rightness depends on any of this.
+
+const (
+	// linkPadding is more than a jumbo frame, and little enough to share a connection with small requests.
+	linkPadding = 10 << 10
+	// narrowAfter tests in a row make a link narrow, and goneAfter without any answer make it merely dead.
+	narrowAfter, goneAfter = 4, 3
+	// fewestLinks is how many a node tests even if it has fewer neighbours, as when it is new.
+	fewestLinks = 4
+
+	// testEvery is the pace of tests while some link fails. While none does, one is tried at half that pace.
+	testEvery = time.Second
+	// Other traffic keeps stalling a narrow link, so the empty message is repeated for a while.
+	greetFor, greetEvery = time.Second, 50 * time.Millisecond
+	// linkTestTimeout is over twice the longest round trip that leases allow.
+	linkTestTimeout = time.Second
+)
+
+// linkState is the latest verdict on this node's links.
+type linkState struct {
+	suspect, choked, aside atomic.Bool
+	passed                 atomic.Uint64
+}
+
+// link is what the tests have shown of the way to one node.
+type link struct {
+	// failures counts the padded messages lost since one last passed, and silences the unanswered tests in a row.
+	failures, silences int
+	// word is the node's last answer, or nil if it seems dead. passed is the count that it gave as the failures began.
+	word   *pb.Control_TestLink
+	passed uint64
+}
+
+// sound reports whether the node has shown that it carries data. Its not yet suspecting itself would
+// not do: a fault of the whole network is noticed by one node first.
+func (l link) sound() bool {
+	return l.word != nil && !l.word.Suspect && (l.failures == 0 || l.word.Passed != l.passed)
+}
+
+// quiet reports whether there is no sign of trouble.
+func (l link) quiet() bool { return l.failures == 0 && l.silences == 0 }
+
+// unsettled reports whether a failing link should be tested again at once, to judge it or the node at its other end.
+func (l link) unsettled() bool {
+	return l.failures < narrowAfter || l.failures < 4*narrowAfter && !l.sound() && !l.word.GetSuspect()
+}
+
+// after returns the link after a test. padded is nil if the empty message had no answer.
+func (l link) after(empty, padded *pb.Response) link {
+	if padded == nil {
+		if l.silences++; l.silences >= goneAfter {
+			return link{silences: goneAfter}
+		}
+		return l
+	}
+	answer := empty.GetControl().GetTestLink()
+	l.silences, l.word = 0, &pb.Control_TestLink{Suspect: answer.GetSuspect(), Passed: answer.GetPassed()}
+	if l.failures < 2 { // the first failure's answer may be from before the fault
+		l.passed = l.word.Passed
+	}
+	switch {
+	case padded.Error == nil:
+		l.failures = 0
+	case padded.Error.Code == pb.Code_INTERRUPTED && padded.Clock == 0: // and not a busy node's refusal
+		l.failures++
+	}
+	return l
+}
+
+// links holds the links that a node tests, by the node at the other end.
+type links map[uint32]link
+
+// only returns the links to some nodes, whether tested yet or not.
+func (ls links) only(nodes []uint32) links {
+	kept := make(links, len(nodes))
+	for _, node := range nodes {
+		kept[node] = ls[node]
+	}
+	return kept
+}
+
+// mostFailed reports whether most links, and at least two, have failed so many tests in a row.
+func (ls links) mostFailed(times int) bool {
+	failed := 0
+	for _, l := range ls {
+		if l.failures >= times {
+			failed++
+		}
+	}
+	return failed >= 2 && failed > len(ls)/2
+}
+
+// needs reports whether a range has no voter better than this node, and would not be lost with it anyway.
+func (ls links) needs(rg *pb.Range, self uint32) bool {
+	var votes, shared, anyAnswers bool
+	for _, m := range rg.Members {
+		switch l := ls[m.Node]; {
+		case m.Learner:
+		case m.Node == self:
+			votes = true
+		case l.sound():
+			return false
+		default:
+			shared, anyAnswers = true, anyAnswers || l.word != nil
+		}
+	}
+	return votes && (anyAnswers || !shared)
+}
+
+// linkWatch is the task that tests the links. Each test has a task of its own, so that a slow link holds up no other.
+type linkWatch struct {
+	*Store
+	nodes   []uint32
+	known   links
+	testing map[uint32]bool
+
+	ended   sched.Signal
+	mu      sync.Mutex
+	results []linkResult
+}
+
+type linkResult struct {
+	node          uint32
+	empty, padded *pb.Response
+}
+
+func (s *Store) watchLinks() {
+	w := &linkWatch{Store: s, testing: map[uint32]bool{}, ended: s.rt.NewSignal()}
+	for turn, due := int(s.cfg.Node), s.rt.Mono()+testEvery; s.ctx.Err() == nil; {
+		if w.ended.Wait(s.ctx, max(0, due-s.rt.Mono())) {
+			w.takeResults()
+		}
+		if s.rt.Mono() < due {
+			continue
+		}
+		w.nodes, turn, due = s.nodesToTest(), turn+1, s.rt.Mono()+testEvery
+		w.known = w.known.only(w.nodes)
+		s.judgeLinks(w.known)
+		// A neighbour that is choked waits for this node's tests to pass. Those that fail stall a connection, so are rarer.
+		working := slices.DeleteFunc(slices.Clone(w.nodes), func(node uint32) bool { return w.known[node].failures > 0 })
+		if s.links.aside.Load() {
+			w.start(s.testLink, w.nodes...)
+		} else if len(working) < len(w.nodes) {
+			w.start(s.testLink, working...)
+		}
+		if turn%2 == 0 && len(w.nodes) > 0 {
+			if node := w.nodes[turn/2%len(w.nodes)]; w.known[node].quiet() {
+				w.start(s.tryLink, node)
+			} else {
+				w.start(s.testLink, node)
+			}
+		}
+	}
+}
+
+// start tests the links to those of nodes that are not being tested.
+func (w *linkWatch) start(test func(node uint32) (empty, padded *pb.Response), nodes ...uint32) {
+	for _, node := range nodes {
+		if w.testing[node] || w.ctx.Err() != nil {
+			continue
+		}
+		w.testing[node] = true
+		w.tasks.Go(func() {
+			empty, padded := test(node)
+			w.mu.Lock()
+			w.results = append(w.results, linkResult{node, empty, padded})
+			w.mu.Unlock()
+			w.ended.Notify()
+		})
+	}
+}
+
+func (w *linkWatch) takeResults() {
+	w.mu.Lock()
+	results := w.results
+	w.results = nil
+	w.mu.Unlock()
+	for _, r := range results {
+		delete(w.testing, r.node)
+		was, wanted := w.known[r.node]
+		if !wanted {
+			continue
+		}
+		is := was.after(r.empty, r.padded)
+		if w.known[r.node] = is; r.padded != nil && r.padded.Error == nil {
+			w.links.passed.Add(1)
+		}
+		switch worse := is.failures > was.failures || is.silences > was.silences; {
+		case worse && was.quiet(), was.failures == 0 && is.failures > 0:
+			w.start(w.testLink, w.nodes...)
+		case worse && is.unsettled():
+			w.start(w.testLink, r.node)
+		}
+	}
+	w.judgeLinks(w.known)
+}
+
+// nodesToTest returns the neighbours, and a few other nodes if they are too few.
+func (s *Store) nodesToTest() (nodes []uint32) {
+	_ = s.onLoop(func() { // it fails only as the store closes
+		for _, p := range s.env.Leases.Peers() {
+			if p.Shared > 0 {
+				nodes = append(nodes, p.Node)
+			}
+		}
+	})
+	if len(nodes) < fewestLinks {
+		for _, n := range s.cfg.Router.Directory().Nodes() {
+			if len(nodes) < fewestLinks && n.Id != s.cfg.Node && !n.Gone() && !slices.Contains(nodes, n.Id) {
+				nodes = append(nodes, n.Id)
+			}
+		}
+	}
+	return nodes
+}
+
+var padding = make([]byte, linkPadding)
+
+func (s *Store) sendLinkTest(node uint32, padding []byte) *pb.Response {
+	test := &pb.Control{Op: &pb.Control_TestLink_{TestLink: &pb.Control_TestLink{Padding: padding}}}
+	return s.cfg.Router.Direct(s.ctx, node, &pb.Request{Op: &pb.Request_Control{Control: test}}, linkTestTimeout)
+}
+
+// tryLink is testLink in one message, for a link that is likely to pass. Any failure counts as silence.
+func (s *Store) tryLink(node uint32) (empty, padded *pb.Response) {
+	if resp := s.sendLinkTest(node, padding); resp.Error == nil {
+		return resp, resp
+	}
+	return nil, nil
+}
+
+// testLink returns the answers to an empty message and to a padded one, which is sent only if the first arrives.
+func (s *Store) testLink(node uint32) (empty, padded *pb.Response) {
+	for end := s.rt.Mono() + greetFor; ; {
+		if empty = s.sendLinkTest(node, nil); empty.Error == nil {
+			return empty, s.sendLinkTest(node, padding)
+		}
+		if s.rt.Mono() >= end || !sched.Sleep(s.ctx, s.rt, greetEvery) {
+			return empty, nil
+		}
+	}
+}
+
+// AnswerLinkTest answers another node's test, even while this one stands aside.
+func (s *Store) AnswerLinkTest(test *pb.Control_TestLink) *pb.Control_TestLink {
+	return &pb.Control_TestLink{
+		Padding: padding[:min(len(test.GetPadding()), linkPadding)], Suspect: s.links.suspect.Load(), Passed: s.links.passed.Load(),
+	}
+}
+
+func (s *Store) judgeLinks(known links) {
+	choked, needed := known.mostFailed(narrowAfter), false
+	if choked {
+		_ = s.onLoop(func() { // it fails only as the store closes
+			for r := range s.replicas.all() {
+				needed = needed || known.needs(r.Range(), s.cfg.Node)
+			}
+		})
+	}
+	aside := choked && !needed
+	s.links.suspect.Store(known.mostFailed(1))
+	wasChoked, wasAside := s.links.choked.Swap(choked), s.links.aside.Swap(aside)
+	switch {
+	case aside && !wasAside:
+		s.cfg.Logger.Error("large messages do not reach most neighbours, so the node stands aside until they do; check the MTU")
+		s.refuseWaiting()
+	case choked && needed && (wasAside || !wasChoked):
+		s.cfg.Logger.Error("large messages do not reach most neighbours, but the node serves on while a range has no better one; check the MTU")
+	case wasChoked && !choked:
+		s.cfg.Logger.Info("most links no longer lose large messages")
+	}
+}
+
+func (s *Store) whyChoked() string {
+	return fmt.Sprintf("node %d exchanges only small messages with most of its neighbours; check the MTU of its network", s.cfg.Node)
+}
