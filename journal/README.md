@@ -50,6 +50,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [expiry](expiry.md): Every request expires, and applies once.
 - [routing](routing.md): Finding a range, and retrying.
 - [cut-links](cut-links.md): Relays, so that one cut link stops nothing.
+- [wrong-mtu](wrong-mtu.md): Making a node that carries only small messages stand aside.
 - [scans](scans.md): Scans across ranges that cannot miss a key.
 - [scan-speed](scan-speed.md): Making the as-of scan fast.
 - [splits-and-sizes](splits-and-sizes.md): Where to split, and what large things cost.

@@ -55,7 +55,7 @@ The [model](eager-model.md) has the findings about rewinds.
 | A rolling restart; a grace period that runs out; a crash loop; a CPU limit; a flapping link; a connection that a firewall forgets | Added. None found a fault. |
 | A supervisor starts a second process on a folder; a clone runs beside its original; a script runs `init` at a node that booted empty | Added. None found a fault. |
 | A name that resolves elsewhere | Not added. It is an address that is swapped, but for the resolver's cache. |
-| A path that drops only large packets | On one link it stopped nothing. On all of one node's links, two runs of three made no progress in 30 s: its heartbeats passed, so it kept leading about 20 ranges that no other node could use. |
+| A path that drops only large packets | On one link it stopped nothing. On all of one node's links, two runs of three made no progress in 30 s: its heartbeats passed, so it kept leading about 20 ranges that no other node could use. Such a node now [stands aside](wrong-mtu.md). |
 | A file system that turns read-only; a log file that blocks; running out of descriptors or memory | Not added |
 | A certificate that expires or is replaced; nodes of two releases | Not added |
 | A drive that lies about its cache, on several machines | Outside the promises |
