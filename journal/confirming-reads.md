@@ -55,3 +55,7 @@ answer to a try which it has since repeated: the first try's condition is rightl
 must not start to hedge writes. Nor may a node that forwards give one call the answer that it awaits for an earlier one.
 
 **What changed besides.** No answer rests on the rates of clocks any longer. One old scenario cut off every packet of a leader and still expected a read.
+
+**Is any of the cost waste?** Little. A lone read makes 5.3 writes to the kernel, the client's among them, and four of those are its messages. Three builds ran side by side, three times, on a crowded machine.
+Not yielding at the end of a turn changed nothing. Not arming the timer that notices a late echo saved 7 to 9% of the nodes' CPU, but a dead follower would then hold reads up, so it stays.
+The rest is the sockets, and waking a thread for each of the tasks that a packet passes through.

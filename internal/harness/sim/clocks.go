@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -41,6 +43,8 @@ type timekeeping struct {
 	freezes int
 	// starting has when each process first said that it did not know the time.
 	starting map[*life]time.Duration
+	// led has the processes that have spoken as a range's leader.
+	led map[*life]bool
 	// promised has when one process last told another that it holds its promise.
 	promised map[[2]*life]time.Duration
 }
@@ -119,13 +123,16 @@ func (c *cluster) stepClock(by time.Duration) error {
 }
 
 // watchClocks notes the two cases in which nodes that start may believe a wrong clock: most clocks are
-// wrong, or they have waited in vain for a majority.
+// wrong, or a leader has waited in vain for a majority.
 func (c *cluster) watchClocks(from, to string, message any) {
 	if c.starting == nil {
-		c.starting, c.promised = map[*life]time.Duration{}, map[[2]*life]time.Duration{}
+		c.starting, c.led, c.promised = map[*life]time.Duration{}, map[*life]bool{}, map[[2]*life]time.Duration{}
 	}
 	switch message := message.(type) {
 	case *pb.Packet:
+		if slices.ContainsFunc(message.Messages, isAppend) {
+			c.led[c.at(from).life] = true
+		}
 		if sender, receiver := c.at(from), c.at(to); message.GetHeartbeat().GetEpoch() != 0 && receiver != nil {
 			c.promised[[2]*life{sender.life, receiver.life}] = c.world.Now()
 		}
@@ -137,10 +144,15 @@ func (c *cluster) watchClocks(from, to string, message any) {
 		if c.starting[asker.life] == 0 {
 			c.starting[asker.life] = c.world.Now()
 		}
-		if (m.wallIsWrong() || asker.wallIsWrong()) && (c.mostAreWrong() || c.world.Now()-c.starting[asker.life] > startAlone) {
+		makesDo := c.led[asker.life] && c.world.Now()-c.starting[asker.life] > startAlone
+		if (m.wallIsWrong() || asker.wallIsWrong()) && (c.mostAreWrong() || makesDo) {
 			c.mislead()
 		}
 	}
+}
+
+func isAppend(m *pb.RangeMessage) bool {
+	return m.Kind == pb.RangeMessage_RAFT && raftpb.MessageType(m.Type) == raftpb.MsgApp
 }
 
 // checkTimestamps demands that each write's timestamp names a true time between its call and its return.
