@@ -174,6 +174,9 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !m.clock.IsSet() {
+		state.ClockOffset = 0 // there is no time to compare with
+	}
 	if state.Leaderless == 0 && !m.rejoined.Swap(true) {
 		m.wake.Notify()
 	}

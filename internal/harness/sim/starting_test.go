@@ -92,3 +92,26 @@ func TestTwoStepsAtOnceStepOnce(t *testing.T) {
 		}
 	})
 }
+
+// They do not know the time until they are trusted, and the operator must not have to call either of them stopped.
+func TestTwoOfFiveAreTrustedAfterAFullStop(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		back := c.replicasOf("a")[:2]
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(40 * time.Second)
+		for _, m := range back {
+			c.start(m)
+		}
+		c.driver.Sleep(5 * time.Second)
+		for _, m := range back {
+			status := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus()
+			if offset := status.GetStore().GetClockOffset(); offset > time.Second.Microseconds() {
+				c.fail("wrong time", "a right wall clock is said to be %d µs ahead", offset)
+			}
+			if !c.trust(m, c.stopped) {
+				c.fail("no progress", "node %d cannot be trusted, and waits for %v", m.id, c.waiting(m))
+			}
+		}
+		c.requireTrueTime()
+	})
+}

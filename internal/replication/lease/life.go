@@ -28,7 +28,10 @@ func (p *Peer) Life() uint64 { return p.boot }
 func (p *Peer) PreviousLife() uint64 { return p.previous }
 
 // InTouch reports whether the peer has adopted this node's present life, and has been heard lately.
-func (p *Peer) InTouch(now time.Duration) bool { return p.held.epoch != 0 && !p.Silent(now) }
+// A promise shows that, and so does an echo, which is all that a node gets before it knows the time.
+func (p *Peer) InTouch(now time.Duration) bool {
+	return (p.held.epoch != 0 || p.echoes.turn != 0) && !p.Silent(now)
+}
 
 // Heard returns when the peer last showed that it hears this node's present life.
 func (p *Peer) Heard() time.Duration { return p.heard }
