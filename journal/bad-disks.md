@@ -31,7 +31,11 @@ Markers give right answers unsettled, so settling waits below two reserves. That
 And a marker that waits holds its history for ever, so lowering the retention freed nothing. Once the threshold has passed a range's markers, settling them gives back more than it takes, and may borrow half of the reserve.
 The next range waits until the last one's space has been compacted away. Settling and collecting each key in one step would need no room at all, but later markers read the history that it would delete.
 
-**Left open.** A range whose settling needs more than can be borrowed stays unsettled, and holds its history, until something else makes room. That takes over 256 MiB of rewound values, after compression, in one range.
+That left a full cluster with no way out: with a rewind and four undos of 220 MB unsettled, deleting every key freed nothing. Settling stored versions that were already
+garbage until it had borrowed all it may, and overshot into the room for deletes. It now skips a version that a stored one hides from every read and marker, goes on without room as far
+as it stores nothing, and counts its last two seconds of writes as used (`TestDeletingMakesRoomBeneathUnsettledRewinds`).
+
+**Left open.** A range whose settling needs more than can be borrowed stays unsettled, and holds its history, until its rewound keys are deleted or something else makes room. That takes over 256 MiB of rewound values, after compression, in one range.
 
 A compaction now fails at an eighth of the reserve, so that flushes and the log keep theirs. What compactions will give back counts as free, or each large one would make the node full for a moment.
 

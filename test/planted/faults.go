@@ -174,7 +174,7 @@ var faults = []fault{
 		{"storage/mvcc/history.go", "v = h.AsOf(m.At - 1);", "v = (Version{At: h.find(m.At-1), source: h.find(m.At-1)});"},
 	}},
 	{name: "settling skips keys that were overwritten since", edits: []edit{
-		{"storage/mvcc/settle.go", "v.marker == 1 {", "v.marker == 1 && c.AsOf(1<<62).At == v.At {"},
+		{"storage/mvcc/settle.go", "!c.buried(m.At) {", "c.AsOf(1<<62).At == v.At {"},
 	}},
 
 	// History.

@@ -13,6 +13,8 @@ type maintenance struct {
 
 	marker     *pb.Marker
 	settleFrom []byte
+	// lackedRoom is the threshold under which a step last needed room that the disk did not have.
+	lackedRoom int64
 
 	rebuild *mvcc.Rebuild
 
@@ -32,7 +34,8 @@ const (
 	SettleOverdue
 	// SettleBegun allows only an overdue range that has begun, while the room of the one before comes back.
 	SettleBegun
-	// SettleNone is for a disk with no room to lend.
+	// SettleNone is for a disk with no room to lend. Overdue markers then go only as far as they have nothing
+	// to store, as when their keys have since been deleted.
 	SettleNone
 )
 
@@ -49,7 +52,7 @@ func (r *Replica) maySettle() bool {
 	case SettleBegun:
 		return overdue && r.maintenance.marker != nil
 	default:
-		return false
+		return overdue && r.maintenance.lackedRoom < r.applied.Threshold
 	}
 }
 
@@ -81,6 +84,8 @@ type MaintenanceStep struct {
 	r     *Replica
 	at    maintenance
 	since int64
+	// threshold is the one that the step's reader has.
+	threshold int64
 	// rebuild is set if that is the step's work.
 	rebuild *mvcc.Rebuild
 	reader  *mvcc.Reader
@@ -108,7 +113,7 @@ func (r *Replica) BeginMaintenance() (*MaintenanceStep, error) {
 		t.marker, t.settleFrom = oldest, nil
 	}
 	reader, err := r.Reader()
-	return &MaintenanceStep{r: r, at: *t, since: r.applied.Collected, rebuild: rebuild, reader: reader}, err
+	return &MaintenanceStep{r: r, at: *t, since: r.applied.Collected, threshold: r.applied.Threshold, rebuild: rebuild, reader: reader}, err
 }
 
 // Run works out the step's edits, outside the loop.
@@ -134,11 +139,16 @@ func (c *MaintenanceStep) End() {
 	if t.epoch != c.at.epoch {
 		return
 	}
+	if c.at.marker != nil && c.edits.Added > 0 && r.env.Settling == SettleNone {
+		t.lackedRoom = c.threshold
+		return
+	}
 	b.Apply(c.edits)
 	r.applied.Bytes += c.edits.Added
 	r.applied.Bytes -= min(r.applied.Bytes, c.edits.Freed)
 	r.env.Collected += c.edits.Freed
 	if c.at.marker != nil {
+		r.env.Settled += c.edits.Added
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)
 		}

@@ -46,8 +46,8 @@ type Env struct {
 	Settling Settling
 	// Stamped is the size of the commands that leaders have made since the store last advanced them.
 	Stamped int64
-	// Reads, Writes, Refused and Collected (bytes) are counters.
-	Reads, Writes, Refused, Collected uint64
+	// Reads, Writes, Refused, Collected (bytes) and Settled (bytes) are counters.
+	Reads, Writes, Refused, Collected, Settled uint64
 
 	epochs uint64
 	heat   heat

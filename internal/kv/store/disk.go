@@ -43,6 +43,8 @@ type disk struct {
 	calls stall.Watch
 	hung  atomic.Bool
 	room  room
+	// settled is how much settling had stored at each of the last few measurements of room, oldest first.
+	settled [8]uint64
 	// ballast is nil in a simulation. It is filled whenever there is room again.
 	ballast *ballast.FS
 	filled  bool

@@ -82,7 +82,7 @@ type maintenanceAction struct {
 // nextStep takes a step of the first replica in the queue. Staying with one until it is done keeps its blocks in
 // the cache and frees its reads from markers soonest. A long chain ignores a standby: the rewind may be waiting for it.
 func (s *Store) nextStep(backlog time.Duration) (step maintenanceAction) {
-	s.env.Settling = max(s.env.Settling, s.disk.room.settling(s.engine.Reclaiming())) // setRoom lowers it
+	s.env.Settling = max(s.env.Settling, s.roomToSettle()) // setRoom lowers it
 	r := s.maintainer.urgent.first(hasLongChain)
 	if r == nil {
 		if r = s.maintainer.queue.first((*replica.Replica).NeedsMaintenance); r == nil {

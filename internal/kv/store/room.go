@@ -11,7 +11,7 @@ import (
 //
 //	2 reserves   settling, unless collection is waiting for it
 //	1            users' puts, and new replicas: the disk is FULL
-//	1/2          all settling, and snapshots that replace larger replicas
+//	1/2          all settling that stores anything, and snapshots that replace larger replicas
 //	1/4          users' deletes: the disk is SPENT
 //	1/8          compactions
 //	0            flushes; the log and the manifest go on into the ballast
@@ -105,7 +105,9 @@ func (s *Store) setRoom(measured room) {
 		}
 		s.roomChanged()
 	}
-	s.env.Settling = measured.settling(s.engine.Reclaiming())
+	copy(d.settled[:], d.settled[1:])
+	d.settled[len(d.settled)-1] = s.env.Settled
+	s.env.Settling = s.roomToSettle()
 	if s.diskFull() {
 		d.filled = false
 	} else if d.ballast != nil && (!d.filled || d.ballast.Spent()) {
@@ -116,6 +118,14 @@ func (s *Store) setRoom(measured room) {
 			}
 		})
 	}
+}
+
+// roomToSettle counts what has lately been settled as used. It may not be on the disk yet, and between two
+// measurements settling could take the room that deletes need.
+func (s *Store) roomToSettle() replica.Settling {
+	r := s.disk.room
+	r.free -= min(r.free, s.env.Settled-s.disk.settled[0])
+	return r.settling(s.engine.Reclaiming())
 }
 
 func (s *Store) diskFull() bool { return s.env.Room != pb.Room_AMPLE }

@@ -18,19 +18,19 @@ var pastEveryKey = bytes.Repeat([]byte{0xff}, keys.MaxKey+1)
 // dropped. A step reads about budget stored versions. Repeating a step or a pass is harmless.
 //
 // Every such version is written, even if its value is the one that it replaces or the key has been
-// overwritten since: timestamps, tags and reads of the past all show it.
+// overwritten since: timestamps, tags and reads of the past all show it. Only one that is already garbage is not.
 func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, err error) {
 	if len(r.view.Markers) == 0 {
 		return nil, nil, errors.New("there is no marker to settle")
 	}
 	m := r.view.Markers[0]
 	edits = &Edits{}
-	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, Budget: budget}
+	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, SeesLater: r.view.Threshold > m.At, Budget: budget}
 	resume, err = r.Each(walk, func(c *Cursor) bool {
 		if edits.Added >= maxEditBytes {
 			return false
 		}
-		if v := c.Newest(); v.marker == 1 {
+		if v := c.Newest(); v.marker == 1 && !c.buried(m.At) {
 			var switched []byte
 			if m.Rule.Selective() {
 				writes := c.Chain(m.To, m.At)
@@ -54,4 +54,22 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 		return nil, nil, err
 	}
 	return edits, resume, nil
+}
+
+// buried reports whether a stored version hides the present key's at ts from every read and every marker.
+// Once true it stays so, since the threshold only rises and no new marker reaches below it.
+func (h *History) buried(ts int64) bool {
+	for upTo := h.view.Threshold; upTo > ts; {
+		cover, _ := h.locate(upTo)
+		upTo = cover
+		for i, m := range h.view.Markers {
+			if m.At >= cover && h.covered(i) {
+				upTo = min(upTo, m.To)
+			}
+		}
+		if upTo == cover {
+			return cover > ts
+		}
+	}
+	return false
 }
