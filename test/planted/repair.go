@@ -37,7 +37,9 @@ func init() {
 		inRule("the replay starts at a stale value", "storage/mvcc/replay.go", "floor, at = min(floor, s.RewoundTo), h.leave(at)", "at = h.leave(at)"),
 		inRule("collection takes what an undo needs", "storage/mvcc/collect.go", "if h.view.Rewound > upTo {", "if false {"),
 		inRule("settling forgets what was switched", "storage/mvcc/settle.go", "version.Switched = switched", "_ = switched"),
-		inRule("settling leaves a span delete on", spanDeletes, "if !r.applyMarker(d, m) {", "if true {"),
+		fault{name: "repair: settling leaves a span delete on", unit: "TestManySpanDeletesHoldUpNoStep", unitIn: "cluster/repair", edits: []edit{
+			{spanDeletes, "if !r.applyMarker(d, m) {", "if true {"},
+		}},
 		inRule("a split leaves span deletes with the left half", spanDeletes, "b.SetRecord(right.Id, name, value)", "_ = value"),
 
 		// Traffic.
