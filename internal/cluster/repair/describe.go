@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -53,7 +54,7 @@ func (p *Plan) ask(stretch []*pb.Span, options *pb.PlanQuery) *pb.Page {
 // askAll passes every page of some stretches to take, one at a time.
 func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, options *pb.PlanQuery, take func(*pb.PageResult) error) error {
 	var mu sync.Mutex
-	return p.parallel(ctx, len(stretches), readers, func(ctx context.Context, i int) error {
+	return p.parallel(route.Evenly(ctx), len(stretches), readers, func(ctx context.Context, i int) error {
 		query := p.ask(stretches[i], options)
 		return pass{
 			Plan: p, at: p.At(),

@@ -23,6 +23,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -141,7 +142,7 @@ const readers = 48
 func (p *Plan) Advance(ctx context.Context, at int64) error {
 	old := p.read
 	p.read = []Reading{{p.Spans, at}}
-	return p.parallel(ctx, len(old)+1, readers, func(ctx context.Context, i int) error {
+	return p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
 		}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"context"
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,7 +13,26 @@ import (
 type scanLoad struct {
 	mu    sync.Mutex
 	pages map[uint32]int
+	// even says that the router's own node is asked no sooner than any other.
+	even bool
 }
+
+type loadKey struct{}
+
+// Evenly returns a context under which Do shares old pages among their replicas, by how many each has yet to answer.
+// It is for one pass whose pages cost far more to work out than to send. Otherwise a node reads every range that it has
+// a replica of by itself, which on five nodes is three fifths of the work.
+func Evenly(ctx context.Context) context.Context {
+	return context.WithValue(ctx, loadKey{}, &scanLoad{even: true})
+}
+
+// loadOf returns the load that Evenly has put in ctx, or nil.
+func loadOf(ctx context.Context) *scanLoad {
+	l, _ := ctx.Value(loadKey{}).(*scanLoad)
+	return l
+}
+
+func (l *scanLoad) isEven() bool { return l != nil && l.even }
 
 // add does nothing to a nil scanLoad.
 func (l *scanLoad) add(node uint32, pages int) {

@@ -67,7 +67,7 @@ func (s *search) next(route *pb.Route, self uint32) uint32 {
 			return 0
 		}
 		return voter(members, uint64(s.replica-1))
-	case s.spread != 0 && route.Range.Member(self) != nil:
+	case s.spread != 0 && route.Range.Member(self) != nil && (!s.load.isEven() || len(s.tried) > 0):
 		first = self
 	case s.spread != 0 && s.load != nil && len(s.tried) == 0:
 		first = s.load.lightest(members, s.spread+route.Range.Id)

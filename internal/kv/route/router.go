@@ -121,7 +121,9 @@ func (r *Router) Seen() int64 { return r.clock.Now() }
 // idempotent. A TimeoutMs set in req replaces the usual bound on each try.
 func (r *Router) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var c call
-	c.init(ctx, r, req)
+	if c.init(ctx, r, req); req.GetPage() != nil {
+		return c.toReplica(0, loadOf(ctx))
+	}
 	return c.toRange()
 }
 
