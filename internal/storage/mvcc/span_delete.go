@@ -201,7 +201,7 @@ var errEditsFull = errors.New("the step has enough edits")
 // Each then has the marker's timestamp, so the next step need not be told where to go on.
 func (r *Reader) settleSpanDeletes(edits *Edits, budget int) (done bool, err error) {
 	m := r.view.Markers[0]
-	err = r.eachSpanDelete(m.To, m.At, func(key []byte, d *pb.SpanDelete) error {
+	settle := func(key []byte, d *pb.SpanDelete) error {
 		if !r.applyMarker(d, m) {
 			return nil
 		}
@@ -209,7 +209,11 @@ func (r *Reader) settleSpanDeletes(edits *Edits, budget int) (done bool, err err
 			return errEditsFull
 		}
 		return errors.Join(edits.batch.Delete(key, nil), setSpanDelete(&edits.batch, r.view.Range, d))
-	})
+	}
+	if err = r.eachSpanDelete(m.To, m.At, settle); err == nil {
+		// A later rewind of other keys may have been settled first, and have moved a record past this marker.
+		err = r.eachSpanDelete(m.At-1, math.MaxInt64, settle)
+	}
 	if errors.Is(err, errEditsFull) {
 		return false, nil
 	}
