@@ -165,9 +165,10 @@ func (c *cluster) handOverAndStop(m *machine) (undo func()) {
 	}
 	patience := c.world.Spread(time.Millisecond, time.Second)
 	ctx, cancel := l.process.WithTimeout(context.Background(), patience)
+	n := l.node // which a clean stop may take away before the task runs
 	l.process.Go(func() {
 		defer cancel()
-		_ = l.node.Drain(ctx) // it stops either way
+		_ = n.Drain(ctx) // it stops either way
 	})
 	c.driver.Sleep(patience)
 	return c.powerOff(m)

@@ -65,7 +65,7 @@ func (v volume) fill() error {
 	if err := v.mounted(); err != nil {
 		return err
 	}
-	if err := unix.Fallocate(int(f.Fd()), 0, 0, volumeBytes); !errors.Is(err, unix.ENOSPC) {
+	if err := allocate(f, volumeBytes); !errors.Is(err, unix.ENOSPC) {
 		return errors.Join(fmt.Errorf("%s did not fill up", v), err)
 	}
 	return nil
