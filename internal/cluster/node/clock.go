@@ -189,7 +189,11 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
 	case by > 0:
-		m.clock.Set(walls.At + by.Microseconds())
+		to := walls.At + by.Microseconds()
+		if err := m.store.PrepareStep(ctx, to); err != nil {
+			return nil, err
+		}
+		m.clock.Set(to)
 		m.log.Warn("an operator has stepped cluster time", "by", by)
 	}
 	return m.clocks(ctx, nil) // which tells every node

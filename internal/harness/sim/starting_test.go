@@ -93,6 +93,24 @@ func TestTwoStepsAtOnceStepOnce(t *testing.T) {
 	})
 }
 
+// A client that has seen the new time could not write for a day if the cluster forgot it.
+func TestAStepOutlastsACrashOfEveryNode(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.mislead()
+		c.stepEach(c.machines, day)
+		c.eventually("the operator's step", func() error { return c.stepClock(day) })
+		c.onAll(c.machines, c.powerOff)
+		c.stepEach(c.machines, -day)
+		for _, m := range c.machines {
+			c.start(m)
+		}
+		c.driver.Sleep(5 * time.Second)
+		if ahead := time.Duration(c.write("a")-world.Timestamp(c.world.Now())) * time.Microsecond; ahead < day-time.Second {
+			c.fail("wrong time", "cluster time is %v ahead after a step of a day", ahead)
+		}
+	})
+}
+
 // They do not know the time until they are trusted, and the operator must not have to call either of them stopped.
 func TestTwoOfFiveAreTrustedAfterAFullStop(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {

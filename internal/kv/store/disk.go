@@ -1,12 +1,14 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/ballast"
@@ -108,9 +110,25 @@ func (s *Store) releaseSynced() {
 	d.waiting = slices.Delete(d.waiting, 0, n)
 }
 
+// PrepareStep returns once a restart would start the clock at or past a time that it is about to be stepped to.
+// Otherwise a crash could leave clients with timestamps that the cluster will not reach for as long as the step was.
+func (s *Store) PrepareStep(ctx context.Context, to int64) error {
+	synced := s.rt.NewSignal()
+	if err := s.onLoop(func() {
+		s.raiseCeiling(to)
+		s.afterSync(synced.Notify)
+	}); err != nil {
+		return err
+	}
+	if !synced.Wait(ctx, sched.Forever) {
+		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "node %d could not store the new time; it may yet take it when it restarts", s.cfg.Node)
+	}
+	return nil
+}
+
 // raiseCeiling keeps a bound on disk that is ahead of every promise.
-func (s *Store) raiseCeiling() {
-	needed := s.cfg.Clock.Physical() + (lease.Longest + ceilingSlack).Microseconds()
+func (s *Store) raiseCeiling(physical int64) {
+	needed := physical + (lease.Longest + ceilingSlack).Microseconds()
 	if s.disk.ceiling >= needed {
 		return
 	}

@@ -191,7 +191,7 @@ func (s *Store) greet(n *neighbour) bool {
 func (s *Store) heartbeat() {
 	leases := s.env.Leases
 	s.env.Window.Advance(s.cfg.Clock.Now(), s.now())
-	s.raiseCeiling()
+	s.raiseCeiling(s.cfg.Clock.Physical())
 	s.env.Overloaded = s.engine.Pressure() >= 1
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
