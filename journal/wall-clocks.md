@@ -49,3 +49,13 @@ with 6 s of retention. A node now remembers where its edge was. Pins and rewinds
 
 **Dates.** A date means cluster time only while the two agree. The command asks every node each time, which works without the meta range, and
 refuses while most clocks disagree. It cannot know of a disagreement that has since ended: what was written before a step keeps its early timestamps.
+
+## What 85,000 more seeds found
+
+**A step that a crash forgot.** An operator stepped time by a day, every node lost power 40 ms later, and the wall clocks went back. The cluster restarted at
+the old time, and a client that had seen the new one could not write again: its requests were dated a day ahead. Letting a client lower its clock would have broken the order of its
+own writes beside a node that had merely missed the step. Instead the stepping node syncs a ceiling above the new time before anyone can see it.
+
+**Starts over a slow network.** A starting node took an answer's time as it was, so it began behind by the answer's delay, and two nodes that restarted from each
+other added their delays: writes were stamped 112 and 319 ms before they were sent. Adding half the round trip would guess, and a guess that is ahead drags the whole cluster with it. The
+node now reads its own wall clock if that falls between the answer's time and the round trip after it, which is where the truth must lie.

@@ -128,7 +128,12 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
 		wall := reading.GetWall()
-		if reading.GetPhysical() != 0 {
+		if reading.GetPhysical() == 0 {
+			wall = m.onArrival(wall, asked)
+		} else {
+			if !m.clock.IsSet() {
+				m.clock.Set(m.onArrival(reading.Physical, asked))
+			}
 			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
 			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
 			m.clock.Set(reading.Physical)
@@ -138,6 +143,15 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		return enough != nil && enough(read())
 	})
 	return ids, read()
+}
+
+// onArrival returns what a clock reads now, given what it read at some moment since asked. This node's wall clock says
+// how much of that wait came after the reading, unless it disagrees with both ends. Then none is counted, since time never steps back.
+func (m *member) onArrival(reading int64, asked time.Duration) int64 {
+	if own := m.rt.Wall().UnixMicro(); reading <= own && own <= reading+(m.rt.Mono()-asked).Microseconds() {
+		return own
+	}
+	return reading
 }
 
 // knownTime returns physical time, or 0 if the clock is not set.
