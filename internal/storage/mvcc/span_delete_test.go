@@ -11,7 +11,9 @@ import (
 func TestRewindsSettledOutOfOrderBothSwitchASpanDelete(t *testing.T) {
 	for _, late := range []int64{20, 30} {
 		f := newFixture(t)
-		f.commit(func(b *Batch) { b.NoteSpanDelete(0, &pb.Span{Start: []byte("a"), End: []byte("c")}, 10, Stored{Count: 1}) })
+		f.commit(func(b *Batch) {
+			b.NoteSpanDelete(0, &pb.Span{Start: []byte("a"), End: []byte("c")}, 10, Stored{Count: 1})
+		})
 		for _, m := range []*pb.Marker{
 			{Spans: []*pb.Span{{Start: []byte("a"), End: []byte("b")}}, At: 30, To: 5, Job: 1, Rule: &pb.Rule{}},
 			{Spans: []*pb.Span{{Start: []byte("b"), End: []byte("c")}}, At: late, To: 5, Job: 2, Rule: &pb.Rule{}},
