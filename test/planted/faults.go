@@ -52,7 +52,7 @@ var faults = []fault{
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
 		{"replication/lease/lease.go", "t.stalled = now", "t.stalled = 0"},
 	}},
-	{name: "serving after the lease ends", edits: []edit{
+	{name: "serving after the lease ends", unit: "TestPromiseIsKeptWhileItIsReliedOn", edits: []edit{
 		{"replication/lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
 		{"replication/lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
 	}},
