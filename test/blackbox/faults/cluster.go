@@ -104,27 +104,6 @@ func (c *Cluster) Stop() {
 	c.network.close()
 }
 
-// Crashed returns an error if a node has ended unasked, other than by a message about its disk while that was bad.
-func (c *Cluster) Crashed() error {
-	c.excuseExit(-1)
-	return c.unasked
-}
-
-// excuseExit reports whether a node has ended by itself, and holds that against it only if it panicked.
-func (c *Cluster) excuseExit(node int) (ended bool) {
-	for {
-		select {
-		case err := <-c.Crashes():
-			mine := strings.HasPrefix(err.Error(), fmt.Sprintf("node %d ended", node))
-			if ended = ended || mine; !mine || strings.Contains(err.Error(), "panic") {
-				c.unasked = errors.Join(c.unasked, err)
-			}
-		default:
-			return ended
-		}
-	}
-}
-
 // Isolate cuts a node off from the other nodes, and perhaps from the clients too, until mend is called.
 func (c *Cluster) Isolate(node int, fromClients bool) (mend func()) {
 	return c.network.hold(func(f Flow) bool {

@@ -118,7 +118,7 @@ func (l *lane) clone(nodes []int) error {
 		}
 		return errors.Join(err, os.RemoveAll(dir))
 	})
-	if c.excuseExit(node) {
+	if c.excuseExit(node, namesTheCopy) {
 		err = errors.Join(err, c.Restart(node))
 	}
 	return err

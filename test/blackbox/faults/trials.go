@@ -124,7 +124,7 @@ func (l *lane) badDisk(node int, harm, mend func(volume) error, serve func() err
 	if err == nil {
 		err = serve()
 	}
-	if err = errors.Join(err, mend(v)); l.cluster.excuseExit(node) {
+	if err = errors.Join(err, mend(v)); l.cluster.excuseExit(node, namesTheDisk) {
 		err = errors.Join(err, l.cluster.Restart(node))
 	}
 	return err
@@ -148,6 +148,6 @@ func (l *lane) failDisk(nodes []int, serve func() error) error {
 		err = serve()
 	}
 	l.cluster.Kill(nodes[0])
-	l.cluster.excuseExit(nodes[0])
+	l.cluster.excuseExit(nodes[0], namesTheDisk)
 	return errors.Join(err, l.cluster.volume(nodes[0]).restorePower(), l.cluster.Restart(nodes[0]))
 }

@@ -1,0 +1,54 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// These are the reasons that a node may give for ending by itself.
+var (
+	namesTheDisk = regexp.MustCompile(`input/output error|no space left on device|read-only file system|check the disk`)
+	namesTheCopy = regexp.MustCompile(`is a copy`)
+)
+
+// Crashed returns an error if a node has ended unasked, other than with a message about a fault that it then had.
+func (c *Cluster) Crashed() error {
+	c.excuseExit(-1, nil)
+	return c.unasked
+}
+
+// excuseExit reports whether a node has ended by itself, and holds that against it unless it gave the reason.
+func (c *Cluster) excuseExit(node int, reason *regexp.Regexp) (ended bool) {
+	for {
+		select {
+		case err := <-c.Crashes():
+			if strings.HasPrefix(err.Error(), fmt.Sprintf("node %d ended", node)) {
+				ended = true
+				log, _ := os.ReadFile(c.LogFile(node)) // without it there is no excuse
+				if gaveReason(err.Error(), string(log), reason) {
+					continue
+				}
+			}
+			c.unasked = errors.Join(c.unasked, err)
+		default:
+			return ended
+		}
+	}
+}
+
+// gaveReason reports whether a node ended with status 1 and its last words match. Other goroutines may log a few lines after those.
+func gaveReason(exit, log string, reason *regexp.Regexp) bool {
+	lines := strings.Split(strings.TrimSpace(log), "\n")
+	words := lines[len(lines)-1]
+	for _, line := range slices.Backward(lines[max(0, len(lines)-10):]) {
+		if strings.Contains(line, "stopping at once") {
+			words = line
+			break
+		}
+	}
+	return strings.Contains(exit, " ended (exit status 1);") && reason.MatchString(words)
+}
