@@ -98,3 +98,9 @@ The bold figures miss the targets of 5 s and 3 s. The loads differ too much to s
 
 The model's quick searches take 13 s of CPU. Of the long ones, those of one range, unsynced writes, added members, splits and outages were run to the end, and found nothing wrong. A move and then a split with
 two faults was given up after 11 minutes, so both orders are searched with one fault. Of the searches of moves, which an earlier form of the model passed, only the smallest have been run again.
+
+## A stall beside an unknown learner
+
+One seed in 85,000 never elected a leader again. A range of two voters was gaining a third, and only the learner had logged its own promotion when both voters
+lost power, one to an old disk. That one took the learner's log as its floor, and could not copy it, since the log no longer reached back far enough. The other had not
+applied the learner's addition, so it never asked the learner for the one entry that it lacked. A replica now also fetches from a stranger whose own request shows the better log.

@@ -60,6 +60,10 @@ func (g *Group) fetch(node uint32, after position) {
 // Only a member that is leaving may have the last copy and no other way to pass it on.
 func (g *Group) hearFetch(m *pb.RangeMessage) {
 	after, last := position{m.LogTerm, m.Index}, lastOf(g.log)
+	if node := NodeOf(m.From); !g.Led() && g.recall.admitted && last.before(after) && g.otherOn(node) == nil {
+		// It has the better log, by which a restarted voter may go, and tickRelay does not ask a member whose addition is unapplied here.
+		g.fetch(node, last)
+	}
 	if g.Led() || !after.before(last) || len(g.unsynced) > 0 { // the last, since the commit index goes too: see announced
 		return
 	}

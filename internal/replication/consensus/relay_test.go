@@ -143,3 +143,14 @@ func TestLateRelayTakesNothingAway(t *testing.T) {
 		}
 	}
 }
+
+// A restarted voter goes by a learner's log, so a voter that has not heard of the learner could never be elected.
+func TestBetterLogIsCopiedFromAnUnknownMember(t *testing.T) {
+	var wire []*pb.RangeMessage
+	g := leaderless(t, 1, terms{2}, 0, &wire)
+	learner := ID(&pb.Member{Node: 4, Since: 2})
+	g.deliver(&pb.RangeMessage{Kind: pb.RangeMessage_FETCH, From: learner, To: 1, LogTerm: 2, Index: 3})
+	if len(wire) != 1 || wire[0].Kind != pb.RangeMessage_FETCH || wire[0].To != 4 || wire[0].Index != 2 {
+		t.Errorf("the replica sent %v", wire)
+	}
+}
