@@ -45,7 +45,7 @@ func init() {
 			{"kv/replica/lookup.go", "l.stale, l.verdict = true, verdict{}", ""},
 		}},
 		{name: "a lookup runs on the loop", script: true, edits: []edit{
-			{"kv/replica/lookup.go", "accepted := host.Offload(bulk, func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
+			{"kv/replica/lookup.go", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
 		}},
 
 		// What a version records.

@@ -175,7 +175,7 @@ func (h *testHost) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	return h.engine.NewReader(view)
 }
 
-func (h *testHost) Offload(_ bool, read func()) bool {
+func (h *testHost) Offload(_ Lane, read func()) bool {
 	h.reads = append(h.reads, read)
 	return true
 }

@@ -52,7 +52,7 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 		return nil
 	}
 	l, host := &lookup{request: q, lead: r.lead}, r.env.Host
-	accepted := host.Offload(bulk, func() {
+	accepted := host.Offload(getsUnless(bulk), func() {
 		then := read(reader, l)
 		reader.Close()
 		host.Soon(func() {

@@ -12,8 +12,6 @@ import (
 const (
 	// maxMarkers is how many unsettled markers a range may have before rewinds wait.
 	maxMarkers = 16
-	// smallPage is the largest limit with which a page is read alongside gets, not behind scans.
-	smallPage = 256
 	// maxGetBytes bounds the answer to one Get.
 	maxGetBytes = 48 << 20
 )
@@ -130,7 +128,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	if p.GetHistory() != nil {
 		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, r.earliest(q.keys()))}}
 	}
-	return r.offload(q, p.Limit == 0 || p.Limit > smallPage || p.GetChosen() != nil, func(reader *mvcc.Reader) (*pb.Response, error) {
+	return r.offload(q, laneOf(p), func(reader *mvcc.Reader) (*pb.Response, error) {
 		result, err := query.Run(reader, page, r.env.PageLimits)
 		return &pb.Response{Result: &pb.Response_Page{Page: result}}, err
 	})
@@ -162,7 +160,7 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 	if current {
 		epoch = r.lead.cacheEpoch
 	}
-	return r.offload(q, len(keys) > smallPage, func(reader *mvcc.Reader) (_ *pb.Response, err error) {
+	return r.offload(q, getsUnless(len(keys) > smallPage), func(reader *mvcc.Reader) (_ *pb.Response, err error) {
 		size := 0
 		for i, key := range keys {
 			if versions[i] == nil {
@@ -194,14 +192,14 @@ func (r *Replica) cached(key []byte) *pb.Version {
 }
 
 // offload opens a reader here, where the markers, the threshold and the data agree, and reads outside the loop.
-func (r *Replica) offload(q *Request, bulk bool, read func(*mvcc.Reader) (*pb.Response, error)) (answered bool) {
+func (r *Replica) offload(q *Request, lane Lane, read func(*mvcc.Reader) (*pb.Response, error)) (answered bool) {
 	reader, err := r.Reader()
 	if err != nil {
 		return q.fail(err)
 	}
 	q.awaitEcho()
 	host := r.env.Host
-	accepted := host.Offload(bulk, func() {
+	accepted := host.Offload(lane, func() {
 		response, err := read(reader)
 		reader.Close()
 		if err == nil {

@@ -66,7 +66,7 @@ type Host interface {
 	// Reader opens a view of everything applied so far.
 	Reader(mvcc.View) (*mvcc.Reader, error)
 	// Offload runs a read outside the loop, or reports that too many are waiting.
-	Offload(bulk bool, read func()) bool
+	Offload(lane Lane, read func()) bool
 	// Later runs f on the loop, some time.
 	Later(f func())
 	// Soon is Later, and starts a turn for it.

@@ -31,11 +31,15 @@ func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	return h.engine.NewReader(view)
 }
 
-func (h host) Offload(bulk bool, read func()) bool {
-	if bulk {
+func (h host) Offload(lane replica.Lane, read func()) bool {
+	switch lane {
+	case replica.Plans:
+		return h.plans.add(read)
+	case replica.Scans:
 		return h.scans.add(read)
+	default:
+		return h.gets.add(read)
 	}
-	return h.gets.add(read)
 }
 
 func (h host) Born(r *replica.Replica) {

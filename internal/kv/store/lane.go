@@ -6,8 +6,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// lane runs reads on a fixed set of tasks. Gets and scans have a lane each, so that no get waits
-// behind a scan. Scans may use every core, because they yield to all other work as they go.
+// lane runs reads on a fixed set of tasks. Gets, scans and rewinds' plans have a lane each, so that none waits
+// behind the next kind. Scans and plans may use every core, because they yield to all other work as they go.
 type lane struct {
 	limit int
 	// slow says that each read is worth a worker of its own.

@@ -122,6 +122,7 @@ func (s *Store) turn(m *mail) {
 	s.flushPackets()
 	s.gets.start()
 	s.scans.start()
+	s.plans.start()
 	// The turn's packets, answers and sync are queued behind the loop, on its processor. Another would take
 	// them over only if it were idle, and background work sees to it that none is.
 	s.rt.Pass()

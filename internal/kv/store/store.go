@@ -86,6 +86,7 @@ type Store struct {
 	inbox        inbox
 	intake       intake
 	gets, scans  *lane
+	plans        *lane
 	coordinator  *txn.Coordinator
 	coordinating atomic.Int64
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
@@ -180,6 +181,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
 	s.scans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	s.plans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
 	if measured, ok := s.measureRoom(); ok {
 		s.setRoom(measured)
 	}
@@ -236,6 +238,7 @@ func (s *Store) Close() error {
 	s.tasks.Wait()
 	s.gets.drain()
 	s.scans.drain()
+	s.plans.drain()
 	s.abortSnapshots()
 	if sound {
 		s.prepareStop()
