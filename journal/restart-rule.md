@@ -104,3 +104,9 @@ two faults was given up after 11 minutes, so both orders are searched with one f
 One seed in 85,000 never elected a leader again. A range of two voters was gaining a third, and only the learner had logged its own promotion when both voters
 lost power, one to an old disk. That one took the learner's log as its floor, and could not copy it, since the log no longer reached back far enough. The other had not
 applied the learner's addition, so it never asked the learner for the one entry that it lacked. A replica now also fetches from a stranger whose own request shows the better log.
+
+## Stopping every node at once
+
+The black-box test found an expired time served 6.7 s outside the window. All five nodes had been sent SIGTERM together, and for their whole ten seconds each handed
+its leaderships to another that was stopping too. The meta range went through 260 terms. It answered throughout, but no leader lasted long enough to move the horizon.
+A heartbeat now says that its sender is about to stop, and nothing is handed to such a node.

@@ -323,7 +323,9 @@ type Heartbeat struct {
 	Overloaded bool `protobuf:"varint,13,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	Swamped    bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
 	// How long the promise is to last, in nanoseconds. 0 is from a node that knows only 800 ms.
-	Duration      int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
+	Duration int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The sender is about to stop, so no leadership should be handed to it.
+	Draining      bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +456,13 @@ func (x *Heartbeat) GetDuration() int64 {
 		return x.Duration
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 // ClosedSet closes one timestamp for every idle range that the sender leads and the peer follows.
@@ -1319,7 +1328,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x99\x03\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xb5\x03\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1337,7 +1346,8 @@ const file_replication_proto_rawDesc = "" +
 	"overloaded\x18\r \x01(\bR\n" +
 	"overloaded\x12\x18\n" +
 	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x1a\n" +
-	"\bduration\x18\x0f \x01(\x03R\bduration\"z\n" +
+	"\bduration\x18\x0f \x01(\x03R\bduration\x12\x1a\n" +
+	"\bdraining\x18( \x01(\bR\bdraining\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +

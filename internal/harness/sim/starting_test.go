@@ -133,3 +133,18 @@ func TestTwoOfFiveAreTrustedAfterAFullStop(t *testing.T) {
 		c.requireTrueTime()
 	})
 }
+
+// Nodes that hand over to each other never finish, and the meta range has no leader for long enough to move the horizon.
+func TestNodesThatStopTogetherDoNotPassLeadershipsRound(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.write("a")
+		began := c.world.Now()
+		c.onAll(c.machines, c.stopCleanly)
+		if took := c.world.Now() - began; took > 2*time.Second {
+			c.fail("no progress", "stopping every node took %v", took)
+		}
+		for _, m := range c.machines {
+			c.start(m)
+		}
+	})
+}

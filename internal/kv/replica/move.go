@@ -56,7 +56,7 @@ func (r *Replica) TransferLeadership() (pending bool) {
 		return r.group.Leading()
 	}
 	transferee := r.anyTransferee()
-	if transferee != 0 && r.lead.move.transferee == 0 {
+	if transferee != 0 && !r.fitToLead(r.lead.move.transferee) {
 		r.Order(&pb.Order{Generation: r.desc.Generation, Leader: transferee})
 	}
 	return transferee != 0
@@ -64,7 +64,7 @@ func (r *Replica) TransferLeadership() (pending bool) {
 
 func (r *Replica) fitToLead(node uint32) bool {
 	m := r.desc.Member(node)
-	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node)
+	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node) && !r.env.Leases.Peer(node).Draining
 }
 
 func (r *Replica) anyTransferee() uint32 {

@@ -182,6 +182,7 @@ func (s *Store) greet(n *neighbour) bool {
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
 	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt
+	h.Draining = s.env.Draining
 	s.packetFor(n).Heartbeat = h
 	return true
 }

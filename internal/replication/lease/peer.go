@@ -14,6 +14,8 @@ type Peer struct {
 	// Room, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
 	Room                pb.Room
 	Overloaded, Swamped bool
+	// Draining is its last word on whether it is about to stop.
+	Draining bool
 
 	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
 	boot    uint64
