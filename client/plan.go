@@ -115,7 +115,8 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan) (_ RewindPlan, _
 }
 
 // windowMargin is how far inside the retention window a search starts, since the window moves while it is on its way.
-const windowMargin = 50 * time.Millisecond
+// It doubles until it is enough, so a search misses only writes that would have expired during it.
+const windowMargin = time.Millisecond
 
 // fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
 func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func(from Timestamp) error) error {
