@@ -95,6 +95,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [operators-and-clouds](operators-and-clouds.md): The ordinary events that the black-box test lacked.
 - [eager-model](eager-model.md): An independent model of the repair rule.
 - [checking-answers](checking-answers.md): How the drill checks every answer at full speed.
+- [ledger-drill](ledger-drill.md): Auditing a repair by the books, and the first runs at full size.
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): The bugs that seeds found.
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
 

@@ -57,12 +57,14 @@ We also suspected the yields, since half of the scans in any dump of goroutines 
 
 ## What to do next
 
-1. Measure again at full size, on separate machines. Halving 16 s would still miss the target.
-2. **Take pages in on several cores.** It is now the limit: 0.5 s of a reading's 0.6 s. Finding a write's node and counting it depends only on the transaction, so the index and the nodes can be divided by hash among
+At full size on five machines of four cores, the two changes together took the preview from 16.5 s to 6.8, the rewind from 1.0 s to 0.6, and the slowest request during the preview from 1,868 ms to 146.
+That is one run each, on different machines, and still misses the target of 5 s.
+
+1. **Take pages in on several cores.** It is now the limit: 0.5 s of a reading's 0.6 s. Finding a write's node and counting it depends only on the transaction, so the index and the nodes can be divided by hash among
    a few tasks, leaving only the edges serial. A ledger by adds has few. Huge pages for the index might give part of that for less.
-3. **Save the summary's walk,** which is two fifths of the processor time. A range could total each page while it reads the chains, as if there were no exceptions, and afterwards correct only the keys of the exceptions.
+2. **Save the summary's walk,** which is two fifths of the processor time. A range could total each page while it reads the chains, as if there were no exceptions, and afterwards correct only the keys of the exceptions.
    That needs those keys, which the plan forgets and the index of changes has. First and last times cannot be corrected by subtraction.
-4. **List transactions in one pass.** Each page of 4,096 asks every range about its stretch of time, and replays every key written in it, by whomever. So the balances are replayed again for each page, and the cost
+3. **List transactions in one pass.** Each page of 4,096 asks every range about its stretch of time, and replays every key written in it, by whomever. So the balances are replayed again for each page, and the cost
    is the pages times the ledger. Here 19,010 took about a second beyond the plan. At full size, before the first change, it was 1,000 a second.
 
 ## A plain rewind

@@ -59,3 +59,6 @@ No node stood aside in a run of 30 s at a rate of 6,000 with ten other faults. T
 - A node stands aside from all its ranges or none. One range with no sound voter keeps it in all the others.
 - A node that restarts unmended serves until it has reached the verdict again.
 - No real network with a wrong MTU was tried, only a proxy that acts like one.
+- **With TLS it can fail altogether.** In `go run ./test/blackbox --secure --nodes 7 --seed 945268560`, round 8, a node with a wrong MTU never stood aside, and seven ranges made no progress in 30 s.
+  The likely cause, from the logs and the code, is that a handshake is itself too large for the link. The empty test then fails too, so the link counts as dead and not narrow, while one
+  surviving connection keeps the leases. Six short trials served in 10 to 16 s. A link whose heartbeats pass while no connection can be opened needs a verdict of its own, and one that overload cannot cause.
