@@ -34,8 +34,11 @@ That leaves prepares behind a waiting scan. I tried to do without the scan's pla
 commits from a fast clock can pull a later transaction into the scan, while leaving out a put that the transaction had followed. So the scan keeps its place, until the lock is 100 ms old.
 
 Age is a poor sign on a slow cluster, where every lock is that old, and a wide request could be passed for ever. Asking the anchor would be a better sign, but misses a
-coordinator that is alive and waiting for a dead third range. So a request gives up its place only to locks that were there when it arrived. It is passed once at most. The price is that a lock which gets
-stuck after a request has begun to wait can still keep new locks off that request's keys until its try ends, in 3 s.
+coordinator that is alive and waiting for a dead third range. At first a request gave up its place only to locks that were there when it arrived, so that it was passed once at most. But a lock which got
+stuck later then kept new locks off that request's keys until its try ended, in 3 s.
+
+What tells a slow lock from a stuck one is that it ends. So a request now gives up its place to any lock that is 100 ms old, or twice as old as the slowest that has passed it and ended.
+Doubling its patience each time it is passed would have let stuck locks earn time for each other. The range's typical lock would have let a few slow ones, among many quick ones, pass it for ever.
 
 A rewind now waits for existing locks while it arms, when it blocks nobody, and not with its fences up.
 

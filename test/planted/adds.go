@@ -67,7 +67,10 @@ func init() {
 			{"kv/replica/conflict.go", "(w.excludes || !fleeting)", "(true || fleeting)"},
 		}},
 		{name: "a stuck lock keeps a queue behind it", script: true, edits: []edit{
-			{"kv/replica/lock.go", "if l.Stamp > q.since {", "if true {"},
+			{"kv/replica/lock.go", "2*q.slowestLock) - r.ageOf(l)", "2*q.slowestLock)"},
+		}},
+		{name: "slow locks pass a waiting scan for ever", script: true, edits: []edit{
+			{"kv/replica/lock.go", "2*q.slowestLock", "0"},
 		}},
 		{name: "two commits that wait for each other take their time", script: true, edits: []edit{
 			{"kv/replica/conflict.go", " || keys.Has(q.elsewhere(), l.Anchor)", ""},

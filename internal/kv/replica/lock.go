@@ -95,12 +95,21 @@ func (r *Replica) checkWanted(id *pb.LockID) error {
 
 // patienceWith returns for how much longer a request that waits for a lock keeps its place in the queue.
 // Those behind it may want none of the lock's keys, so it gives up its place to a lock that is stuck.
-// It never does to one that was taken after it arrived, or slow locks could pass it for ever.
+// Where all locks are slow they could then pass it for ever, so it allows twice the time of any that
+// has passed it and ended. A stuck lock does not end, and so earns no other more time.
 func (r *Replica) patienceWith(l *lock, q *Request) time.Duration {
-	if l.Stamp > q.since {
-		return q.Deadline - r.now() + time.Nanosecond
+	return max(stuckAfter, 2*q.slowestLock) - r.ageOf(l)
+}
+
+func (r *Replica) ageOf(l *lock) time.Duration {
+	return time.Duration(r.env.Clock.Now()-l.Stamp) * time.Microsecond
+}
+
+// noteLockEnded is called as a request is tried again.
+func (r *Replica) noteLockEnded(q *Request) {
+	if l := q.rest.lock; l != nil && l.Stamp > q.since && !r.stands(l) {
+		q.slowestLock = max(q.slowestLock, r.ageOf(l))
 	}
-	return stuckAfter - time.Duration(r.env.Clock.Now()-l.Stamp)*time.Microsecond
 }
 
 // awaitLock makes a request wait for a lock, and keeps new locks off its keys meanwhile.

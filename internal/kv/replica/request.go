@@ -42,6 +42,8 @@ type Request struct {
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
 	rest   rest
+	// slowestLock is the longest life of a lock that was taken after the request arrived, and that it waited out.
+	slowestLock time.Duration
 	// lookup is the latest evaluation off the loop, and search the latest for an earlier attempt.
 	lookup *lookup
 	search search
@@ -287,6 +289,7 @@ func (r *Replica) retryCommits() (freed uint64) {
 
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
+	r.noteLockEnded(q)
 	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
 	q.exclusive, q.confirmation.by = false, nil
 	if r.stopped {
