@@ -4,6 +4,11 @@ var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
 	{"kv/store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
 }}
 
+var leaseThroughTransfer = []edit{
+	{"replication/consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
+	{"kv/replica/move.go", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
+}
+
 // faults are planted one at a time. Each removes one rule that a promise rests on.
 var faults = []fault{
 	// Durability and disks.
@@ -59,10 +64,9 @@ var faults = []fault{
 	{name: "voting against a supported leader", scenario: "TestSupporterRefusesACandidateWithTheWholeLog", edits: []edit{
 		{"replication/consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
 	}},
-	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true, edits: []edit{
-		{"replication/consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
-		{"kv/replica/move.go", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
-	}},
+	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsOnlyEchoes", takesPeers: true, edits: leaseThroughTransfer},
+	{name: "keeping the lease through a transfer, with no echo", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true,
+		edits: append([]edit{withoutEcho}, leaseThroughTransfer...)},
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
 		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
 		{"replication/consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard

@@ -100,20 +100,39 @@ func TestRestartedSupporterKeepsItsPromise(t *testing.T) {
 
 // The old leader is cut off as it hands over, so it cannot know whether its transferee has won.
 func TestLeaderHandsOverAndHearsNoMore(t *testing.T) {
+	play(t, calm(3), func(c *cluster) { c.handOverAndLose(func(bool) bool { return true }) })
+}
+
+// A handover ends no promise, so echoes go on confirming the old leader. Only its resignation keeps it from answering.
+func TestLeaderHandsOverAndHearsOnlyEchoes(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		defer c.watchers("a")()
-		const timeoutNow = 14 // raftpb.MsgTimeoutNow
-		id, leader, handedOver := c.routeOf("a").Range.Id, c.replicasOf("a")[0], false
-		c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
-			p, ok := message.(*pb.Packet)
-			handedOver = handedOver || ok && slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == timeoutNow })
-			return 0, ok && handedOver && to == leader.address
-		}
-		_ = c.setState(leader.id, client.Draining) // the leader may be cut off before this is answered
-		if c.driver.Sleep(2 * time.Second); !handedOver {
-			c.fail("scenario", "the leader did not hand over")
+		passed := 0
+		c.handOverAndLose(func(aboutRange bool) bool {
+			if !aboutRange {
+				passed++
+			}
+			return aboutRange
+		})
+		if passed == 0 {
+			c.fail("scenario", "no echo reached the old leader")
 		}
 	})
+}
+
+// handOverAndLose drains a range's leader. From its handover on, it loses the packets for it that lose picks.
+func (c *cluster) handOverAndLose(lose func(aboutRange bool) bool) {
+	defer c.watchers("a")()
+	const timeoutNow = 14 // raftpb.MsgTimeoutNow
+	id, leader, handedOver := c.routeOf("a").Range.Id, c.replicasOf("a")[0], false
+	c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		p, ok := message.(*pb.Packet)
+		handedOver = handedOver || ok && slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == timeoutNow })
+		return 0, ok && handedOver && to == leader.address && lose(slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == id }))
+	}
+	_ = c.setState(leader.id, client.Draining) // the leader may be cut off before this is answered
+	if c.driver.Sleep(2 * time.Second); !handedOver {
+		c.fail("scenario", "the leader did not hand over")
+	}
 }
 
 func TestLeadersMoveOntoAStallingDisk(t *testing.T) {
