@@ -1,0 +1,157 @@
+package socket
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// A buffer for reading starts at leastRead bytes, and doubles whenever a read fills it.
+	leastRead, mostRead = 4 << 10, 256 << 10
+	// keptOutput is the largest buffer for output that an idle connection keeps.
+	keptOutput = 64 << 10
+)
+
+// pumped is a connection with a goroutine for each direction.
+type pumped struct {
+	conn     net.Conn
+	raw      syscall.RawConn // nil if conn has no descriptor
+	protocol Protocol
+
+	paused           atomic.Bool
+	resumed, flushed chan struct{}
+	closed           chan struct{}
+	closing          sync.Once
+	err              error
+
+	// writing is held by whoever calls Output, and by the connection itself before Start and after the writer has ended.
+	writing     sync.Mutex
+	out, unsent []byte
+	tryWrite    func(fd uintptr) bool
+}
+
+func newPumped(conn net.Conn, protocol Protocol) *pumped {
+	c := &pumped{
+		conn: conn, protocol: protocol,
+		resumed: make(chan struct{}, 1), flushed: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		c.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
+	}
+	c.tryWrite = func(fd uintptr) bool {
+		n, _ := syscall.Write(int(fd), c.unsent) // the writer meets any error again
+		c.unsent = c.unsent[max(n, 0):]
+		return true
+	}
+	c.writing.Lock()
+	return c
+}
+
+func notify(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (c *pumped) Start() {
+	c.writing.Unlock()
+	c.Flush()
+	go func() {
+		var writer sync.WaitGroup
+		writer.Go(c.write)
+		c.Close(c.read())
+		writer.Wait()
+		c.writing.Lock()
+		c.protocol.Closed(c.err)
+	}()
+}
+
+func (c *pumped) Flush() { notify(c.flushed) }
+func (c *pumped) Pause() { c.paused.Store(true) }
+
+func (c *pumped) Resume() {
+	c.paused.Store(false)
+	notify(c.resumed)
+}
+
+func (c *pumped) Close(err error) {
+	c.closing.Do(func() {
+		c.err = err
+		close(c.closed)
+		go c.conn.Close() // which waits for the calls in progress
+	})
+}
+
+func (c *pumped) read() error {
+	for buf := make([]byte, leastRead); ; {
+		for c.paused.Load() {
+			select {
+			case <-c.resumed:
+			case <-c.closed:
+				return nil
+			}
+		}
+		n, err := c.conn.Read(buf)
+		if n > 0 {
+			if err := c.protocol.Receive(buf[:n]); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if n == len(buf) && n < mostRead {
+			buf = make([]byte, 2*n)
+		}
+	}
+}
+
+// write is the goroutine that may wait for the kernel to take more.
+func (c *pumped) write() {
+	for {
+		select {
+		case <-c.closed:
+			return
+		case <-c.flushed:
+		}
+		runtime.Gosched() // those who are about to add to the output go first
+		c.writing.Lock()
+		for c.next() {
+			if _, err := c.conn.Write(c.unsent); err != nil {
+				c.Close(err)
+				break
+			}
+			c.unsent = nil
+		}
+		c.writing.Unlock()
+	}
+}
+
+func (c *pumped) FlushNow() {
+	if c.raw == nil || !c.writing.TryLock() {
+		c.Flush()
+		return
+	}
+	if c.next() {
+		_ = c.raw.Write(c.tryWrite) // the writer meets any error again
+	}
+	more := c.next()
+	if c.writing.Unlock(); more {
+		c.Flush()
+	}
+}
+
+// next reports whether there is anything unsent, after asking the protocol if there was not.
+func (c *pumped) next() bool {
+	if len(c.unsent) == 0 {
+		c.out = c.protocol.Output(c.out[:0])
+		if c.unsent = c.out; len(c.out) == 0 && cap(c.out) > keptOutput {
+			c.out, c.unsent = nil, nil
+		}
+	}
+	return len(c.unsent) > 0
+}

@@ -1,0 +1,47 @@
+// Package socket moves bytes between connections and protocols that do no I/O of their own.
+//
+// A connection is driven either by two goroutines of its own, as in a client, or by a node's [Poller].
+package socket
+
+import "net"
+
+// Protocol is one end of a connection, as a state machine. None of its methods may block.
+type Protocol interface {
+	// Receive takes the next bytes, which are valid only during the call. An error closes the connection.
+	// Calls come one at a time.
+	Receive(data []byte) error
+	// Output appends the next bytes to send. After a Flush it is called until it appends nothing, each time once
+	// the kernel has taken all that came before. Calls come one at a time, but may run beside Receive.
+	Output(buf []byte) []byte
+	// Closed is called once, after the last Receive and Output. The error is io.EOF if the other end closed.
+	Closed(err error)
+}
+
+// Conn is a connection that is being driven. Its methods never block, and are safe for concurrent use.
+type Conn interface {
+	// Start begins the calls of the protocol, with an Output. It must be called, once.
+	Start()
+	// Flush says that the protocol has output. It is cheap, and leaves the work to another moment, when there may be more.
+	Flush()
+	// FlushNow is Flush for a caller that expects nothing to follow. It may call Output itself, which saves waking a thread.
+	FlushNow()
+	// Pause stops reading until Resume. Called from Receive, it makes that call the last. Otherwise one more may come.
+	Pause()
+	Resume()
+	// Close ends the connection, and drops whatever the kernel has not taken. The first error is the one that Closed gets.
+	Close(err error)
+}
+
+// Options say how a connection is driven.
+type Options struct {
+	// Poller, unless it is nil, drives a bare *net.TCPConn.
+	Poller *Poller
+	// Urgent marks a connection between nodes. It is read at once, even while clients' requests are left to gather.
+	Urgent bool
+}
+
+// New takes a connection over. It must have no deadline.
+func New(conn net.Conn, protocol Protocol, _ Options) Conn { return newPumped(conn, protocol) }
+
+// Poller drives a node's connections.
+type Poller struct{}
