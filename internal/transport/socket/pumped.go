@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	leastRead, mostRead = 4 << 10, 256 << 10
 	// keptOutput is the largest buffer for output that an idle connection keeps.
 	keptOutput = 64 << 10
+	// pausedCheck is how often a connection that is not being read looks for a reset.
+	pausedCheck = 200 * time.Millisecond
 )
 
 // pumped is a connection with a goroutine for each direction.
@@ -82,7 +85,7 @@ func (c *pumped) Close(err error) {
 	c.closing.Do(func() {
 		c.err = err
 		close(c.closed)
-		go c.conn.Close() // which waits for the calls in progress
+		go reset(c.conn) // which waits for the calls in progress
 	})
 }
 
@@ -93,6 +96,10 @@ func (c *pumped) read() error {
 			case <-c.resumed:
 			case <-c.closed:
 				return nil
+			case <-time.After(pausedCheck):
+				if err := c.failure(); err != nil {
+					return err
+				}
 			}
 		}
 		n, err := c.conn.Read(buf)
@@ -108,6 +115,29 @@ func (c *pumped) read() error {
 			buf = make([]byte, 2*n)
 		}
 	}
+}
+
+// failure returns the error that a read would meet once it had passed all that has arrived, if it is known.
+func (c *pumped) failure() (err error) {
+	if c.raw != nil {
+		_ = c.raw.Control(func(fd uintptr) { err = pendingError(int(fd)) }) // it fails only once closed
+	}
+	return err
+}
+
+func pendingError(fd int) error {
+	if errno, _ := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_ERROR); errno != 0 {
+		return syscall.Errno(errno)
+	}
+	return nil
+}
+
+// reset closes a connection so that the kernel keeps nothing of it.
+func reset(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	_ = conn.Close()
 }
 
 // write is the goroutine that may wait for the kernel to take more.

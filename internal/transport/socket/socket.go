@@ -26,9 +26,10 @@ type Conn interface {
 	// FlushNow is Flush for a caller that expects nothing to follow. It may call Output itself, which saves waking a thread.
 	FlushNow()
 	// Pause stops reading until Resume. Called from Receive, it makes that call the last. Otherwise one more may come.
+	// A reset is still noticed.
 	Pause()
 	Resume()
-	// Close ends the connection, and drops whatever the kernel has not taken. The first error is the one that Closed gets.
+	// Close resets the connection, and drops whatever has not been sent. The first error is the one that Closed gets.
 	Close(err error)
 }
 
