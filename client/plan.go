@@ -83,9 +83,12 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 
 func (f Filter) namesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 }
 
+// holder takes a pin. A preview goes on without one if the meta range is slow. A start needs that range anyway, and waits.
+type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (*route.Pin, error)
+
 // complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
 // pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
-func (c *Client) complete(ctx context.Context, plan RewindPlan) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
+func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
 	find := plan.To == 0 && plan.Undo == 0 && plan.filter().namesTags()
 	if find {
 		plan.To = 1
@@ -98,7 +101,7 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan) (_ RewindPlan, _
 	err = c.fromEarliest(ctx, start.Spans, func(from Timestamp) (err error) {
 		pin.Release()
 		// Without a pin for any other reason, the ranges decide.
-		if pin, err = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) {
+		if pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) {
 			return failure(ctx, err)
 		}
 		upTo, err := c.instant(ctx, plan.Spans, AsOfNow, from)

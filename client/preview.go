@@ -107,7 +107,7 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 // openPreview pins the history that a plan needs, and counts nothing yet.
 func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	givenTo := plan.To != 0
-	plan, start, pin, err := c.complete(ctx, plan)
+	plan, start, pin, err := c.complete(ctx, plan, c.router.Hold)
 	defer pin.Release()
 	if err != nil {
 		return nil, err
@@ -221,7 +221,7 @@ func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp,
 
 // reopen returns what a plan does, and the timestamp to preview it at.
 func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
-	_, start, pin, err := c.complete(ctx, plan)
+	_, start, pin, err := c.complete(ctx, plan, c.router.Hold)
 	defer pin.Release()
 	if err == nil {
 		meant, err = c.meaning(ctx, start)

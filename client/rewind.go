@@ -147,13 +147,13 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	const searches = 3
 	for search := 1; ; search++ {
-		completed, start, pin, err := c.complete(ctx, plan)
+		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
 		if err != nil {
 			pin.Release()
 			return Rewind{}, err
 		}
 		r, err := c.start(ctx, start)
-		// A To that was found while it could not be pinned may have left the window since.
+		// A To that was found by a user who may not pin it may have left the window since.
 		if pin.Release(); completed.To == plan.To || search == searches || !errors.Is(err, ErrTooOld) {
 			return r, err
 		}

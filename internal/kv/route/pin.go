@@ -65,6 +65,13 @@ type Pin struct {
 // Hold pins spans from at onward, under a name that starts with kind. The error is that of the first
 // attempt; unless it is a refusal, more follow. The caller must release the pin in any case.
 func (r *Router) Hold(ctx context.Context, kind string, spans []*pb.Span, at int64) (*Pin, error) {
+	ctx, cancel := r.rt.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	return r.HoldPatiently(ctx, kind, spans, at)
+}
+
+// HoldPatiently is Hold for a caller that cannot do without the meta range. Its first attempt lasts as long as ctx.
+func (r *Router) HoldPatiently(ctx context.Context, kind string, spans []*pb.Span, at int64) (*Pin, error) {
 	p := r.newPin(kind, spans, at)
 	err := p.put(ctx)
 	p.keep(nextPut(err))
@@ -102,26 +109,21 @@ func (p *Pin) keep(pause time.Duration) {
 	p.cancel = cancel
 	p.keeper.Go(func() {
 		for sched.Sleep(ctx, p.r.rt, pause) {
+			ctx, cancel := p.r.rt.WithTimeout(ctx, pinTimeout)
 			pause = nextPut(p.put(ctx))
+			cancel()
 		}
 	})
 }
 
 func (p *Pin) put(ctx context.Context) error {
-	err := p.send(ctx, &pb.Request{Op: &pb.Request_PutPin{PutPin: &pb.PutPin{Pin: p.pin, Ttl: pinTTL.Microseconds(), NoWait: true}}})
+	_, err := p.r.Any(ctx, &pb.Request{Op: &pb.Request_PutPin{PutPin: &pb.PutPin{Pin: p.pin, Ttl: pinTTL.Microseconds(), NoWait: true}}})
 	if err == nil {
 		p.taken.Store(true)
 	}
 	if err == nil || pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
 		p.asked.Store(true)
 	}
-	return err
-}
-
-func (p *Pin) send(ctx context.Context, req *pb.Request) error {
-	ctx, cancel := p.r.rt.WithTimeout(ctx, pinTimeout)
-	defer cancel()
-	_, err := p.r.Any(ctx, req)
 	return err
 }
 
@@ -138,7 +140,9 @@ func (p *Pin) Release() {
 	p.keeper.Wait()
 	p.taken.Store(false)
 	if p.asked.Swap(false) {
+		ctx, cancel := p.r.rt.WithTimeout(context.Background(), pinTimeout)
+		defer cancel()
 		// If this fails the pin expires.
-		_ = p.send(context.Background(), &pb.Request{Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: p.pin.Name, NoWait: true}}})
+		_, _ = p.r.Any(ctx, &pb.Request{Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: p.pin.Name, NoWait: true}}})
 	}
 }

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// A tag has been writing for longer than the window, so the time that a start finds is at its very edge. Pins are
+// granted slowly, and the request that records the job takes longer than the whole window.
+func TestStartThatFindsItsTimeOutlastsTheWindow(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		defer c.meanwhile(50*time.Millisecond, func(a *actor) { a.put("bad", "a", "k") })()
+		c.driver.Sleep(2 * c.settings.Retention)
+		starts := 0
+		c.network.Sturdy = true
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			resp, _ := message.(*pb.Response)
+			if req.GetStartRewind().GetTicket() != 0 {
+				starts++
+				return c.settings.Retention + 500*time.Millisecond, false
+			}
+			if resp.GetPin() != nil || req.GetPutPin() != nil && req.TimeoutMs <= 1000 {
+				return 1100 * time.Millisecond, req != nil
+			}
+			return 0, false
+		}
+		c.admin.timeout = 30 * time.Second
+		r := rewindOf(everything, 0, "bad")
+		r.FindsTo = true
+		c.require("the rewind", &c.admin.rewind(r).Call, check.OK)
+		if c.network.Divert = nil; starts == 0 {
+			c.fail("scenario", "no start was held up")
+		}
+	})
+}
