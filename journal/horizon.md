@@ -29,3 +29,12 @@ only keep more. Below the horizon the widening is clipped to what other pins hav
 **Measured.** With 30 s of retention and 117 MiB of overwrites a minute, a node's peak disk use in each of ten minutes was 323, 529,
 438, 432, 487, 486, 446, 437, 529 and 462 MiB, of which up to 256 MiB is the Raft log. The pin of a killed export went 27 s after its owner,
 and its history 2 s later.
+
+**Leaders that do not last.** A leader counted time only at its first tick, a second into its term, so under thirteen short-lived leaders the horizon did not move at all.
+Nothing was lost by that, but nothing was collected. A leader now ticks at 50 ms and whenever its term has doubled, up to once a second. It therefore counts at least half of
+any term, and the horizon's top speed of two makes up the rest.
+
+**A time found at the edge.** A start without a time goes back to just before its tag's first write, which may be at the window's very edge. Some seeds were once refused there as too old,
+and stopped failing before anyone had traced them. Built at their old commits, seeds 244473, 248431 and 250173 all show the search dropping its pin before the job took its own, with the horizon already past
+the time found. Holding the pin until the job is recorded had mended that. The same refusal remained where the pin took over a second to grant, since the search then went on without one.
+A start needs the meta range anyway, so it now waits for its pin. A preview still goes on without.

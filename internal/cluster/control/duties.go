@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// A leader moves the horizon only by time that it has counted. It ticks whenever its term has doubled, until that
+	// takes tickEvery, so it counts half of even a short term. At the horizon's top speed, that keeps up.
+	firstTick  = 50 * time.Millisecond
 	tickEvery  = time.Second
 	adoptEvery = 500 * time.Millisecond
 	// The planner runs when routes change, but rests for planPause and for restFactor times as
@@ -30,6 +33,7 @@ func (l *leader) run() {
 	tasks := sched.NewGroup(l.Runtime)
 	defer tasks.Wait()
 	defer l.end()
+	began := l.Runtime.Mono()
 	var records *meta.Snapshot
 	for records == nil {
 		l.step("reading the records", func(ctx context.Context) (err error) {
@@ -53,7 +57,7 @@ func (l *leader) run() {
 			l.step("adopting rewinds", l.adopt)
 		}
 	})
-	for last := l.Runtime.Mono(); l.leadsAfter(tickEvery); {
+	for last, pause := began, firstTick; l.leadsAfter(pause); pause = min(l.Runtime.Mono()-began, tickEvery) {
 		now := l.Runtime.Mono()
 		l.step("moving the horizon", func(ctx context.Context) error { return l.tick(ctx, now-last) })
 		last = now
