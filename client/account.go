@@ -26,7 +26,7 @@ type Account struct {
 	// Discarded are the others that are taken back, since they build on one that is.
 	Discarded uint64
 	// Outside are those to be taken back that also wrote outside the spans and Leave. OutsidePrefixes
-	// says where some of them did.
+	// says where some of them did. They are transactions after To: Summary.BroughtBack counts the earlier writes that come back.
 	Outside         uint64
 	OutsidePrefixes []PrefixCount
 	// Holding has the prefixes through which most transactions are kept or discarded, the worst first.
@@ -87,7 +87,7 @@ type TransactionWrite struct {
 	// InForce says that the write counts after the rewind.
 	InForce bool
 	// Cause, unless its At is 0, is another write to the key that is why the transaction is kept or
-	// discarded. It has no Value. No write has one if the reason is a later add that could not otherwise be replayed.
+	// discarded. It has no Value. It is an add only if that could not otherwise be replayed.
 	Cause Version
 }
 

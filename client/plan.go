@@ -173,6 +173,11 @@ func rewindingOf(job *pb.Job) rewinding { return rewinding{job, keys.Subtract(jo
 // selective reports whether a node has to plan the rewind.
 func (r rewinding) selective() bool { return r.Rule.Selective() }
 
+// coversAll reports whether no key is outside the spans and those left.
+func (r rewinding) coversAll() bool {
+	return len(keys.Subtract([]*pb.Span{keys.All()}, keys.Normalize(slices.Concat(r.Spans, r.Leave)))) == 0
+}
+
 // meaning returns what a plan does. For an undo, that comes from the rewind that it undoes.
 func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
 	if start.Undoes == 0 {

@@ -160,7 +160,7 @@ func (p *Preview) compute(ctx context.Context) error {
 
 // count asks a node for the account and, if the rewind is selective, the summary.
 func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err error) {
-	if !p.meant.selective() && len(keys.Subtract([]*pb.Span{keys.All()}, keys.Normalize(slices.Concat(p.meant.Spans, p.meant.Leave)))) == 0 {
+	if !p.meant.selective() && p.meant.coversAll() {
 		return false, nil // nothing is outside
 	}
 	result, err := p.client.askPreview(ctx, p.meant.question(at))

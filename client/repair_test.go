@@ -191,7 +191,9 @@ func TestToIsFoundOrSaidToBeLate(t *testing.T) {
 	s.same([]any{s.rewind(plan).To, s.rows(client.Current)}, []any{first - 1, "[0=good]"})
 
 	// A rewind without a filter to before that repair brings the damage back, and says so.
-	s.same(s.preview(client.RewindPlan{Spans: s.all(), To: first}).BroughtBack, 1)
+	p = s.preview(client.RewindPlan{Spans: s.all(), To: first})
+	s.same([]any{p.BroughtBack, p.Warnings[slices.Index(kinds(p.Warnings), client.BringsBack)].Message},
+		[]any{1, "1 write that an earlier rewind took back would be brought back, but nothing that the same transactions wrote outside the spans"})
 }
 
 func TestAFrozenDeployIsNotStillWriting(t *testing.T) {

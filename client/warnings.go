@@ -88,11 +88,15 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	case a.Cut > 0:
 		add(CutsTransactions, "%s would be undone only in part%s", text.Count(a.Cut, "transaction"), outsideIn(a))
 	case a.Outside > 0 && p.Refusal == nil:
-		add(CutsTransactions, "%s also wrote outside the spans, and would be undone only in part%s", text.Count(a.Outside, "transaction"), outsideIn(a))
+		add(CutsTransactions, "%s after that time also wrote outside the spans, and would be undone only in part%s", text.Count(a.Outside, "transaction"), outsideIn(a))
 	}
 	p.Warnings = append(p.Warnings, p.slips()...)
 	if p.BroughtBack > 0 {
-		add(BringsBack, "%s that an earlier rewind took back would be brought back", text.Count(p.BroughtBack, "write"))
+		var inPart string
+		if !p.meant.coversAll() {
+			inPart = ", but nothing that the same transactions wrote outside the spans"
+		}
+		add(BringsBack, "%s that an earlier rewind took back would be brought back%s", text.Count(p.BroughtBack, "write"), inPart)
 	}
 	if len(p.Lowered) > 0 {
 		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Lowered))

@@ -44,8 +44,12 @@ before the call and the call's end, until one state agrees. That found the false
 | The store | A repair over earlier span deletes and plain rewinds counted one transaction too many as undone. | 1 seed in 1,000 |
 | The model | A span delete also passes over the keys that it does find. Only a cut can switch the two apart. | 1 seed in 300 |
 | The model | Spans can meet between two keys, so it needs a key in each gap. | The property test |
+| The client | Without `--to`, the search began 50 ms inside the window, and so passed over a chosen write that was 11 ms inside it. It now begins 1 ms inside. | Seed 113 of `71a8473` |
 
-Two gaps remain, and the model allows them. A transaction that only a marked add holds is listed without a cause. A plain rewind's preview counts as outside
-only transactions after T that it takes back, though it may also cut one that it brings back; it warns of those separately.
+That seed went untraced for a while, and the checker had meanwhile been made to allow 100 ms, which would have hidden the same fault. The seed passes on its own commit with only the margin changed. The checker now allows 2 ms.
+
+The model once allowed two gaps. A transaction that only a marked add holds was listed without a cause; the planner now sends its marks with the question, and the model demands a cause of every kept transaction.
+And a plain rewind's preview counts as outside only transactions after T, though it may also cut an older one that it brings back. That count cannot be exact: the transaction's other writes may have left the window, and one that
+an earlier `cut` divided is made whole by coming back. So the count says that it is of transactions after T, which the property test now checks under stacked rewinds too, and the warning about writes brought back says what stays outside.
 
 An ordinary seed commits about one filtered rewind, so few stacked. One seed in 16 now commits over 40 rewinds, with undos at the window's edge.

@@ -97,6 +97,5 @@ Short chains that cannot go below zero, overflow or lose their base are not kept
 
 - A start looks for a match for 750 ms, because a rewind must be able to wait for a range that is down. If it cannot tell by then, the job is recorded, and fails as not found later.
 - A rewind of format 1 does not say what it took back, and the history beneath it may be gone on some replicas only. Its versions count as one transaction, which can hold a bad one that a newer rewind would have released.
-- A transaction that only a marked add holds is listed without a cause, since only the planner knows of marks.
 - A `cut` counts its transactions afresh in each round, so with hundreds of thousands of conflicts its fence stands for longer.
 - One key's chain is built in memory, at 48 bytes a write. [The repair at its limits](repair-at-its-limits.md) has the bound on that, and the cost of many span deletes.

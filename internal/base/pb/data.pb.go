@@ -2019,7 +2019,9 @@ type WritesQuery struct {
 	First        int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Last         int64                  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	// The spans are left alone by the rewind.
-	Left          bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	Left bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	// The adds that could not otherwise be replayed, and so build on the writes beneath them. A list of chain.Mark.
+	Marked        []byte `protobuf:"bytes,5,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2082,13 @@ func (x *WritesQuery) GetLeft() bool {
 		return x.Left
 	}
 	return false
+}
+
+func (x *WritesQuery) GetMarked() []byte {
+	if x != nil {
+		return x.Marked
+	}
+	return nil
 }
 
 // ChosenQuery counts the writes after from that a filter chooses, whether or not a rewind has taken them back.
@@ -3174,12 +3183,13 @@ const file_data_proto_rawDesc = "" +
 	"\tcommitted\x18\b \x01(\bR\tcommitted\x12#\n" +
 	"\rdoubtful_only\x18\t \x01(\bR\fdoubtfulOnly\x12+\n" +
 	"\x06writes\x18\n" +
-	" \x01(\v2\x13.ebb.v1.WritesQueryR\x06writes\"o\n" +
+	" \x01(\v2\x13.ebb.v1.WritesQueryR\x06writes\"\x87\x01\n" +
 	"\vWritesQuery\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x03R\x04last\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\bR\x04left\"I\n" +
+	"\x04left\x18\x04 \x01(\bR\x04left\x12\x16\n" +
+	"\x06marked\x18\x05 \x01(\fR\x06marked\"I\n" +
 	"\vChosenQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\"!\n" +

@@ -154,7 +154,11 @@ func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transactio
 		}
 		return nil
 	}
-	err := p.askAll(ctx, p.stretches(p.Spans), &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last}}, take)
+	var marks []uint64
+	for _, l := range p.ledgers.kept {
+		marks = append(marks, l.marks...)
+	}
+	err := p.askAll(ctx, p.stretches(p.Spans), &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last, Marked: chain.List(marks)}}, take)
 	if err == nil && len(p.Leave) > 0 && p.Rule.GetUndoes() == 0 {
 		err = p.askAll(ctx, [][]*pb.Span{p.Leave}, &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last, Left: true}}, take)
 	}

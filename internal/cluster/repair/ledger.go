@@ -35,12 +35,15 @@ type ledger struct {
 	magnitude uint64
 
 	prefix uint32
+	// marks has the adds that the last Solve could not replay.
+	marks []uint64
 	// result is as of the last Solve, and staged as the ranges have it.
 	result, staged *pb.Replayed
 }
 
 // step is a write whose fate is open, or an add that stays above one.
 type step struct {
+	at     int64
 	number int64
 	node   uint32
 	kind   chain.Kind
@@ -129,7 +132,7 @@ func (l *ledger) note(kind chain.Kind, number int64) {
 
 // follow takes a key's next write, whose fate node n decides. Unless it is new, the graph has its edges already.
 func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
-	s := step{number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
+	s := step{at: w.At, number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
 	if w.Kind != chain.Add && w.Role != chain.StaysOff && w.Role != chain.Goes && isNew {
 		from := l.sinceOn
 		if w.Role == chain.Returns {
@@ -153,7 +156,7 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 		l.base.Apply(w.Kind, w.At, w.Number, recent)
 		l.moved, l.steps, l.sinceOn, l.sinceReturning = l.moved || len(l.steps) > 0, l.steps[:0], 0, 0
 		return
-	case w.Role == chain.StaysOn && l.steps[len(l.steps)-1].absorbs(s):
+	case w.Role == chain.StaysOn && l.magnitude <= math.MaxInt64 && l.steps[len(l.steps)-1].absorbs(s):
 		return
 	case w.Kind == chain.Add:
 	case w.Role == chain.Returns:
@@ -164,11 +167,11 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	l.steps = append(l.steps, s)
 }
 
-// absorbs merges two adds that stay, if the pair replays just when both would.
+// absorbs merges two adds that stay. They must be too small to overflow, so that if they cannot be replayed it is the first that fails.
 func (s *step) absorbs(next step) bool {
-	sum, ok := keys.Add(s.number, next.number)
-	if ok = ok && s.role == chain.StaysOn && s.recent == next.recent && (s.number < 0) == (next.number < 0); ok {
-		s.number = sum
+	ok := s.role == chain.StaysOn && s.recent == next.recent && (s.number < 0) == (next.number < 0)
+	if ok {
+		s.number += next.number
 	}
 	return ok
 }
@@ -225,14 +228,7 @@ func (p *Plan) replay(l *ledger, exceptions bitset, returns bool) (v chain.Value
 		s := &l.steps[i]
 		on := s.role.Ends(exceptions.has(s.node)) && (returns || s.role != chain.Returns)
 		switched = switched || on == (s.role == chain.Returns && returnsFromOff)
-		if !on {
-			continue
-		}
-		var at int64
-		if s.kind != chain.Add {
-			at = p.nodes.at(s.node).at
-		}
-		if !v.Apply(s.kind, at, s.number, s.recent) {
+		if on && !v.Apply(s.kind, s.at, s.number, s.recent) {
 			return v, switched, i
 		}
 	}

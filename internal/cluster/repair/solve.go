@@ -45,6 +45,9 @@ func (p *Plan) Account() *pb.Account { return p.account }
 func (p *Plan) markAdds(holding *[]uint64) error {
 	fragile := slices.DeleteFunc(slices.Clone(p.ledgers.kept), func(l *ledger) bool { return !l.fragile() })
 	extra, work := map[uint32][]edge{}, 0
+	for _, l := range fragile {
+		l.marks = nil
+	}
 	for _, role := range []chain.Role{chain.Leaves, chain.Returns} {
 		for again := true; again; {
 			var reached []edge
@@ -57,6 +60,7 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 				if again = true; work > maxMarkWork {
 					return pb.Errorf(pb.Code_LIMIT, "too many adds to %q would have no number beneath them: leave that key, or keep the dependents", l.key)
 				}
+				l.marks = append(l.marks, chain.Mark(l.key, l.steps[stuck].at, role))
 				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {
 					switch e := (edge{to: to.node, prefix: p.prefixOf(l)}); {
 					case to.role != role:

@@ -49,8 +49,6 @@ type Entry struct {
 	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
-	// covered says that one of those does so by more than an add that needs its number.
-	covered bool
 }
 
 // accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
@@ -73,7 +71,6 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 				moved = true
 			} else {
 				stayed, e.HeldBy = true, append(e.HeldBy, s.holders(j, w, m)...)
-				e.covered = e.covered || len(s.holders(j, w, nil)) > 0
 				j.firstStaying[w.Key] = min(cmp.Or(j.firstStaying[w.Key], w.at()), w.at())
 			}
 		}

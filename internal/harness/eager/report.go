@@ -172,12 +172,12 @@ func (j *Job) verifyTxns(got []TxnReport) error {
 	return nil
 }
 
-// describes reports whether t has all of an entry's writes, as they were made, and a true cause if a put or a delete keeps it.
+// describes reports whether t has all of an entry's writes, as they were made, and a true cause if it is kept.
 func (j *Job) describes(t TxnReport, e Entry) bool {
 	if t.At != e.At || t.Tag != e.Tag || t.User != e.User {
 		return false
 	}
-	caused := t.Fate != Kept || j.Undoes != nil || !e.covered
+	caused := t.Fate != Kept || j.Undoes != nil
 	for _, key := range e.Keys {
 		i := slices.IndexFunc(t.Writes, func(w WriteReport) bool { return w.Key == key })
 		if i < 0 || t.Writes[i].Version != j.store.Get(key, e.At) || t.Writes[i].InForce != slices.Contains(e.InForce, key) {

@@ -145,6 +145,11 @@ func (w *Write) Unit(key []byte, r *pb.Rule) uint64 {
 	return w.Txn
 }
 
+// Mark names an add that could not be replayed, and so counts as a put towards the key's writes that have a role.
+func Mark(key []byte, at int64, towards Role) uint64 {
+	return Alone(TxnOf(at, 0, uint64(towards)), key)
+}
+
 // Ends reports whether a write with this role is on after the rewind.
 func (r Role) Ends(exception bool) (on bool) {
 	return r == StaysOn || r == Leaves && exception || r == Returns && !exception

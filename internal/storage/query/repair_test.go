@@ -201,8 +201,6 @@ func (l *ledger) checkPreview(plan *repair.Plan, p eager.Plan) error {
 		if err := errors.Join(l.listKeys(plan, &report), l.listTransactions(plan, &report)); err != nil {
 			return err
 		}
-	} else if n := len(l.jobs); n > 0 && l.jobs[n-1].At > p.To {
-		report.Counts = nil // it does not count older transactions that other rewinds have switched since
 	}
 	return job.Verify(report, l.same)
 }

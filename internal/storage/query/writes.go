@@ -49,7 +49,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 			writes.Decide(q.Rule, exceptions)
 		}
 		all, began := passes.covering(writes), p.size
-		for i, cause := range causes(all) {
+		for i, cause := range causes(c.Key(), all, wanted.Marked) {
 			if w := all[i]; w.Kind != chain.Pass && isWanted(w) {
 				if p.size-began >= keyPages*p.Bytes {
 					p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
@@ -94,27 +94,33 @@ func versionOf(w chain.Write) *pb.Version {
 
 // causes returns, for each write of a decided chain, another that makes its transaction an exception, or nil.
 // That is a put or delete above it that is on, or else, for a put or delete, a write beneath that has moved.
-// An add that could not be replayed is not named, since only the planner knows of it.
-func causes(writes []chain.Write) []*chain.Write {
+// An add that the planner has marked counts as a put.
+func causes(key []byte, writes []chain.Write, marked []byte) []*chain.Write {
+	builds := func(w *chain.Write, towards chain.Role) bool {
+		return w.Kind != chain.Add || len(marked) > 0 && chain.Listed(marked, chain.Mark(key, w.At, towards))
+	}
 	found := make([]*chain.Write, len(writes))
-	var moved, builder *chain.Write
+	var moved *chain.Write
 	for i := range writes {
 		w := &writes[i]
-		if w.Role == chain.Returns && w.Kind != chain.Add {
+		if w.Role == chain.Returns && builds(w, chain.Returns) {
 			found[i] = moved
 		}
 		if on := w.On != w.Flips; w.Kind != chain.Pass && (w.Moved || w.Role.Open() && on == (w.Role == chain.Leaves)) {
 			moved = w
 		}
 	}
+	var builders [chain.Returns + 1]*chain.Write // by the role that they build on
 	for i := len(writes) - 1; i >= 0; i-- {
 		w := &writes[i]
 		on := w.On != w.Flips
-		if w.Role.Open() && builder != nil && on == (w.Role == chain.Leaves) {
+		if builder := builders[w.Role]; builder != nil && on == (w.Role == chain.Leaves) {
 			found[i] = builder
 		}
-		if on && w.Kind != chain.Add {
-			builder = w
+		for _, role := range [...]chain.Role{chain.Leaves, chain.Returns} {
+			if on && builds(w, role) {
+				builders[role] = w
+			}
 		}
 	}
 	return found

@@ -68,7 +68,7 @@ func (j *judge) applyRewind(r *Rewind) error {
 }
 
 // leaving is how near the window's edge, in microseconds, a write may be passed over: the edge moves while a search is on its way.
-const leaving = 100_000
+const leaving = 2_000
 
 // checkFoundTo demands that a To of the store's choosing leaves no chosen write behind in the window.
 func (j *judge) checkFoundTo(r *Rewind) error {
