@@ -59,6 +59,20 @@ No node stood aside in a run of 30 s at a rate of 6,000 with ten other faults. T
 - A node stands aside from all its ranges or none. One range with no sound voter keeps it in all the others.
 - A node that restarts unmended serves until it has reached the verdict again.
 - No real network with a wrong MTU was tried, only a proxy that acts like one.
-- **With TLS it can fail altogether.** In `go run ./test/blackbox --secure --nodes 7 --seed 945268560`, round 8, a node with a wrong MTU never stood aside, and seven ranges made no progress in 30 s.
-  The likely cause, from the logs and the code, is that a handshake is itself too large for the link. The empty test then fails too, so the link counts as dead and not narrow, while one
-  surviving connection keeps the leases. Six short trials served in 10 to 16 s. A link whose heartbeats pass while no connection can be opened needs a verdict of its own, and one that overload cannot cause.
+
+## With TLS
+
+In `go run ./test/blackbox --secure --nodes 7 --seed 945268560`, round 8, a node with a wrong MTU never stood aside, and seven ranges made no progress in 30 s.
+A TLS handshake is itself too large for the link: Go's first message is about 1,500 bytes, most of it a post-quantum key. So no connection could be replaced, the empty test failed too,
+and the link counted as dead, while one surviving connection kept the leases.
+
+| Option | Why not, or why |
+|---|---|
+| Count a link as narrow when heartbeats pass and no connection opens | A full port or a starved neighbour looks the same. A node that stands aside has no heartbeats, so it would come back unmended. It could not learn whether its neighbour is sound. |
+| Pad the surviving connection when a handshake stalls, so that it stalls too | Overload cannot fool it, and it is the least code. But a wrong MTU on the whole network would leave no range a leader, and nothing would name the cause. |
+| A smaller handshake | It gives up the post-quantum key, and works only with small certificates. |
+| **The handshake in lockstep** | Chosen (`transport/lockstep.go`). When a node's handshake has taken 300 ms, it starts a second in pieces of 480 bytes, each acknowledged before the next. |
+
+The link is then exactly what it is without TLS, so the rule above and its simulator tests apply unchanged. There is no new verdict for overload to cause: a needless second handshake costs some ten round trips, and loses the race.
+Writing small pieces without waiting would not do, since TCP and proxies join them. `TestANarrowLinkIsNotADeadOneWithTLS` has a link of 536 bytes. Before the change its small request failed for all of its 10 s.
+With `--secure --nodes 7 --duration 1s --round 1s --rate 1500`, seeds 7 and 15 served in 6.1 and 6.8 s, where six such trials had taken 10 to 16.

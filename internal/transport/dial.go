@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math"
 	"net"
 	"sync"
@@ -148,7 +149,43 @@ func (p *Pool) secondClient(l *link, address string) func() (*grpc.ClientConn, e
 
 // dial makes a connection that counts towards the link's reads and ends with it.
 func (p *Pool) dial(l *link, address string) (net.Conn, error) {
-	raw, err := p.dialTCP(l.ctx, address)
+	conn, err := p.dialPlain(l, address)
+	if err != nil || p.config.TLS == nil {
+		return conn, err
+	}
+	if !p.config.Node {
+		return p.secure(l.ctx, conn)
+	}
+	patience := synEvery
+	if _, narrow := p.narrow.Load(address); narrow {
+		patience = 0
+	}
+	secure, winner, err := firstOf(l.ctx, 2, patience, func(ctx context.Context, attempt int) (net.Conn, error) {
+		if attempt == 0 {
+			return p.secure(ctx, conn)
+		}
+		secure, err := p.secureInLockstep(ctx, l, address)
+		if err != nil {
+			<-ctx.Done() // the ordinary handshake gives the better reason
+		}
+		return secure, err
+	})
+	if err == nil && winner > 0 {
+		p.narrow.Store(address, true)
+	} else {
+		p.narrow.Delete(address)
+	}
+	return secure, err
+}
+
+func (p *Pool) dialPlain(l *link, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	if p.config.Source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
+	}
+	raw, _, err := firstOf(l.ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -161,52 +198,66 @@ func (p *Pool) dial(l *link, address string) (net.Conn, error) {
 		_ = raw.(*net.TCPConn).SetLinger(0)
 		_ = raw.Close()
 	})
-	if p.config.TLS == nil {
-		return conn, nil
-	}
+	return conn, nil
+}
+
+// secure does the TLS handshake. If that fails it closes conn.
+func (p *Pool) secure(ctx context.Context, conn net.Conn) (net.Conn, error) {
 	config := p.config.TLS.Clone()
 	config.NextProtos = []string{"h2"}
 	if config.ServerName == "" {
 		config.ServerName = NodeName
 	}
 	secure := tls.Client(conn, config)
-	if err := secure.HandshakeContext(l.ctx); err != nil {
+	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return nil, err
 	}
 	return secure, nil
 }
 
-// dialTCP returns the outcome of whichever attempt ends first.
-func (p *Pool) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+func (p *Pool) secureInLockstep(ctx context.Context, l *link, address string) (net.Conn, error) {
+	conn, err := p.dialPlain(l, address)
+	if err != nil {
+		return nil, err
+	}
+	steps := &Lockstep{Conn: conn}
+	defer steps.End()
+	_, _ = io.WriteString(conn, LockstepPreface) // the handshake reports a broken connection
+	return p.secure(ctx, steps)
+}
+
+// firstOf starts up to limit attempts, one after each pause, and returns the outcome and number of whichever ends first.
+func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(context.Context, int) (net.Conn, error)) (net.Conn, int, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAlive: -1}
-	if p.config.Source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
-	}
 	type outcome struct {
-		conn net.Conn
-		err  error
+		conn   net.Conn
+		number int
+		err    error
 	}
 	first := make(chan outcome)
-	for {
+	for number := 0; ; number++ {
 		go func() {
-			conn, err := dialer.DialContext(ctx, "tcp", address)
+			conn, err := attempt(ctx, number)
 			select {
-			case first <- outcome{conn, err}:
+			case first <- outcome{conn, number, err}:
 			case <-ctx.Done():
 				if err == nil {
 					_ = conn.Close()
 				}
 			}
 		}()
+		var next <-chan time.Time
+		if number+1 < limit {
+			next = time.After(pause)
+		}
 		select {
 		case o := <-first:
-			return o.conn, o.err
+			return o.conn, o.number, o.err
 		case <-ctx.Done():
-			return nil, errSilent
-		case <-time.After(synEvery):
+			return nil, 0, errSilent
+		case <-next:
 		}
 	}
 }

@@ -57,6 +57,7 @@ type Pool struct {
 
 	peers       sync.Map // address to *peer
 	neighbours  sync.Map // address to *neighbour
+	narrow      sync.Map // the addresses that were last reached in lockstep
 	dialLimiter dialLimiter
 	watching    atomic.Bool
 	permits     *Permits // nil in a node's pool, which carries many users' requests

@@ -72,7 +72,7 @@ func (p *port) warn(message string, args ...any) {
 func (p *port) sort(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
-	if err == nil && conn.head[0] == tlsHandshakeRecord {
+	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
 		conn, err = p.secure(conn)
 	}
 	if err != nil {
@@ -95,11 +95,18 @@ func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
 		_, _ = io.Copy(io.Discard, outer)
 		return nil, errors.ErrUnsupported
 	}
-	inner := tls.Server(outer, p.tls)
+	steps := &transport.Lockstep{Conn: outer}
+	if string(outer.head) == transport.LockstepPreface {
+		outer.head = nil
+	} else {
+		steps.End()
+	}
+	inner := tls.Server(steps, p.tls)
 	if err := inner.Handshake(); err != nil {
 		p.warn("a TLS handshake failed", "from", outer.RemoteAddr().String(), "error", err)
 		return nil, err
 	}
+	steps.End()
 	conn, err := peek(inner)
 	conn.tls = new(inner.ConnectionState())
 	return conn, err
