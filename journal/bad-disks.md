@@ -35,7 +35,11 @@ That left a full cluster with no way out: with a rewind and four undos of 220 MB
 garbage until it had borrowed all it may, and overshot into the room for deletes. It now skips a version that a stored one hides from every read and marker, goes on without room as far
 as it stores nothing, and counts its last two seconds of writes as used (`TestDeletingMakesRoomBeneathUnsettledRewinds`).
 
-**Left open.** A range whose settling needs more than can be borrowed stays unsettled, and holds its history, until its rewound keys are deleted or something else makes room. That takes over 256 MiB of rewound values, after compression, in one range.
+A marker still held its whole range at its T, so deleting only the range's other keys freed nothing. Collection now decides key by key: a marker holds just the keys that it covers, and only until a stored
+version hides its own. When it goes, collection looks again at what was written since its T. A disk that is short collects before it settles, and settling that runs out of room has what it has stored so far
+collected, so one marker of any size gets through (`TestDeletingOtherKeysMakesRoomBesideAMarker`, `TestAMarkerHoldsOnlyTheKeysThatItShows`).
+
+**Left open.** A stack of markers over the same keys, whose settling needs more than can be borrowed, holds those keys' history until they are deleted or overwritten, or something else makes room.
 
 A compaction now fails at an eighth of the reserve, so that flushes and the log keep theirs. What compactions will give back counts as free, or each large one would make the node full for a moment.
 

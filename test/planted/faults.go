@@ -189,9 +189,8 @@ var faults = []fault{
 		{"kv/replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"kv/replica/maintenance.go", "if r.maySettle() {", "if r.maySettle() && t.collectFrom == nil && r.applied.Collected >= r.applied.Threshold {"},
-		{"kv/replica/maintenance.go", "upTo = min(upTo, m.To)", "_ = m"},
-		{"storage/mvcc/collect.go", "min(r.view.Threshold, r.key.oldestTo)", "r.view.Threshold"},
+		{"kv/replica/maintenance.go", "(r.env.Settling == SettleAll || !r.mayCollect())", "!r.mayCollect()"},
+		{"storage/mvcc/collect.go", "needed = min(needed, m.To)", "_ = m"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{
 		{"storage/mvcc/collect.go", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},

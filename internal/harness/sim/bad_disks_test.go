@@ -104,3 +104,23 @@ func TestSettlingWaitsForRoom(t *testing.T) {
 		c.awaitStore(m, "the marker to be settled once it holds collection up", func(s *pb.StoreState) bool { return s.Markers == 0 })
 	})
 }
+
+func TestDeletingOtherKeysMakesRoomBesideAMarker(t *testing.T) {
+	const noneToLend = 200 << 20
+	play(t, calm(3), func(c *cluster) {
+		c.require("a put", &c.admin.putBytes("b", 16<<10).Call, check.OK)
+		good := c.write("a")
+		c.write("a")
+		if c.routeOf("a").Range.Id != c.routeOf("b").Range.Id {
+			c.fail("scenario", "the keys are in two ranges")
+		}
+		defer c.onAll(c.machines, func(m *machine) func() { return c.leaveFree(m, noneToLend) })()
+		c.driver.Sleep(200 * time.Millisecond)
+		c.require("a rewind", &c.admin.rewind(rewindOf(points("a"), good, "")).Call, check.OK)
+		c.require("a delete", &c.admin.remove("b").Call, check.OK)
+		for _, m := range c.machines {
+			c.awaitStore(m, "collection beside the marker", func(s *pb.StoreState) bool { return s.CollectedBytes > 16<<10 && s.Markers == 1 })
+		}
+		c.require("a read", &c.admin.get(0, "a", "b").Call, check.OK)
+	})
+}

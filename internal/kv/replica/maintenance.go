@@ -15,11 +15,14 @@ type maintenance struct {
 	settleFrom []byte
 	// lackedRoom is the threshold under which a step last needed room that the disk did not have.
 	lackedRoom int64
+	// stored says that versions have been settled since collection last looked beneath the marker.
+	stored bool
 
 	rebuild *mvcc.Rebuild
 
-	upTo        int64
-	collectFrom []byte
+	// A pass of collection takes the keys written in (since, upTo]. Once it has ended, Applied.Collected will be reached.
+	since, upTo, reached int64
+	collectFrom          []byte
 }
 
 // Settling says which markers may be settled, from most to fewest. Settling takes as much room as the data
@@ -56,18 +59,17 @@ func (r *Replica) maySettle() bool {
 	}
 }
 
-// collectUpTo returns how far history may be collected. A marker needs it from its To.
-func (r *Replica) collectUpTo() int64 {
-	upTo := r.applied.Threshold
-	for _, m := range r.markers {
-		upTo = min(upTo, m.To)
-	}
-	return upTo
+func (r *Replica) mayCollect() bool { return r.applied.Collected < r.applied.Threshold }
+
+// collectAgain has collection look again at the keys written after a time, since something has let go of their history.
+func (r *Replica) collectAgain(after int64) {
+	r.applied.Collected = min(r.applied.Collected, after)
+	r.maintenance.reached = min(r.maintenance.reached, after)
 }
 
 // NeedsMaintenance reports whether the replica has markers that it may settle, a gap in its index, or history to collect.
 func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.applied.Collected < r.collectUpTo())
+	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.mayCollect())
 }
 
 // Markers returns the number of unsettled markers.
@@ -81,51 +83,51 @@ func (r *Replica) checkMaintenance() {
 
 // MaintenanceStep is one bounded step of settling, rebuilding or collection. A replica may have one at a time.
 type MaintenanceStep struct {
-	r     *Replica
-	at    maintenance
-	since int64
+	r  *Replica
+	at maintenance
 	// threshold is the one that the step's reader has.
 	threshold int64
-	// rebuild is set if that is the step's work.
+	// The step's work is to settle, or the rebuild if that is set, or else to collect.
+	settles bool
 	rebuild *mvcc.Rebuild
 	reader  *mvcc.Reader
 	edits   *mvcc.Edits
 	resume  []byte
 }
 
-// BeginMaintenance plans the next step of a replica that needs it. Markers come first if there is room: until one
-// is settled, the history that it points into cannot be collected.
-func (r *Replica) BeginMaintenance() (*MaintenanceStep, error) {
+// BeginMaintenance plans the next step of a replica that needs it. Markers come first if there is room, since they slow
+// reads. Otherwise collection does, which makes some.
+func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	t := &r.maintenance
-	var oldest *pb.Marker
-	var rebuild *mvcc.Rebuild
-	if r.maySettle() {
-		oldest = r.markers[0]
-	} else if r.applied.Collected >= r.collectUpTo() {
+	step = &MaintenanceStep{r: r, threshold: r.applied.Threshold}
+	switch {
+	case r.maySettle() && (r.env.Settling == SettleAll || !r.mayCollect()):
+		if step.settles = true; t.marker != r.markers[0] {
+			t.marker, t.settleFrom = r.markers[0], nil
+		}
+	case !r.mayCollect():
 		if t.rebuild == nil {
 			t.rebuild = r.changes.NewRebuild()
 		}
-		rebuild = t.rebuild
-	} else if t.collectFrom == nil {
-		t.upTo = r.collectUpTo()
+		step.rebuild = t.rebuild
+	case t.collectFrom == nil:
+		t.since, t.upTo, t.reached = r.applied.Collected, r.applied.Threshold, r.applied.Threshold
 	}
-	if t.marker != oldest {
-		t.marker, t.settleFrom = oldest, nil
-	}
-	reader, err := r.Reader()
-	return &MaintenanceStep{r: r, at: *t, since: r.applied.Collected, threshold: r.applied.Threshold, rebuild: rebuild, reader: reader}, err
+	step.at = *t
+	step.reader, err = r.Reader()
+	return step, err
 }
 
 // Run works out the step's edits, outside the loop.
 func (c *MaintenanceStep) Run(budget int) (err error) {
 	defer c.reader.Close()
 	switch {
-	case c.at.marker != nil:
+	case c.settles:
 		c.edits, c.resume, err = c.reader.Settle(c.at.settleFrom, budget)
 	case c.rebuild != nil:
 		c.edits, err = c.reader.Rebuild(c.rebuild, budget, c.r.env.ChunkBytes)
 	default:
-		if c.edits, c.resume, err = c.reader.Collect(c.at.collectFrom, c.since, c.at.upTo, budget); err == nil && c.resume == nil {
+		if c.edits, c.resume, err = c.reader.Collect(c.at.collectFrom, c.at.since, c.at.upTo, budget); err == nil && c.resume == nil {
 			err = c.reader.CollectIndex(c.edits, c.at.upTo)
 		}
 	}
@@ -139,25 +141,32 @@ func (c *MaintenanceStep) End() {
 	if t.epoch != c.at.epoch {
 		return
 	}
-	if c.at.marker != nil && c.edits.Added > 0 && r.env.Settling == SettleNone {
-		t.lackedRoom = c.threshold
+	if c.settles && c.edits.Added > 0 && r.env.Settling == SettleNone {
+		if t.lackedRoom = c.threshold; t.stored { // what those versions hide makes room for the next
+			t.stored = false
+			r.collectAgain(c.at.marker.To)
+		}
 		return
 	}
 	b.Apply(c.edits)
 	r.applied.Bytes += c.edits.Added
 	r.applied.Bytes -= min(r.applied.Bytes, c.edits.Freed)
 	r.env.Collected += c.edits.Freed
-	if c.at.marker != nil {
+	if c.settles {
 		r.env.Settled += c.edits.Added
+		t.stored = t.stored || c.edits.Added > 0
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)
+			if r.collectAgain(c.at.marker.To); len(r.markers) == 0 {
+				t.marker = nil
+			}
 		}
 	} else if c.rebuild != nil {
 		if r.changes.Finish(b, c.rebuild) {
 			t.rebuild = nil
 		}
 	} else if t.collectFrom = c.resume; c.resume == nil {
-		r.applied.Collected = c.at.upTo
+		r.applied.Collected = t.reached
 	}
 	r.saveApplied(b)
 }

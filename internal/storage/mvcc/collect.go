@@ -14,16 +14,15 @@ import (
 const longRun = 128
 
 // Collect takes one step towards deleting the versions that no read at or above upTo can see, and that no
-// rewind after upTo holds.
+// rewind holds.
 // A pass starts with from nil and goes on from resume, with the same since and upTo, until resume
 // is nil. A step reads about budget stored versions. A pass may be abandoned after any step.
 //
 // since is the upTo of the last finished pass, or 0: only a key written after it can have new
-// garbage. upTo must not be above the threshold, nor above the To of a marker, which still needs
-// the versions from there on.
+// garbage. A marker that has gone since then lowers it to its To. upTo must not be above the threshold.
 func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edits, resume []byte, err error) {
-	if limit := min(r.view.Threshold, r.key.oldestTo); upTo > limit {
-		return nil, nil, fmt.Errorf("cannot collect up to %d: history is needed from %d", upTo, limit)
+	if upTo > r.view.Threshold {
+		return nil, nil, fmt.Errorf("cannot collect up to %d: history is needed from %d", upTo, r.view.Threshold)
 	}
 	start, err := decodePlace(from)
 	if err != nil {
@@ -33,24 +32,43 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 	edits.lower, edits.upper = r.view.Space.bounds(r.view.Span)
 	k := collector{edits: edits}
 	var stopped place
-	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, SeesLater: r.view.Rewound > upTo, Budget: budget}
+	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget, storedOnly: true}
+	walk.SeesLater = r.view.Rewound > min(upTo, r.key.oldestTo)
 	resume, err = r.Each(walk, func(c *Cursor) bool {
 		stopped = start
 		if start.below == 0 || string(start.key) != string(c.Key()) {
-			stopped = place{cover: c.AsOf(c.floor(upTo)).At}
+			stopped = place{cover: c.cover(upTo)}
 			stopped.below = stopped.cover
 		}
 		stopped.below = k.collectKey(c, stopped)
 		return stopped.below == 0
 	})
 	if err == nil && resume == nil {
-		err = r.collectSpanDeletes(edits, upTo)
+		err = r.collectSpanDeletes(edits, min(upTo, r.key.oldestTo))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	stopped.key = resume
 	return edits, stopped.encode(), nil
+}
+
+// cover returns the timestamp of the present key's oldest stored version that is needed if reads start at upTo,
+// or 0 if all are. A marker needs the key from its To, unless a stored version hides its own.
+func (h *History) cover(upTo int64) int64 {
+	for {
+		upTo = h.floor(upTo)
+		cover, needed := h.find(upTo), upTo
+		for i, m := range h.view.Markers {
+			if m.At > cover && h.covered(i) {
+				needed = min(needed, m.To)
+			}
+		}
+		if needed == upTo {
+			return cover
+		}
+		upTo = needed
+	}
 }
 
 // floor returns the timestamp from which the present key's history is needed, if reads start at upTo.

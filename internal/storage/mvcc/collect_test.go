@@ -18,18 +18,38 @@ func TestCollectionStopsAtAnUnsettledMarker(t *testing.T) {
 	f.put("k", 20, "new", "")
 	f.rewind(40, 15, "")
 	f.view.Threshold = 50
-	f.read(func(r *Reader) {
-		if _, _, err := r.Collect(nil, 0, 16, 100); err == nil {
-			t.Error("collected past the marker's To")
-		}
-	})
-	f.collect(0, 15, 100, func() {})
+	if f.collect(0, 50, 100, func() {}); f.stored() != 2 {
+		t.Errorf("%d versions are left beneath the marker", f.stored())
+	}
 	f.throughSettling(func() { f.want("k", 50, "old@40 rewind:40") })
 	f.collect(15, 50, 100, func() {})
 	f.want("k", 50, "old@40 rewind:40")
 	if stored := f.stored(); stored != 1 {
 		t.Errorf("%d versions are left", stored)
 	}
+}
+
+func TestAMarkerHoldsOnlyTheKeysThatItShows(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"a/deleted", "a/overwritten", "a/rewound", "b"} {
+		f.put(key, 10, "old", "")
+		f.put(key, 20, "new", "")
+	}
+	f.view.Markers = []*pb.Marker{{Spans: []*pb.Span{keys.Prefix([]byte("a/"))}, At: 30, To: 15, Job: 30}}
+	f.put("a/deleted", 40, gone, "")
+	f.put("a/overwritten", 40, "newest", "")
+	f.put("b", 40, gone, "")
+	f.view.Threshold = 50
+	check := func() {
+		f.want("a/deleted", 50, "never")
+		f.want("a/overwritten", 50, "newest@40")
+		f.want("a/rewound", 50, "old@30 rewind:30")
+		f.want("b", 50, "never")
+	}
+	if f.collect(0, 50, 1, check); f.stored() != 3 {
+		t.Errorf("%d versions are left", f.stored())
+	}
+	f.throughSettling(check)
 }
 
 func TestTombstoneAtTheThresholdReadsAsNeverWritten(t *testing.T) {

@@ -24,6 +24,8 @@ type Walk struct {
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
 	Budget int
+	// storedOnly leaves out the versions that markers make.
+	storedOnly bool
 }
 
 // Cursor is a Walk in progress, and the History of the key that it is on.
@@ -133,7 +135,13 @@ func (c *Cursor) next() bool {
 			c.stop()
 			return false
 		}
-		if c.newest = c.AsOf(c.walk.UpTo); c.newest.At > c.walk.After {
+		if c.walk.storedOnly {
+			at = c.find(c.walk.UpTo)
+			c.newest = Version{At: at, source: at}
+		} else {
+			c.newest = c.AsOf(c.walk.UpTo)
+		}
+		if c.newest.At > c.walk.After {
 			c.misses = max(c.misses-hitWeight, 0)
 			return c.err == nil
 		}

@@ -59,17 +59,5 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 // buried reports whether a stored version hides the present key's at ts from every read and every marker.
 // Once true it stays so, since the threshold only rises and no new marker reaches below it.
 func (h *History) buried(ts int64) bool {
-	for upTo := h.view.Threshold; upTo > ts; {
-		cover, _ := h.locate(upTo)
-		upTo = cover
-		for i, m := range h.view.Markers {
-			if m.At >= cover && h.covered(i) {
-				upTo = min(upTo, m.To)
-			}
-		}
-		if upTo == cover {
-			return cover > ts
-		}
-	}
-	return false
+	return h.view.Threshold > ts && h.cover(h.view.Threshold) > ts
 }

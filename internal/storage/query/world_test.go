@@ -62,8 +62,8 @@ type replica struct {
 	index     *mvcc.Index
 	rebuild   *mvcc.Rebuild
 	// The passes in progress.
-	settleFrom, collectFrom []byte
-	collectTo               int64
+	settleFrom, collectFrom          []byte
+	collectSince, collectTo, reached int64
 	// pending applies a step that has been worked out, which may wait while other things happen.
 	pending func(*mvcc.Batch)
 }
@@ -330,6 +330,7 @@ func (w *world) settle(n *node, r *replica) {
 		r.pending = func(b *mvcc.Batch) {
 			b.Apply(edits)
 			if r.settleFrom = resume; resume == nil || w.fault == dropUnsettledMarker {
+				r.collectAgain(r.markers[0].To)
 				r.markers, r.settleFrom = r.markers[1:], nil
 			}
 		}
@@ -342,23 +343,24 @@ func (w *world) collect(n *node, r *replica) {
 		markers = nil
 	}
 	if r.collectFrom == nil || w.IntN(10) == 0 {
-		r.collectFrom, r.collectTo = nil, w.model.threshold
-		for _, m := range markers {
-			r.collectTo = min(r.collectTo, m.To)
-		}
+		r.collectFrom, r.collectSince, r.collectTo, r.reached = nil, r.collected, w.model.threshold, w.model.threshold
 	}
 	w.read(n, r, markers, func(reader *mvcc.Reader) {
-		edits, resume, err := reader.Collect(r.collectFrom, r.collected, r.collectTo, w.budget())
+		edits, resume, err := reader.Collect(r.collectFrom, r.collectSince, r.collectTo, w.budget())
 		if w.must(err); resume == nil {
 			w.must(reader.CollectIndex(edits, r.collectTo))
 		}
 		r.pending = func(b *mvcc.Batch) {
 			b.Apply(edits)
 			if r.collectFrom = resume; resume == nil {
-				r.collected = r.collectTo
+				r.collected = r.reached
 			}
 		}
 	})
+}
+
+func (r *replica) collectAgain(after int64) {
+	r.collected, r.reached = min(r.collected, after), min(r.reached, after)
 }
 
 // finish does all of a node's background work.
