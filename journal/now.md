@@ -21,3 +21,11 @@ then one range without a majority would stop every script that begins with `ebb 
 Reads as of now do not use this: they ask the leaders of their own spans. With this change 400 of 400 seeds passed.
 
 A second round pushes every clock to the answer. Without it, another client's later write could be stamped below it.
+
+## The last row is gone
+
+An assumption that no operator can check is a wrong answer waiting for its day: `before=$(ebb now)` is what a later rewind goes back to, and a time
+below an acknowledged write takes that write back. Two of five nodes can hold a range's majority behind a partition, and their clocks move with whatever
+they hear there. We looked for a bound that the other three could know. A leader stamps only below what a follower has promised, but that follower may be the
+other silent node. So there is none, and `now` is refused. It also waits for the leaders as long as the caller allows, where it gave up after 1.5 s.
+The cost is the one foreseen: a script that begins with `ebb now` stops while any range is down. Reads as of now, and ages, still work.

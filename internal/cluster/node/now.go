@@ -4,27 +4,19 @@ import (
 	"context"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
-const (
-	// stragglerWait is how long one last node is waited for.
-	stragglerWait = 50 * time.Millisecond
-	// leadersWait is how long every range is waited for. It outlasts a failover.
-	leadersWait = 1500 * time.Millisecond
-	// clockSpread is more than the clocks of nodes that have been in touch can differ.
-	clockSpread = 2 * hlc.MaxOffset * time.Microsecond
-)
+// stragglerWait is how long one last node is waited for.
+const stragglerWait = 50 * time.Millisecond
 
 // now returns a timestamp at or above every acknowledged write.
 //
 // Such a write has moved the clocks of two nodes, so the highest clock among all nodes will do, and
-// usually that among all but one. Otherwise the ranges' leaders are asked. If some range has none,
-// the rest must still be readable: a majority of nodes then waits out the spread of the clocks.
+// usually that among all but one. Otherwise the ranges' leaders are asked. If one cannot be,
+// there is no answer: that range may be taking writes out of this node's sight.
 func (m *member) now(ctx context.Context) (int64, error) {
 	if !m.clock.IsSet() {
 		return 0, route.ErrTimeUnknown
@@ -42,12 +34,9 @@ func (m *member) now(ctx context.Context) (int64, error) {
 	})
 	// A replica that has not heard from a leader may be on an old disk, and have forgotten what only the silent node knows.
 	if silent := len(nodes) - len(heard); silent > 1 || silent == 1 && (holders < 2 || leaderless > 0) || leaders == 0 {
-		spreadEnds := m.rt.Mono() + clockSpread
 		if err := m.askLeaders(ctx); err != nil {
-			if silent >= len(heard) || leaders == 0 || !sched.Sleep(ctx, m.rt, max(0, spreadEnds-m.rt.Mono())) {
-				return 0, pb.Errorf(pb.Code_UNAVAILABLE, "%d of %d nodes answer, and the latest write cannot be known: %v", len(heard), len(nodes), err)
-			}
-			m.swapClocks(ctx, heard)
+			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "%d of %d nodes answer, and the latest write cannot be known (a read as of now needs only its own keys): %v",
+				len(heard), len(nodes), err)
 		}
 	}
 	// This makes every later write, from any client, come after the answer.
@@ -57,7 +46,7 @@ func (m *member) now(ctx context.Context) (int64, error) {
 }
 
 func (m *member) askLeaders(ctx context.Context) error {
-	ctx, cancel := m.rt.WithTimeout(ctx, min(leadersWait, m.rt.Remaining(ctx)*2/3))
+	ctx, cancel := m.rt.WithTimeout(ctx, m.rt.Remaining(ctx)*2/3)
 	defer cancel()
 	resp, err := m.router.Node(ctx, m.id, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.All()}}}})
 	m.clock.Forward(resp.GetAt())
