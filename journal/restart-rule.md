@@ -66,6 +66,21 @@ Other things came from the code, not the model.
 - **I first chose the leader as holder,** since a node that is about to stop hands its leaderships over. A scenario that stopped a node just after the leader had died then stalled.
   The holder is now whoever was heard last, and the leader only has a head start of 150 ms.
 
+## A copy from when the cluster had one node
+
+By that copy's records its node is the only voter of every range, so recall had nobody to ask, and it elected itself. In the simulator it then served its own cluster of one for ever.
+Nothing on the disk can tell this from an ordinary restart of a cluster of one, so the evidence has to come from outside.
+
+| Option | Outcome |
+|---|---|
+| Mark the folder before the first join, and exit if an unmarked one is called | Misses a copy made between the mark and the first promotion, and throws away a disk that a cluster of two needs. |
+| Recognise a copied file by its inode or birth time | Blind to a snapshot of the volume, and wrong for a moved folder. |
+| **A sole voter listens, then recalls from every node that it knows or has heard from** | Chosen. The listening is free, since no node votes in its first 880 ms, and neighbours call ten times in that. |
+
+The node cannot answer a stranger, whose address it lacks. So the meta leader now tells silent nodes where the meta range is, which also helps any old disk whose
+`--join` has gone stale. A stranger that calls late begins a new life, which ends the harm but cannot undo it. That leaves a restore *and* a partition or a new address, which
+no rule could notice. My first version also waited for known nodes that were silent, and failed the scenario in which the only voter restarts beside a dead learner. It now gives those a second. The model has no sole voters, so only the simulator checks this.
+
 ## The price
 
 A crash beside a dead node waits for an operator, and `nodes lost` alone no longer ends that. So does a crash of all five voters of the meta range when four return, which a majority used to survive.

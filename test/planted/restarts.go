@@ -9,7 +9,7 @@ const (
 // excusing lets a restarted replica do without the word of each node n of which a condition holds.
 func excusing(condition string) []edit {
 	return []edit{
-		{recallFile, "&& !g.accounted(m.Node)", "$0 && !g.env.Excused(m.Node)"},
+		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
 		{"replication/consensus/group.go", "\tTrusted bool", "$0\nExcused func(uint32) bool"},
 		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
 		{"kv/store/store.go", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
@@ -22,6 +22,9 @@ func excusing(condition string) []edit {
 func init() {
 	faults = append(faults, []fault{
 		// Rules that Ebb once had.
+		{name: "restart: a sole voter asks nobody", scenario: "TestCopyFromWhenTheClusterHadOneNode", edits: []edit{
+			{recallFile, "nodes = g.signsOfGrowth()", "return nil"},
+		}},
 		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing("n.Gone()")},
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
 			"slices.ContainsFunc(nodes, func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision })")},

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -57,6 +58,11 @@ func (l *leader) run() {
 			l.step("adopting rewinds", l.adopt)
 		}
 	})
+	tasks.Go(func() {
+		for l.leadsAfter(tickEvery) {
+			l.step("calling silent nodes", l.callSilent)
+		}
+	})
 	for last, pause := began, firstTick; l.leadsAfter(pause); pause = min(l.Runtime.Mono()-began, tickEvery) {
 		now := l.Runtime.Mono()
 		l.step("moving the horizon", func(ctx context.Context) error { return l.tick(ctx, now-last) })
@@ -93,6 +99,28 @@ func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
 		return err
 	}
 	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records))
+}
+
+// callSilent tells the nodes that do not report where the meta range is. One on an old disk may know none of its nodes.
+func (l *leader) callSilent(ctx context.Context) error {
+	records, err := l.recent()
+	if err != nil {
+		return err
+	}
+	meet := &pb.Control_Meet{Meta: l.route(), Highest: math.MaxUint32}
+	var silent []*pb.Node
+	l.mu.Lock()
+	for _, n := range records.Nodes {
+		if meet.Meta.GetRange().Member(n.Id) != nil {
+			meet.Nodes = append(meet.Nodes, n)
+		}
+		if !n.Gone() && !l.picture.live(l.Runtime.Mono(), n) {
+			silent = append(silent, n)
+		}
+	}
+	l.mu.Unlock()
+	l.askAll(ctx, silent, &pb.Control{Op: &pb.Control_Meet_{Meet: meet}})
+	return nil
 }
 
 func (l *leader) adopt(ctx context.Context) error {

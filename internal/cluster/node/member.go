@@ -58,6 +58,8 @@ type member struct {
 	known   atomic.Pointer[pb.Known]
 	mu      sync.Mutex
 	waiting []*waiter
+	// stranger is the last node to have sent a packet without being known, or 0.
+	stranger atomic.Uint32
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -97,7 +99,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
-		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, LastStop: m.lastStop(),
+		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
 	})
@@ -166,7 +168,14 @@ func (m *member) send(p *pb.Packet) {
 
 // accepts reports whether the store may be given a packet.
 func (m *member) accepts(p *pb.Packet) bool {
-	return p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil
+	if p.Cluster != m.cluster || p.To != m.id || m.refusal.Load() != nil {
+		return false
+	}
+	if m.peer(p.From) != nil {
+		return true
+	}
+	m.noteStranger(p.From)
+	return false
 }
 
 func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {

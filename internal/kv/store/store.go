@@ -54,6 +54,8 @@ type Config struct {
 	Router    *route.Router
 	// LastStop is what CleanStop last returned for this folder, or nil.
 	LastStop *pb.CleanStop
+	// Others is consensus.Env's. It must not block.
+	Others func() (known []uint32, stranger uint32)
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
 	// Usage, if set, measures the process.
@@ -201,7 +203,7 @@ func (s *Store) newEnv() *replica.Env {
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
-		Send: s.send, AfterSync: s.afterSync,
+		Send: s.send, AfterSync: s.afterSync, Others: s.cfg.Others,
 	}
 	return env
 }

@@ -34,6 +34,8 @@ type Env struct {
 	Send func(*pb.RangeMessage)
 	// AfterSync runs f once everything appended to the log so far is durable.
 	AfterSync func(f func())
+	// Others returns the other nodes that this one knows of, and one that has called it without being known, or 0.
+	Others func() (known []uint32, stranger uint32)
 	// Trusted is an operator's word for this life of the node: see recall.go.
 	Trusted bool
 	// Room is what this node's disk can take.

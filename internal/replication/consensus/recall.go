@@ -21,9 +21,11 @@ import (
 //   - Trust. An operator attests that the disk is the latest, and that the neighbours out of reach have stopped.
 //
 // The voters meant are those of the newest membership that anyone has applied, and of all logged after it.
+// A sole voter asks every node within reach instead, since its disk may be from before the cluster grew. It first
+// listens for as long as it could not vote anyway, so that nodes which that disk never knew can speak up.
 // Except after birth, the replica never votes in the term in which it is admitted.
 //
-// This is right as long as a range has at most one old disk, until that one has caught up. Nothing is
+// This is right as long as a range has at most one old disk, until that one has caught up. Nothing else is
 // inferred from silence. Simpler rules give wrong answers: change this one only with test/models/restarts.
 
 const (
@@ -118,17 +120,44 @@ func (g *Group) answerFrom(node uint32) *answer {
 // accounted reports whether a node is this one, or has answered.
 func (g *Group) accounted(node uint32) bool { return node == g.env.Node || g.answerFrom(node) != nil }
 
-// unheard returns the voters that have not answered, in order.
-func (g *Group) unheard() (nodes []uint32) {
+// otherVoters returns the nodes but this one that vote in any of the memberships, with repeats.
+func (g *Group) otherVoters() (nodes []uint32) {
 	for _, desc := range g.memberships() {
 		for _, m := range desc.Members {
-			if votes(desc, m) && !g.accounted(m.Node) {
+			if votes(desc, m) && m.Node != g.env.Node {
 				nodes = append(nodes, m.Node)
 			}
 		}
 	}
+	return nodes
+}
+
+// unheard returns the nodes that must answer and have not, in order.
+func (g *Group) unheard() []uint32 {
+	nodes := g.otherVoters()
+	if len(nodes) == 0 {
+		nodes = g.signsOfGrowth()
+	}
 	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), g.accounted)
+}
+
+// signsOfGrowth returns the nodes that a sole voter must ask. It does without a known one that stays silent,
+// or a node that died while joining would stop a cluster that had never needed it.
+func (g *Group) signsOfGrowth() []uint32 {
+	nodes, stranger := g.env.Others()
+	if g.recall.rounds > stuckAfter {
+		nodes = slices.DeleteFunc(nodes, func(node uint32) bool { return !g.env.Leases.Peer(node).InTouch(g.now()) })
+	}
+	if stranger != 0 {
+		nodes = append(nodes, stranger)
+	}
+	return nodes
+}
+
+// knowsWhomToAsk reports whether the replica has other voters, or has listened for long enough.
+func (g *Group) knowsWhomToAsk() bool {
+	return g.env.Leases.Uptime() >= lease.Quiet || len(g.otherVoters()) > 0
 }
 
 // vouched reports whether the token's holder has vouched for it, and may.
@@ -146,7 +175,7 @@ func (g *Group) vouched() bool {
 func (g *Group) decide() {
 	r := &g.recall
 	latest := g.env.Trusted || g.vouched()
-	if !r.admitted && (latest || len(g.unheard()) == 0) {
+	if !r.admitted && (latest || g.knowsWhomToAsk() && len(g.unheard()) == 0) {
 		r.admitted, r.term = true, g.term
 		for _, a := range r.answers {
 			r.term = max(r.term, a.term)
