@@ -19,68 +19,79 @@ type rule struct {
 
 func op[T any]() reflect.Type { return reflect.TypeFor[*T]() }
 
-var rules = map[reflect.Type]rule{
-	op[pb.Request_Get]():     {check: checkGet},
-	op[pb.Request_Page]():    {check: checkPage},
-	op[pb.Request_Txn]():     {check: checkTxn},
-	op[pb.Request_Instant](): {check: checkInstant},
-	op[pb.Request_Split]():   {check: checkSplit},
+// An operation that is in neither of these tables is a peer's. It is refused on any connection that
+// was not opened as a node's, with or without logins.
+var (
+	// clientRules are for reading, writing and rewinding, each by a right over the keys.
+	clientRules = map[reflect.Type]rule{
+		op[pb.Request_Get]():     {check: checkGet},
+		op[pb.Request_Page]():    {check: checkPage},
+		op[pb.Request_Txn]():     {check: checkTxn},
+		op[pb.Request_Instant](): {check: checkInstant},
 
-	op[pb.Request_Hello]():  {check: anyUser},
-	op[pb.Request_Lookup](): {check: anyUser},
-	op[pb.Request_Now]():    {check: anyUser},
+		op[pb.Request_Hello]():  {check: anyUser},
+		op[pb.Request_Lookup](): {check: anyUser},
+		op[pb.Request_Now]():    {check: anyUser},
 
-	op[pb.Request_GetClocks](): {check: anyUser},
-	op[pb.Request_StepClock](): {check: admin},
-	op[pb.Request_ReadClock](): {check: nodesOnly},
+		op[pb.Request_GetClocks](): {check: anyUser},
 
-	op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
-	op[pb.Request_PutPin]():    {check: checkPin},
-	op[pb.Request_DropPin]():   {check: checkDropPin},
+		op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
+		op[pb.Request_PutPin]():    {check: checkPin},
+		op[pb.Request_DropPin]():   {check: checkDropPin},
 
-	op[pb.Request_StartRewind]():   {check: checkRewind, vet: vetStart},
-	op[pb.Request_GetRewind]():     {check: anyUser, vet: vetGetRewind},
-	op[pb.Request_CancelRewind]():  {check: anyUser, vet: vetCancel},
-	op[pb.Request_PreviewRewind](): {check: checkPreview, vet: vetPreview},
-	op[pb.Request_ListRewinds]():   {check: anyUser, vet: vetRewinds},
+		op[pb.Request_StartRewind]():   {check: checkRewind, vet: vetStart},
+		op[pb.Request_GetRewind]():     {check: anyUser, vet: vetGetRewind},
+		op[pb.Request_CancelRewind]():  {check: anyUser, vet: vetCancel},
+		op[pb.Request_PreviewRewind](): {check: checkPreview, vet: vetPreview},
+		op[pb.Request_ListRewinds]():   {check: anyUser, vet: vetRewinds},
 
-	op[pb.Request_AddFreeze]():     {check: checkAddFreeze},
-	op[pb.Request_ReleaseFreeze](): {check: anyUser, vet: vetReleaseFreeze},
-	op[pb.Request_ListFreezes]():   {check: anyUser, vet: vetFreezes},
+		op[pb.Request_AddFreeze]():     {check: checkAddFreeze},
+		op[pb.Request_ReleaseFreeze](): {check: anyUser, vet: vetReleaseFreeze},
+		op[pb.Request_ListFreezes]():   {check: anyUser, vet: vetFreezes},
+	}
 
-	op[pb.Request_Init]():          {check: admin},
-	op[pb.Request_Configure]():     {check: admin},
-	op[pb.Request_Trust]():         {check: admin},
-	op[pb.Request_SetNode]():       {check: admin},
-	op[pb.Request_GetStatus]():     {check: admin},
-	op[pb.Request_GetNodeStatus](): {check: admin},
-	op[pb.Request_ListRanges]():    {check: admin},
-	op[pb.Request_PutUser]():       {check: checkPutUser},
-	op[pb.Request_ChangeUser]():    {check: checkChangeUser},
-	op[pb.Request_DropUser]():      {check: admin},
-	op[pb.Request_ListUsers]():     {check: admin},
+	// operatorRules all need the ADMIN right.
+	operatorRules = map[reflect.Type]rule{
+		op[pb.Request_Split]():         {check: checkSplit},
+		op[pb.Request_StepClock]():     {check: admin},
+		op[pb.Request_Init]():          {check: admin},
+		op[pb.Request_Configure]():     {check: admin},
+		op[pb.Request_Trust]():         {check: admin},
+		op[pb.Request_SetNode]():       {check: admin},
+		op[pb.Request_GetStatus]():     {check: admin},
+		op[pb.Request_GetNodeStatus](): {check: admin},
+		op[pb.Request_ListRanges]():    {check: admin},
+		op[pb.Request_PutUser]():       {check: checkPutUser},
+		op[pb.Request_ChangeUser]():    {check: checkChangeUser},
+		op[pb.Request_DropUser]():      {check: admin},
+		op[pb.Request_ListUsers]():     {check: admin},
+	}
+)
 
-	op[pb.Request_Prepare]():       {check: nodesOnly},
-	op[pb.Request_Commit]():        {check: nodesOnly},
-	op[pb.Request_Resolve]():       {check: nodesOnly},
-	op[pb.Request_Decide]():        {check: nodesOnly},
-	op[pb.Request_Forget]():        {check: nodesOnly},
-	op[pb.Request_Stage]():         {check: nodesOnly},
-	op[pb.Request_Probe]():         {check: nodesOnly},
-	op[pb.Request_Hold]():          {check: nodesOnly},
-	op[pb.Request_Release]():       {check: nodesOnly},
-	op[pb.Request_Freeze]():        {check: nodesOnly},
-	op[pb.Request_SnapshotChunk](): {check: nodesOnly},
-	op[pb.Request_Bootstrap]():     {check: nodesOnly},
-	op[pb.Request_Join]():          {check: nodesOnly},
-	op[pb.Request_Report]():        {check: nodesOnly},
-	op[pb.Request_Control]():       {check: nodesOnly},
+// ruleFor returns the rule for a request, unless only a peer may send it.
+func ruleFor(req *pb.Request) (r rule, ok bool) {
+	kind := reflect.TypeOf(req.Op)
+	if r, ok = clientRules[kind]; !ok {
+		r, ok = operatorRules[kind]
+	}
+	return r, ok && !req.Meta
+}
+
+// FromClient returns a handler that refuses what only peers may send, whatever the sender's rights.
+func FromClient(next Handler) Handler {
+	return func(req *pb.Request, done func(*pb.Response)) {
+		if _, ok := ruleFor(req); ok {
+			next(req, done)
+		} else {
+			done(&pb.Response{Id: req.Id, Error: ErrNotANode})
+		}
+	}
 }
 
 // serve passes a request to next, unless it returns an error.
 func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) error {
-	rule, ok := rules[reflect.TypeOf(req.Op)]
-	if !ok || req.Meta {
+	rule, ok := ruleFor(req)
+	if !ok {
 		return ErrNotANode
 	}
 	if err := rule.check(u, req); err != nil {
@@ -112,8 +123,6 @@ var everything = keys.All()
 
 // ErrNotANode refuses a user what only nodes may do.
 var ErrNotANode = pb.Errorf(pb.Code_DENIED, "only a node may make this request")
-
-func nodesOnly(*User, *pb.Request) error { return ErrNotANode }
 
 // rightAt returns the right that reading as of a timestamp needs.
 func (u *User) rightAt(at int64, req *pb.Request) pb.Grant_Right {

@@ -223,6 +223,25 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 	}
 }
 
+var peerOps = []reflect.Type{
+	op[pb.Request_ReadClock](),
+	op[pb.Request_Prepare](),
+	op[pb.Request_Commit](),
+	op[pb.Request_Resolve](),
+	op[pb.Request_Decide](),
+	op[pb.Request_Forget](),
+	op[pb.Request_Stage](),
+	op[pb.Request_Probe](),
+	op[pb.Request_Hold](),
+	op[pb.Request_Release](),
+	op[pb.Request_Freeze](),
+	op[pb.Request_SnapshotChunk](),
+	op[pb.Request_Bootstrap](),
+	op[pb.Request_Join](),
+	op[pb.Request_Report](),
+	op[pb.Request_Control](),
+}
+
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks"}
@@ -236,9 +255,15 @@ func TestEveryOperationHasARule(t *testing.T) {
 	c := newCluster(t)
 	for _, field := range opFields() {
 		name, kind := string(field.Name()), reflect.TypeOf(emptyOp(field).Op)
-		if _, ok := rules[kind]; !ok {
-			t.Errorf("%s has no rule", name)
+		_, ruled := ruleFor(emptyOp(field))
+		if ruled == slices.Contains(peerOps, kind) {
+			t.Errorf("%s needs either a rule or a place in peerOps", name)
 		}
+		FromClient(func(_ *pb.Request, done func(*pb.Response)) { done(new(pb.Response)) })(emptyOp(field), func(resp *pb.Response) {
+			if (resp.Error == nil) != ruled {
+				t.Errorf("%s from a client without a login: got %v", name, resp.Error)
+			}
+		})
 		inMeta := emptyOp(field)
 		inMeta.Meta = true
 		if c.as(record("u", "", adminOf))(inMeta).Error.GetCode() != pb.Code_DENIED {

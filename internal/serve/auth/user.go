@@ -1,7 +1,7 @@
 // Package auth decides who a caller is and what it may do.
 //
 // A node proves itself with a certificate, and may do anything. A user proves itself with a token,
-// and has rights by key prefix. Every operation of the native protocol has one rule, in rules.go,
+// and has rights by key prefix. Each operation that a client or an operator may send has one rule, in rules.go,
 // and one without a rule is refused.
 package auth
 
