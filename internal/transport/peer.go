@@ -129,14 +129,15 @@ func (p *peer) take(id uint64) (call, bool) {
 func (p *peer) run() {
 	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done())
 	p.dialled.Store(true)
-	for {
+	for lost := now(); ; {
 		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)
 		leave()
 		if refusal != nil {
 			p.disconnect(refusal, true)
-			time.Sleep(redialAfter)
+			time.Sleep(p.pool.redialPause(now() - lost))
 		} else {
 			p.serve(l)
+			lost = now()
 			cause := context.Cause(l.ctx)
 			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent))
 		}
