@@ -405,7 +405,12 @@ type Prepare struct {
 	// The attempt may hold locks elsewhere, so it must not wait long for an older one.
 	Holding bool `protobuf:"varint,2,opt,name=holding,proto3" json:"holding,omitempty"`
 	// If a condition fails, answer without locking.
-	FailFast      bool `protobuf:"varint,3,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	FailFast bool `protobuf:"varint,3,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	// For a fence: the rewind has read its spans as of since. A range answers with only Response.at, the fence's stamp,
+	// unless it may have been written after that.
+	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	// For a fence that only the ranges which the rewind could change need to log.
+	Spare         *Spare `protobuf:"bytes,5,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +466,84 @@ func (x *Prepare) GetFailFast() bool {
 	return false
 }
 
+func (x *Prepare) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Prepare) GetSpare() *Spare {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
+// Spare lets a range do without a fence. It then answers with nothing, and thereby promises that the rewind
+// would change none of its keys if it committed at at.
+type Spare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Where the rewind's plan has found something to change, up to Prepare.since.
+	Concerned []*Span `protobuf:"bytes,2,rep,name=concerned,proto3" json:"concerned,omitempty"`
+	// When the plan first read, or 0 for a rewind that has none.
+	Planned       int64 `protobuf:"varint,3,opt,name=planned,proto3" json:"planned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spare) Reset() {
+	*x = Spare{}
+	mi := &file_commit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spare) ProtoMessage() {}
+
+func (x *Spare) ProtoReflect() protoreflect.Message {
+	mi := &file_commit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spare.ProtoReflect.Descriptor instead.
+func (*Spare) Descriptor() ([]byte, []int) {
+	return file_commit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Spare) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Spare) GetConcerned() []*Span {
+	if x != nil {
+		return x.Concerned
+	}
+	return nil
+}
+
+func (x *Spare) GetPlanned() int64 {
+	if x != nil {
+		return x.Planned
+	}
+	return 0
+}
+
 type PrepareResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -474,7 +557,7 @@ type PrepareResult struct {
 
 func (x *PrepareResult) Reset() {
 	*x = PrepareResult{}
-	mi := &file_commit_proto_msgTypes[5]
+	mi := &file_commit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +569,7 @@ func (x *PrepareResult) String() string {
 func (*PrepareResult) ProtoMessage() {}
 
 func (x *PrepareResult) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[5]
+	mi := &file_commit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +582,7 @@ func (x *PrepareResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResult.ProtoReflect.Descriptor instead.
 func (*PrepareResult) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{5}
+	return file_commit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareResult) GetStamp() int64 {
@@ -552,7 +635,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_commit_proto_msgTypes[6]
+	mi := &file_commit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +647,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[6]
+	mi := &file_commit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +660,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{6}
+	return file_commit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Effect) GetCount() uint64 {
@@ -628,7 +711,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_commit_proto_msgTypes[7]
+	mi := &file_commit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +723,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[7]
+	mi := &file_commit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +736,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{7}
+	return file_commit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Commit) GetId() *LockID {
@@ -751,7 +834,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_commit_proto_msgTypes[8]
+	mi := &file_commit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +846,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[8]
+	mi := &file_commit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +859,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{8}
+	return file_commit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResult) GetResult() *TxnResult {
@@ -805,7 +888,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_commit_proto_msgTypes[9]
+	mi := &file_commit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +900,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[9]
+	mi := &file_commit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +913,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{9}
+	return file_commit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetAt() int64 {
@@ -870,7 +953,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_commit_proto_msgTypes[10]
+	mi := &file_commit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +965,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[10]
+	mi := &file_commit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +978,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{10}
+	return file_commit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetId() *LockID {
@@ -961,7 +1044,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_commit_proto_msgTypes[11]
+	mi := &file_commit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1056,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[11]
+	mi := &file_commit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1069,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{11}
+	return file_commit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decide) GetId() *LockID {
@@ -1029,7 +1112,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_commit_proto_msgTypes[12]
+	mi := &file_commit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1124,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[12]
+	mi := &file_commit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1137,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{12}
+	return file_commit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolve) GetId() *LockID {
@@ -1089,7 +1172,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_commit_proto_msgTypes[13]
+	mi := &file_commit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1184,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[13]
+	mi := &file_commit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1197,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{13}
+	return file_commit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forget) GetId() *LockID {
@@ -1144,7 +1227,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_commit_proto_msgTypes[14]
+	mi := &file_commit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1239,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[14]
+	mi := &file_commit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1252,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{14}
+	return file_commit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetSpans() []*Span {
@@ -1200,7 +1283,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_commit_proto_msgTypes[15]
+	mi := &file_commit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1295,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[15]
+	mi := &file_commit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1308,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{15}
+	return file_commit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hold) GetId() *LockID {
@@ -1268,7 +1351,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1363,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1376,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{16}
+	return file_commit_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetId() *LockID {
@@ -1356,11 +1439,17 @@ const file_commit_proto_rawDesc = "" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x10\n" +
 	"\x03job\x18\x05 \x01(\x04R\x03job\x12 \n" +
 	"\x04rule\x18\x06 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
-	"\aattempt\x18\a \x01(\x04R\aattempt\"b\n" +
+	"\aattempt\x18\a \x01(\x04R\aattempt\"\x9d\x01\n" +
 	"\aPrepare\x12 \n" +
 	"\x04lock\x18\x01 \x01(\v2\f.ebb.v1.LockR\x04lock\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
-	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\"\xb7\x01\n" +
+	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x12#\n" +
+	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"]\n" +
+	"\x05Spare\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
+	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\x12\x18\n" +
+	"\aplanned\x18\x03 \x01(\x03R\aplanned\"\xb7\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +
@@ -1439,74 +1528,77 @@ func file_commit_proto_rawDescGZIP() []byte {
 	return file_commit_proto_rawDescData
 }
 
-var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_commit_proto_goTypes = []any{
 	(*LockID)(nil),        // 0: ebb.v1.LockID
 	(*Lock)(nil),          // 1: ebb.v1.Lock
 	(*Fence)(nil),         // 2: ebb.v1.Fence
 	(*Marker)(nil),        // 3: ebb.v1.Marker
 	(*Prepare)(nil),       // 4: ebb.v1.Prepare
-	(*PrepareResult)(nil), // 5: ebb.v1.PrepareResult
-	(*Effect)(nil),        // 6: ebb.v1.Effect
-	(*Commit)(nil),        // 7: ebb.v1.Commit
-	(*CommitResult)(nil),  // 8: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 9: ebb.v1.Outcome
-	(*Decision)(nil),      // 10: ebb.v1.Decision
-	(*Decide)(nil),        // 11: ebb.v1.Decide
-	(*Resolve)(nil),       // 12: ebb.v1.Resolve
-	(*Forget)(nil),        // 13: ebb.v1.Forget
-	(*Probe)(nil),         // 14: ebb.v1.Probe
-	(*Hold)(nil),          // 15: ebb.v1.Hold
-	(*Release)(nil),       // 16: ebb.v1.Release
-	(*Span)(nil),          // 17: ebb.v1.Span
-	(*Txn)(nil),           // 18: ebb.v1.Txn
-	(*Error)(nil),         // 19: ebb.v1.Error
-	(*Rule)(nil),          // 20: ebb.v1.Rule
-	(*Heat)(nil),          // 21: ebb.v1.Heat
-	(*TxnResult)(nil),     // 22: ebb.v1.TxnResult
+	(*Spare)(nil),         // 5: ebb.v1.Spare
+	(*PrepareResult)(nil), // 6: ebb.v1.PrepareResult
+	(*Effect)(nil),        // 7: ebb.v1.Effect
+	(*Commit)(nil),        // 8: ebb.v1.Commit
+	(*CommitResult)(nil),  // 9: ebb.v1.CommitResult
+	(*Outcome)(nil),       // 10: ebb.v1.Outcome
+	(*Decision)(nil),      // 11: ebb.v1.Decision
+	(*Decide)(nil),        // 12: ebb.v1.Decide
+	(*Resolve)(nil),       // 13: ebb.v1.Resolve
+	(*Forget)(nil),        // 14: ebb.v1.Forget
+	(*Probe)(nil),         // 15: ebb.v1.Probe
+	(*Hold)(nil),          // 16: ebb.v1.Hold
+	(*Release)(nil),       // 17: ebb.v1.Release
+	(*Span)(nil),          // 18: ebb.v1.Span
+	(*Txn)(nil),           // 19: ebb.v1.Txn
+	(*Error)(nil),         // 20: ebb.v1.Error
+	(*Rule)(nil),          // 21: ebb.v1.Rule
+	(*Heat)(nil),          // 22: ebb.v1.Heat
+	(*TxnResult)(nil),     // 23: ebb.v1.TxnResult
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
-	17, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
-	18, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
+	18, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
+	19, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
 	2,  // 3: ebb.v1.Lock.fence:type_name -> ebb.v1.Fence
-	17, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
-	19, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
-	19, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
-	20, // 7: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
-	17, // 8: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	20, // 9: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
+	18, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
+	20, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
+	20, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
+	21, // 7: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
+	18, // 8: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	21, // 9: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
 	1,  // 10: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	6,  // 11: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
-	6,  // 12: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	21, // 13: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
-	19, // 14: ebb.v1.Effect.error:type_name -> ebb.v1.Error
-	0,  // 15: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	18, // 16: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	17, // 17: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
-	6,  // 18: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
-	6,  // 19: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	22, // 20: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
-	9,  // 21: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	0,  // 22: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
-	9,  // 23: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	17, // 24: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
-	0,  // 25: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
-	0,  // 26: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	17, // 27: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
-	9,  // 28: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 29: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	17, // 30: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 31: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	17, // 32: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	17, // 33: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
-	0,  // 34: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	17, // 35: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 11: ebb.v1.Prepare.spare:type_name -> ebb.v1.Spare
+	18, // 12: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
+	7,  // 13: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
+	7,  // 14: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
+	22, // 15: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
+	20, // 16: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	0,  // 17: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
+	19, // 18: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	18, // 19: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	7,  // 20: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
+	7,  // 21: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
+	23, // 22: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	10, // 23: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
+	0,  // 24: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
+	10, // 25: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
+	18, // 26: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	0,  // 27: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
+	0,  // 28: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
+	18, // 29: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	10, // 30: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
+	0,  // 31: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	18, // 32: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 33: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	18, // 34: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	18, // 35: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	0,  // 36: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	18, // 37: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1522,7 +1614,7 @@ func file_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_commit_proto_rawDesc), len(file_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,7 +113,9 @@ type Job struct {
 	// Not stored: what the user has no right to see has been left out.
 	Partial bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Later jobs over any of its keys wait for it.
-	Priority      bool `protobuf:"varint,27,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority bool `protobuf:"varint,27,opt,name=priority,proto3" json:"priority,omitempty"`
+	// How many of the ranges the commit fenced. The rewind changed nothing in the others.
+	Fenced        uint64 `protobuf:"varint,28,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *Job) GetPriority() bool {
 		return x.Priority
 	}
 	return false
+}
+
+func (x *Job) GetFenced() uint64 {
+	if x != nil {
+		return x.Fenced
+	}
+	return 0
 }
 
 // Setback is something that ended one of a job's attempts, or held it up.
@@ -722,7 +731,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xc1\x06\n" +
+	"rule.proto\"\xd9\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -749,7 +758,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
 	"\apartial\x18\x1a \x01(\bR\apartial\x12\x1a\n" +
-	"\bpriority\x18\x1b \x01(\bR\bpriority\"T\n" +
+	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
+	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +

@@ -197,6 +197,8 @@ type Request struct {
 	Relay bool `protobuf:"varint,102,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The SHA-256 of the token of the user for whom a node sends the request. The receiver checks that user's rights again.
 	Login []byte `protobuf:"bytes,103,opt,name=login,proto3" json:"login,omitempty"`
+	// The spans may lie in many ranges. The node runs the operation in each, and answers with a WideResult.
+	Wide bool `protobuf:"varint,110,opt,name=wide,proto3" json:"wide,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -371,6 +373,13 @@ func (x *Request) GetLogin() []byte {
 		return x.Login
 	}
 	return nil
+}
+
+func (x *Request) GetWide() bool {
+	if x != nil {
+		return x.Wide
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1123,6 +1132,7 @@ type Response struct {
 	//	*Response_Prepare
 	//	*Response_Commit
 	//	*Response_Outcome
+	//	*Response_Wide
 	//	*Response_Hello
 	//	*Response_Lookup
 	//	*Response_Policy
@@ -1275,6 +1285,15 @@ func (x *Response) GetOutcome() *Outcome {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Outcome); ok {
 			return x.Outcome
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetWide() *WideResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Wide); ok {
+			return x.Wide
 		}
 	}
 	return nil
@@ -1479,6 +1498,10 @@ type Response_Outcome struct {
 	Outcome *Outcome `protobuf:"bytes,15,opt,name=outcome,proto3,oneof"`
 }
 
+type Response_Wide struct {
+	Wide *WideResult `protobuf:"bytes,19,opt,name=wide,proto3,oneof"`
+}
+
 type Response_Hello struct {
 	Hello *HelloResult `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -1568,6 +1591,8 @@ func (*Response_Commit) isResponse_Result() {}
 
 func (*Response_Outcome) isResponse_Result() {}
 
+func (*Response_Wide) isResponse_Result() {}
+
 func (*Response_Hello) isResponse_Result() {}
 
 func (*Response_Lookup) isResponse_Result() {}
@@ -1606,6 +1631,131 @@ func (*Response_Clocks) isResponse_Result() {}
 
 func (*Response_ClockReading) isResponse_Result() {}
 
+// WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
+// its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
+type WideResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*WideResult_Part     `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// If set, the keys from here on have not been tried.
+	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	// How many ranges had nothing to say, and how many of those gave a timestamp.
+	Quiet         uint32 `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Stamped       uint32 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WideResult) Reset() {
+	*x = WideResult{}
+	mi := &file_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideResult) ProtoMessage() {}
+
+func (x *WideResult) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideResult.ProtoReflect.Descriptor instead.
+func (*WideResult) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WideResult) GetParts() []*WideResult_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *WideResult) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+func (x *WideResult) GetQuiet() uint32 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
+func (x *WideResult) GetStamped() uint32 {
+	if x != nil {
+		return x.Stamped
+	}
+	return 0
+}
+
+// Part is one range's answer or refusal, for the request's keys within bounds.
+type WideResult_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        *Span                  `protobuf:"bytes,1,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Response      *Response              `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WideResult_Part) Reset() {
+	*x = WideResult_Part{}
+	mi := &file_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideResult_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideResult_Part) ProtoMessage() {}
+
+func (x *WideResult_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideResult_Part.ProtoReflect.Descriptor instead.
+func (*WideResult_Part) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *WideResult_Part) GetBounds() *Span {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *WideResult_Part) GetResponse() *Response {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
@@ -1619,7 +1769,7 @@ const file_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
 	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\x99\x14\n" +
+	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xad\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1634,7 +1784,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04call\x18d \x01(\v2\f.ebb.v1.CallR\x04call\x12\x16\n" +
 	"\x06serial\x18e \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05relay\x18f \x01(\bR\x05relay\x12\x14\n" +
-	"\x05login\x18g \x01(\fR\x05login\x12\x1f\n" +
+	"\x05login\x18g \x01(\fR\x05login\x12\x12\n" +
+	"\x04wide\x18n \x01(\bR\x04wide\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -1694,7 +1845,8 @@ const file_service_proto_rawDesc = "" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02op\"\xf0\t\n" +
+	"\x02op\"\x9a\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1708,7 +1860,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04page\x18\f \x01(\v2\x12.ebb.v1.PageResultH\x00R\x04page\x121\n" +
 	"\aprepare\x18\r \x01(\v2\x15.ebb.v1.PrepareResultH\x00R\aprepare\x12.\n" +
 	"\x06commit\x18\x0e \x01(\v2\x14.ebb.v1.CommitResultH\x00R\x06commit\x12+\n" +
-	"\aoutcome\x18\x0f \x01(\v2\x0f.ebb.v1.OutcomeH\x00R\aoutcome\x12+\n" +
+	"\aoutcome\x18\x0f \x01(\v2\x0f.ebb.v1.OutcomeH\x00R\aoutcome\x12(\n" +
+	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x12+\n" +
 	"\x05hello\x18\x1e \x01(\v2\x13.ebb.v1.HelloResultH\x00R\x05hello\x12.\n" +
 	"\x06lookup\x18\x1f \x01(\v2\x14.ebb.v1.LookupResultH\x00R\x06lookup\x12(\n" +
 	"\x06policy\x18  \x01(\v2\x0e.ebb.v1.PolicyH\x00R\x06policy\x12\x1f\n" +
@@ -1729,7 +1882,16 @@ const file_service_proto_rawDesc = "" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
-	"\x06result2\x93\x01\n" +
+	"\x06result\"\xdf\x01\n" +
+	"\n" +
+	"WideResult\x12-\n" +
+	"\x05parts\x18\x01 \x03(\v2\x17.ebb.v1.WideResult.PartR\x05parts\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
+	"\x05quiet\x18\x03 \x01(\rR\x05quiet\x12\x18\n" +
+	"\astamped\x18\x04 \x01(\rR\astamped\x1aZ\n" +
+	"\x04Part\x12$\n" +
+	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
+	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse2\x93\x01\n" +
 	"\x03Ebb\x12/\n" +
 	"\x04Pipe\x12\x10.ebb.v1.Requests\x1a\x11.ebb.v1.Responses(\x010\x01\x12)\n" +
 	"\x04Call\x12\x0f.ebb.v1.Request\x1a\x10.ebb.v1.Response\x120\n" +
@@ -1747,178 +1909,185 @@ func file_service_proto_rawDescGZIP() []byte {
 	return file_service_proto_rawDescData
 }
 
-var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_service_proto_goTypes = []any{
-	(*Requests)(nil),      // 0: ebb.v1.Requests
-	(*Call)(nil),          // 1: ebb.v1.Call
-	(*Responses)(nil),     // 2: ebb.v1.Responses
-	(*Request)(nil),       // 3: ebb.v1.Request
-	(*Response)(nil),      // 4: ebb.v1.Response
-	(*Get)(nil),           // 5: ebb.v1.Get
-	(*Txn)(nil),           // 6: ebb.v1.Txn
-	(*Page)(nil),          // 7: ebb.v1.Page
-	(*Prepare)(nil),       // 8: ebb.v1.Prepare
-	(*Commit)(nil),        // 9: ebb.v1.Commit
-	(*Resolve)(nil),       // 10: ebb.v1.Resolve
-	(*Decide)(nil),        // 11: ebb.v1.Decide
-	(*Forget)(nil),        // 12: ebb.v1.Forget
-	(*Probe)(nil),         // 13: ebb.v1.Probe
-	(*Hold)(nil),          // 14: ebb.v1.Hold
-	(*Release)(nil),       // 15: ebb.v1.Release
-	(*Split)(nil),         // 16: ebb.v1.Split
-	(*SnapshotChunk)(nil), // 17: ebb.v1.SnapshotChunk
-	(*Instant)(nil),       // 18: ebb.v1.Instant
-	(*Hello)(nil),         // 19: ebb.v1.Hello
-	(*Init)(nil),          // 20: ebb.v1.Init
-	(*Lookup)(nil),        // 21: ebb.v1.Lookup
-	(*Now)(nil),           // 22: ebb.v1.Now
-	(*Configure)(nil),     // 23: ebb.v1.Configure
-	(*PutPin)(nil),        // 24: ebb.v1.PutPin
-	(*DropPin)(nil),       // 25: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 26: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 27: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 28: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil), // 29: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),    // 30: ebb.v1.ListRanges
-	(*Bootstrap)(nil),     // 31: ebb.v1.Bootstrap
-	(*Join)(nil),          // 32: ebb.v1.Join
-	(*Report)(nil),        // 33: ebb.v1.Report
-	(*Control)(nil),       // 34: ebb.v1.Control
-	(*Trust)(nil),         // 35: ebb.v1.Trust
-	(*StartRewind)(nil),   // 36: ebb.v1.StartRewind
-	(*GetRewind)(nil),     // 37: ebb.v1.GetRewind
-	(*CancelRewind)(nil),  // 38: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),   // 39: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil), // 40: ebb.v1.PreviewRewind
-	(*Stage)(nil),         // 41: ebb.v1.Stage
-	(*PutUser)(nil),       // 42: ebb.v1.PutUser
-	(*DropUser)(nil),      // 43: ebb.v1.DropUser
-	(*ListUsers)(nil),     // 44: ebb.v1.ListUsers
-	(*ChangeUser)(nil),    // 45: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),     // 46: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil), // 47: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),   // 48: ebb.v1.ListFreezes
-	(*Freeze)(nil),        // 49: ebb.v1.Freeze
-	(*GetClocks)(nil),     // 50: ebb.v1.GetClocks
-	(*StepClock)(nil),     // 51: ebb.v1.StepClock
-	(*ReadClock)(nil),     // 52: ebb.v1.ReadClock
-	(*Error)(nil),         // 53: ebb.v1.Error
-	(*Permit)(nil),        // 54: ebb.v1.Permit
-	(*GetResult)(nil),     // 55: ebb.v1.GetResult
-	(*TxnResult)(nil),     // 56: ebb.v1.TxnResult
-	(*PageResult)(nil),    // 57: ebb.v1.PageResult
-	(*PrepareResult)(nil), // 58: ebb.v1.PrepareResult
-	(*CommitResult)(nil),  // 59: ebb.v1.CommitResult
-	(*Outcome)(nil),       // 60: ebb.v1.Outcome
-	(*HelloResult)(nil),   // 61: ebb.v1.HelloResult
-	(*LookupResult)(nil),  // 62: ebb.v1.LookupResult
-	(*Policy)(nil),        // 63: ebb.v1.Policy
-	(*Pin)(nil),           // 64: ebb.v1.Pin
-	(*Status)(nil),        // 65: ebb.v1.Status
-	(*NodeStatus)(nil),    // 66: ebb.v1.NodeStatus
-	(*RangeList)(nil),     // 67: ebb.v1.RangeList
-	(*JoinResult)(nil),    // 68: ebb.v1.JoinResult
-	(*ReportResult)(nil),  // 69: ebb.v1.ReportResult
-	(*ControlResult)(nil), // 70: ebb.v1.ControlResult
-	(*Job)(nil),           // 71: ebb.v1.Job
-	(*JobList)(nil),       // 72: ebb.v1.JobList
-	(*PreviewResult)(nil), // 73: ebb.v1.PreviewResult
-	(*UserList)(nil),      // 74: ebb.v1.UserList
-	(*User)(nil),          // 75: ebb.v1.User
-	(*FreezeList)(nil),    // 76: ebb.v1.FreezeList
-	(*Clocks)(nil),        // 77: ebb.v1.Clocks
-	(*ClockReading)(nil),  // 78: ebb.v1.ClockReading
-	(*Packet)(nil),        // 79: ebb.v1.Packet
+	(*Requests)(nil),        // 0: ebb.v1.Requests
+	(*Call)(nil),            // 1: ebb.v1.Call
+	(*Responses)(nil),       // 2: ebb.v1.Responses
+	(*Request)(nil),         // 3: ebb.v1.Request
+	(*Response)(nil),        // 4: ebb.v1.Response
+	(*WideResult)(nil),      // 5: ebb.v1.WideResult
+	(*WideResult_Part)(nil), // 6: ebb.v1.WideResult.Part
+	(*Get)(nil),             // 7: ebb.v1.Get
+	(*Txn)(nil),             // 8: ebb.v1.Txn
+	(*Page)(nil),            // 9: ebb.v1.Page
+	(*Prepare)(nil),         // 10: ebb.v1.Prepare
+	(*Commit)(nil),          // 11: ebb.v1.Commit
+	(*Resolve)(nil),         // 12: ebb.v1.Resolve
+	(*Decide)(nil),          // 13: ebb.v1.Decide
+	(*Forget)(nil),          // 14: ebb.v1.Forget
+	(*Probe)(nil),           // 15: ebb.v1.Probe
+	(*Hold)(nil),            // 16: ebb.v1.Hold
+	(*Release)(nil),         // 17: ebb.v1.Release
+	(*Split)(nil),           // 18: ebb.v1.Split
+	(*SnapshotChunk)(nil),   // 19: ebb.v1.SnapshotChunk
+	(*Instant)(nil),         // 20: ebb.v1.Instant
+	(*Hello)(nil),           // 21: ebb.v1.Hello
+	(*Init)(nil),            // 22: ebb.v1.Init
+	(*Lookup)(nil),          // 23: ebb.v1.Lookup
+	(*Now)(nil),             // 24: ebb.v1.Now
+	(*Configure)(nil),       // 25: ebb.v1.Configure
+	(*PutPin)(nil),          // 26: ebb.v1.PutPin
+	(*DropPin)(nil),         // 27: ebb.v1.DropPin
+	(*GetPolicy)(nil),       // 28: ebb.v1.GetPolicy
+	(*SetNode)(nil),         // 29: ebb.v1.SetNode
+	(*GetStatus)(nil),       // 30: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),   // 31: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),      // 32: ebb.v1.ListRanges
+	(*Bootstrap)(nil),       // 33: ebb.v1.Bootstrap
+	(*Join)(nil),            // 34: ebb.v1.Join
+	(*Report)(nil),          // 35: ebb.v1.Report
+	(*Control)(nil),         // 36: ebb.v1.Control
+	(*Trust)(nil),           // 37: ebb.v1.Trust
+	(*StartRewind)(nil),     // 38: ebb.v1.StartRewind
+	(*GetRewind)(nil),       // 39: ebb.v1.GetRewind
+	(*CancelRewind)(nil),    // 40: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),     // 41: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),   // 42: ebb.v1.PreviewRewind
+	(*Stage)(nil),           // 43: ebb.v1.Stage
+	(*PutUser)(nil),         // 44: ebb.v1.PutUser
+	(*DropUser)(nil),        // 45: ebb.v1.DropUser
+	(*ListUsers)(nil),       // 46: ebb.v1.ListUsers
+	(*ChangeUser)(nil),      // 47: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),       // 48: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),   // 49: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),     // 50: ebb.v1.ListFreezes
+	(*Freeze)(nil),          // 51: ebb.v1.Freeze
+	(*GetClocks)(nil),       // 52: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 53: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 54: ebb.v1.ReadClock
+	(*Error)(nil),           // 55: ebb.v1.Error
+	(*Permit)(nil),          // 56: ebb.v1.Permit
+	(*GetResult)(nil),       // 57: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 58: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 59: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 60: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 61: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 62: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 63: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 64: ebb.v1.LookupResult
+	(*Policy)(nil),          // 65: ebb.v1.Policy
+	(*Pin)(nil),             // 66: ebb.v1.Pin
+	(*Status)(nil),          // 67: ebb.v1.Status
+	(*NodeStatus)(nil),      // 68: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 69: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 70: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 71: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 72: ebb.v1.ControlResult
+	(*Job)(nil),             // 73: ebb.v1.Job
+	(*JobList)(nil),         // 74: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 75: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 76: ebb.v1.UserList
+	(*User)(nil),            // 77: ebb.v1.User
+	(*FreezeList)(nil),      // 78: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 79: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 80: ebb.v1.ClockReading
+	(*Span)(nil),            // 81: ebb.v1.Span
+	(*Packet)(nil),          // 82: ebb.v1.Packet
 }
 var file_service_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
 	4,  // 1: ebb.v1.Responses.responses:type_name -> ebb.v1.Response
 	1,  // 2: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	5,  // 3: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	6,  // 4: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	7,  // 5: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	8,  // 6: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	9,  // 7: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	10, // 8: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	11, // 9: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	12, // 10: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	13, // 11: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	14, // 12: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	15, // 13: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	16, // 14: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	17, // 15: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	18, // 16: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	19, // 17: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	20, // 18: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	21, // 19: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	22, // 20: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	23, // 21: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	24, // 22: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	25, // 23: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	26, // 24: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	27, // 25: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	28, // 26: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	29, // 27: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	30, // 28: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	31, // 29: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	32, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	33, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	34, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	35, // 33: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	36, // 34: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	37, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	38, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	39, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	40, // 38: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	41, // 39: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	42, // 40: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	43, // 41: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	44, // 42: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	45, // 43: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	46, // 44: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	47, // 45: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	48, // 46: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	49, // 47: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	50, // 48: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	51, // 49: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	52, // 50: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	53, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	54, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	55, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	56, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	57, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	58, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	59, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	60, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	61, // 59: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	62, // 60: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	63, // 61: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	64, // 62: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	65, // 63: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	66, // 64: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	67, // 65: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	68, // 66: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	69, // 67: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	70, // 68: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	71, // 69: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	72, // 70: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	73, // 71: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	74, // 72: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	75, // 73: ebb.v1.Response.user:type_name -> ebb.v1.User
-	76, // 74: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	77, // 75: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	78, // 76: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	0,  // 77: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 78: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	79, // 79: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 80: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 81: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 82: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	80, // [80:83] is the sub-list for method output_type
-	77, // [77:80] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	7,  // 3: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	8,  // 4: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	9,  // 5: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	10, // 6: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	11, // 7: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	12, // 8: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	13, // 9: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	14, // 10: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	15, // 11: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	16, // 12: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	17, // 13: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	18, // 14: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	19, // 15: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	20, // 16: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	21, // 17: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	22, // 18: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	23, // 19: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	24, // 20: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	25, // 21: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	26, // 22: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	27, // 23: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	28, // 24: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	29, // 25: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	30, // 26: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	31, // 27: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	32, // 28: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	33, // 29: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	34, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	35, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	36, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	37, // 33: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	38, // 34: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	39, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	40, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	41, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	42, // 38: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	43, // 39: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	44, // 40: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	45, // 41: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	46, // 42: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	47, // 43: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	48, // 44: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	49, // 45: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	50, // 46: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	51, // 47: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	52, // 48: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	53, // 49: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	54, // 50: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	55, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	56, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	57, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	58, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	59, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	60, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	61, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	62, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	5,  // 59: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	63, // 60: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	64, // 61: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	65, // 62: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	66, // 63: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	67, // 64: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	68, // 65: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	69, // 66: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	70, // 67: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	71, // 68: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	72, // 69: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	73, // 70: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	74, // 71: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	75, // 72: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	76, // 73: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	77, // 74: ebb.v1.Response.user:type_name -> ebb.v1.User
+	78, // 75: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	79, // 76: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	80, // 77: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	6,  // 78: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	81, // 79: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	4,  // 80: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	0,  // 81: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 82: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	82, // 83: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 84: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 85: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 86: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	84, // [84:87] is the sub-list for method output_type
+	81, // [81:84] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -1994,6 +2163,7 @@ func file_service_proto_init() {
 		(*Response_Prepare)(nil),
 		(*Response_Commit)(nil),
 		(*Response_Outcome)(nil),
+		(*Response_Wide)(nil),
 		(*Response_Hello)(nil),
 		(*Response_Lookup)(nil),
 		(*Response_Policy)(nil),
@@ -2020,7 +2190,7 @@ func file_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_service_proto_rawDesc), len(file_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
