@@ -63,6 +63,8 @@ func Overlap(a, b *pb.Span) bool {
 func Intersect(a, b *pb.Span) *pb.Span {
 	if Encloses(b, a) {
 		return a
+	} else if Encloses(a, b) {
+		return b
 	}
 	s := &pb.Span{Start: a.GetStart(), End: a.GetEnd()}
 	if bytes.Compare(b.GetStart(), s.Start) > 0 {
@@ -148,6 +150,19 @@ func Meet(a, b []*pb.Span) bool {
 		}
 	}
 	return false
+}
+
+// Common returns the keys that are in both sets.
+func Common(a, b []*pb.Span) []*pb.Span {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	var common []*pb.Span
+	for _, s := range a {
+		b = from(b, s.Start)
+		common = append(common, Clip(b, s)...)
+	}
+	return common
 }
 
 // Subtract returns the keys of set a that are not in set b.

@@ -38,6 +38,7 @@ func TestSetsAgreeWithTheirKeys(t *testing.T) {
 		}
 		check("Normalize", a, members(rawA...))
 		check("Subtract", Subtract(a, b), members(a...)&^members(b...))
+		check("Common", Common(a, b), members(a...)&members(b...))
 		for _, bounds := range b {
 			check("Clip", Clip(a, bounds), members(a...)&members(bounds))
 		}

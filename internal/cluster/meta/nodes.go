@@ -40,7 +40,7 @@ func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err err
 			return nil
 		}
 		id = nodes[len(nodes)-1].Id + 1
-		tx.putMessage(nodeKey(id), &pb.Node{Id: id, Address: joiner.Address, Zone: joiner.Zone, Token: joiner.Token})
+		tx.PutMessage(nodeKey(id), &pb.Node{Id: id, Address: joiner.Address, Zone: joiner.Zone, Token: joiner.Token})
 		return nil
 	})
 	return id, err
@@ -97,7 +97,7 @@ func (db *DB) changeNode(ctx context.Context, id uint32, change func(n *pb.Node,
 		if err := change(n, nodes); err != nil || proto.Equal(n, before) {
 			return err
 		}
-		tx.putMessage(nodeKey(id), n)
+		tx.PutMessage(nodeKey(id), n)
 		return nil
 	})
 }
@@ -111,5 +111,5 @@ func (tx *Tx) nodes() ([]*pb.Node, error) {
 	if len(entries) == 0 {
 		return nil, errUnseeded
 	}
-	return decodeAll[pb.Node](entries)
+	return DecodeAll[pb.Node](entries)
 }

@@ -62,7 +62,7 @@ func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error) err
 		if err := f(tx); err != nil {
 			return err
 		}
-		tx.putMessage(key, result)
+		tx.PutMessage(key, result)
 		return tx.dropReceipts(intOf(floor))
 	})
 }

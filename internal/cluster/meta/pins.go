@@ -85,7 +85,7 @@ func (tx *Tx) pinToChange(name string, rights *pb.PinRights) (*pb.PinRecord, err
 	if err != nil || e.At == 0 {
 		return nil, err
 	}
-	r, err := decode[pb.PinRecord](e)
+	r, err := Decode[pb.PinRecord](e)
 	if err == nil && rights != nil && r.Pin.Owner != rights.User && len(keys.Subtract(r.Pin.Spans, rights.Administers)) > 0 {
 		return nil, pb.Errorf(pb.Code_DENIED, "the pin %q belongs to another user", name)
 	}
@@ -151,9 +151,9 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 				" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
 		}
 		// Widening must not claim keys whose history may be gone.
-		stored.Spans = keys.Subtract(stored.Spans, keys.Subtract(stored.Spans, held))
+		stored.Spans = keys.Common(stored.Spans, held)
 	}
-	tx.putMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
+	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
 	return stored, nil
 }
 
@@ -163,7 +163,7 @@ func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, err := decodeAll[pb.PinRecord](entries)
+	records, err := DecodeAll[pb.PinRecord](entries)
 	var held []*pb.Span
 	for i, r := range records {
 		if r.Pin.At <= at && keys.Meet(r.Pin.Spans, spans) {

@@ -37,13 +37,13 @@ func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings 
 			return err
 		}
 		settings := WithDefaults(settings)
-		tx.putMessage(settingsKey, settings)
+		tx.PutMessage(settingsKey, settings)
 		tx.putInt(horizonKey, max(0, tx.at-settings.Retention))
 		tx.putInt(pacedKey, tx.at)
 		tx.putInt(nextRangeKey, int64(nextRange))
 		tx.putInt(seededByKey, int64(call))
 		for _, n := range nodes {
-			tx.putMessage(nodeKey(n.Id), n)
+			tx.PutMessage(nodeKey(n.Id), n)
 		}
 		return nil
 	})
@@ -102,7 +102,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
 		s.Policy.Began = seeded.At
 	}
-	if s.Nodes, err = decodeAll[pb.Node](nodes); err != nil {
+	if s.Nodes, err = DecodeAll[pb.Node](nodes); err != nil {
 		return nil, err
 	}
 	for i, n := range s.Nodes {
@@ -112,10 +112,10 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 			s.Policy.Lost = append(s.Policy.Lost, n.Id)
 		}
 	}
-	if s.Users, err = decodeAll[pb.User](users); err != nil {
+	if s.Users, err = DecodeAll[pb.User](users); err != nil {
 		return nil, err
 	}
-	records, err := decodeAll[pb.PinRecord](pins)
+	records, err := DecodeAll[pb.PinRecord](pins)
 	for i, r := range records {
 		s.Policy.Pins = append(s.Policy.Pins, r.Pin)
 		if w.expired(r) {

@@ -107,8 +107,8 @@ type message[T any] interface {
 	pb.Stored
 }
 
-// decode returns the message in a record; an absent record holds the empty one.
-func decode[T any, P message[T]](e Entry) (P, error) {
+// Decode returns the message in a record; an absent record holds the empty one.
+func Decode[T any, P message[T]](e Entry) (P, error) {
 	m := P(new(T))
 	if err := pb.DecodeStored(m, e.Value); err != nil {
 		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
@@ -116,18 +116,20 @@ func decode[T any, P message[T]](e Entry) (P, error) {
 	return m, nil
 }
 
-func decodeAll[T any, P message[T]](entries []Entry) ([]P, error) {
+// DecodeAll is Decode for each of entries.
+func DecodeAll[T any, P message[T]](entries []Entry) ([]P, error) {
 	all := make([]P, len(entries))
 	for i, e := range entries {
 		var err error
-		if all[i], err = decode[T, P](e); err != nil {
+		if all[i], err = Decode[T, P](e); err != nil {
 			return nil, err
 		}
 	}
 	return all, nil
 }
 
-func (tx *Tx) putMessage(key string, m interface{ MarshalVT() ([]byte, error) }) {
+// PutMessage is Put for a generated message.
+func (tx *Tx) PutMessage(key string, m interface{ MarshalVT() ([]byte, error) }) {
 	value, _ := m.MarshalVT() // generated marshalling has no failing path
 	tx.Put(key, value)
 }

@@ -27,7 +27,7 @@ func (db *DB) Users(ctx context.Context) ([]*pb.User, error) {
 	if err != nil {
 		return nil, err
 	}
-	users, err := decodeAll[pb.User](entries)
+	users, err := DecodeAll[pb.User](entries)
 	for _, u := range users {
 		u.TokenHash = nil
 	}
@@ -78,7 +78,7 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 	if err != nil {
 		return nil, err
 	}
-	stored, err := decode[pb.User](e)
+	stored, err := Decode[pb.User](e)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 	} else if e.At == 0 {
 		err = pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q, and a new one needs a token", name)
 	}
-	tx.putMessage(userPrefix+name, stored)
+	tx.PutMessage(userPrefix+name, stored)
 	return stored, cmp.Or(err, checkUser(stored))
 }
 
@@ -99,7 +99,7 @@ func (tx *Tx) checkRoomForToken(name string, tokenHash []byte) error {
 	if err != nil {
 		return err
 	}
-	others, err := decodeAll[pb.User](slices.DeleteFunc(entries, func(e Entry) bool { return e.Key == userPrefix+name }))
+	others, err := DecodeAll[pb.User](slices.DeleteFunc(entries, func(e Entry) bool { return e.Key == userPrefix+name }))
 	switch {
 	case err != nil:
 		return err

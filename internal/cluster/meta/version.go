@@ -7,6 +7,15 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
+// Require fails unless the cluster has reached a version. what names whatever needs it.
+func (db *DB) Require(ctx context.Context, version uint32, what string) error {
+	w, err := db.begin(ctx).peekWindow()
+	if err != nil {
+		return err
+	}
+	return (&pb.Policy{Settings: w.settings}).Require(version, what)
+}
+
 // RaiseVersion moves the cluster version up to version, given the nodes that can run at it. It changes
 // nothing if the version is as high already, or if the registry has a node besides those, which may just have joined.
 func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (raised bool, err error) {
@@ -22,7 +31,7 @@ func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (
 		unable := func(n *pb.Node) bool { return !n.Gone() && !slices.Contains(able, n.Id) }
 		if raised = w.settings.Version < version && !slices.ContainsFunc(nodes, unable); raised {
 			w.settings.Version = version
-			tx.putMessage(settingsKey, w.settings)
+			tx.PutMessage(settingsKey, w.settings)
 		}
 		return nil
 	})

@@ -45,7 +45,7 @@ func windowOf(entries []Entry, now int64) (w window, err error) {
 		case pacedKey:
 			w.paced = intOf(e)
 		case settingsKey:
-			w.settings, err = decode[pb.Settings](e)
+			w.settings, err = Decode[pb.Settings](e)
 		}
 	}
 	if err == nil && w.settings == nil {
@@ -99,7 +99,7 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 			return pb.Errorf(pb.Code_CONFLICT, "the retention is now %v, so nothing was changed", time.Duration(w.settings.Retention)*time.Microsecond)
 		}
 		settings := overlay(change, w.settings)
-		tx.putMessage(settingsKey, settings)
+		tx.PutMessage(settingsKey, settings)
 		if settings.Retention < w.settings.Retention {
 			tx.putInt(horizonKey, max(w.horizon, w.now-settings.Retention))
 		}

@@ -84,7 +84,7 @@ var errEnough = errors.New("enough")
 // Changes returns the first page of the rewind's changes in the spans of a query.
 func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, error) {
 	result := &pb.PageResult{At: p.At()}
-	stretches := p.stretches(keys.Subtract(query.Spans, keys.Subtract(query.Spans, p.Spans)))
+	stretches := p.stretches(keys.Common(query.Spans, p.Spans))
 	var page *pb.Page
 	for ; len(stretches) > 0; stretches = stretches[1:] {
 		page = p.ask(stretches[0], query.GetPlan())

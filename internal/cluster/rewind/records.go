@@ -49,14 +49,6 @@ func encode(job *pb.Job) []byte {
 	return value
 }
 
-func decode(e meta.Entry) (*pb.Job, error) {
-	job := new(pb.Job)
-	if err := pb.DecodeStored(job, e.Value); err != nil {
-		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
-	}
-	return job, nil
-}
-
 func undecided(job *pb.Job) bool { return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING }
 
 func ended(job *pb.Job) bool { return !undecided(job) && job.Phase != pb.Job_RESOLVING }
@@ -86,12 +78,12 @@ func getJob(tx *meta.Tx, id uint64) (*pb.Job, error) {
 	if e.At == 0 {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no rewind %d", id)
 	}
-	return decode(e)
+	return meta.Decode[pb.Job](e)
 }
 
 // putJob stores a job. A job that runs has a beat and a pin, and one that has ended has neither.
 func putJob(tx *meta.Tx, job *pb.Job) {
-	tx.Put(keyOf(jobPrefix, job.Id), encode(job))
+	tx.PutMessage(keyOf(jobPrefix, job.Id), job)
 	if ended(job) {
 		tx.Delete(keyOf(beatPrefix, job.Id))
 		tx.DropPin(pinName(job.Id))
@@ -131,7 +123,7 @@ func (j *Jobs) allSpans(ctx context.Context, job *pb.Job) ([]*pb.Span, error) {
 	}
 	var spans []*pb.Span
 	for _, e := range entries {
-		chunk, err := decode(e)
+		chunk, err := meta.Decode[pb.Job](e)
 		if err != nil {
 			return nil, err
 		}

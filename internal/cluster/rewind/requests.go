@@ -271,11 +271,6 @@ func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, err
 	if err != nil {
 		return nil, err
 	}
-	jobs := make([]*pb.Job, len(entries))
-	for i, e := range entries {
-		if jobs[i], err = decode(e); err != nil {
-			return nil, err
-		}
-	}
-	return &pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: jobs}}}, nil
+	jobs, err := meta.DecodeAll[pb.Job](entries)
+	return &pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: jobs}}}, err
 }

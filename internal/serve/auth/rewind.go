@@ -104,7 +104,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job.Spans = keys.Subtract(spans, hidden)
 	// The account is of all the keys, and what went wrong may name any.
 	job.Partial, job.SpanCount, job.Account, job.Detail, job.Setbacks = true, uint64(len(job.Spans)), nil, "", nil
-	if job.Leave = keys.Subtract(job.Leave, keys.Subtract(job.Leave, visible)); !allSpans {
+	if job.Leave = keys.Common(job.Leave, visible); !allSpans {
 		job.Spans = job.Spans[:min(len(job.Spans), listedSpans)]
 	}
 	return job

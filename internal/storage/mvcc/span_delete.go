@@ -187,7 +187,7 @@ func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanD
 		}
 		for _, part := range d.Parts {
 			if c := chainOfPart(d, part, upTo); d.At <= upTo && max(d.At, c.LastSwitch()) > after && keys.Meet(part.Spans, spans) {
-				found = append(found, SpanDelete{keys.Subtract(part.Spans, keys.Subtract(part.Spans, spans)), c})
+				found = append(found, SpanDelete{keys.Common(part.Spans, spans), c})
 			}
 		}
 		return nil
