@@ -6,10 +6,9 @@
 package freeze
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -24,20 +24,12 @@ const (
 	// maxPerOwner keeps one user's freezes from slowing every write, or from keeping out another's.
 	maxPerOwner = 64
 	longest     = 365 * 24 * time.Hour
-	// width is how many ranges are asked at once.
-	width = 4096
 )
-
-// Router carries requests to ranges' leaders. *route.Router is one.
-type Router interface {
-	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
-	Each(ctx context.Context, spans []*pb.Span, width int, f func(context.Context, *pb.Range, []*pb.Span) error) error
-}
 
 // Service serves the requests about freezes.
 type Service struct {
 	Meta   *meta.DB
-	Router Router
+	Router *route.Router
 	Clock  *hlc.Clock
 }
 
@@ -64,15 +56,11 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
 		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
 	}
-	records, err := s.Meta.Snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := records.Policy.Require(pb.Version2, "a freeze"); err != nil {
+	if err := s.Meta.Require(ctx, pb.Version2, "a freeze"); err != nil {
 		return nil, err
 	}
 	f := new(pb.Freeze)
-	err = s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
+	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
 		live, expired, err := read(tx)
 		if err != nil {
 			return err
@@ -84,7 +72,7 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 		if err == nil {
 			proto.Reset(f)
 			proto.Merge(f, next)
-			put(tx, f)
+			tx.PutMessage(prefix+f.Name, f)
 		}
 		return err
 	})
@@ -99,7 +87,7 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 			}
 			if stored.At == 0 {
 				stored.At = at
-				put(tx, stored)
+				tx.PutMessage(prefix+f.Name, stored)
 			}
 			at = stored.At
 		})
@@ -149,7 +137,7 @@ func (s Service) release(ctx context.Context, call *pb.Call, release *pb.Release
 		old.Released = true
 		proto.Reset(f)
 		proto.Merge(f, old)
-		put(tx, f)
+		tx.PutMessage(prefix+f.Name, f)
 		return nil
 	})
 	if err != nil {
@@ -166,27 +154,18 @@ func (s Service) release(ctx context.Context, call *pb.Call, release *pb.Release
 
 // log has every range of a freeze's spans log it, and returns the highest timestamp that they answer with.
 // One range without a majority does not keep the freeze from the others.
-func (s Service) log(ctx context.Context, f *pb.Freeze) (at int64, err error) {
-	var mu sync.Mutex
-	var missed error
-	err = s.Router.Each(ctx, f.Spans, width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
-		part := &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}
-		resp, err := s.Router.Do(ctx, &pb.Request{Op: &pb.Request_Freeze{Freeze: part}})
-		if pb.Is(err, pb.Code_WRONG_RANGE) {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if at = max(at, resp.GetAt()); missed == nil {
-			missed = err
-		}
-		return nil
-	})
-	if err == nil {
-		err = missed
+func (s Service) log(ctx context.Context, f *pb.Freeze) (int64, error) {
+	d, err := s.Router.Divide(ctx, f.Spans)
+	if err != nil {
+		return 0, err
 	}
-	s.Clock.Forward(at)
-	return at, err
+	var tally route.Tally
+	err = s.Router.Ask(ctx, d, route.Question{Take: tally.Take, Request: func(spans []*pb.Span) *pb.Request {
+		part := &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}
+		return &pb.Request{Op: &pb.Request_Freeze{Freeze: part}}
+	}})
+	s.Clock.Forward(tally.At)
+	return tally.At, cmp.Or(err, tally.Err)
 }
 
 // amend changes the record of f, unless that has gone or is now a later freeze's.
@@ -196,7 +175,7 @@ func (s Service) amend(ctx context.Context, f *pb.Freeze, change func(tx *meta.T
 		if err != nil {
 			return err
 		}
-		stored, err := decode(e)
+		stored, err := meta.Decode[pb.Freeze](e)
 		if err == nil && stored.Added == f.Added {
 			change(tx, stored)
 		}
@@ -208,7 +187,7 @@ func (s Service) amend(ctx context.Context, f *pb.Freeze, change func(tx *meta.T
 func read(tx *meta.Tx) (live, expired []*pb.Freeze, err error) {
 	entries, err := tx.List(prefix)
 	for _, e := range entries {
-		switch f, err := decode(e); {
+		switch f, err := meta.Decode[pb.Freeze](e); {
 		case err != nil:
 			return nil, nil, err
 		case f.Expires > tx.Now():
@@ -225,17 +204,4 @@ func named(freezes []*pb.Freeze, name string) *pb.Freeze {
 		return freezes[i]
 	}
 	return nil
-}
-
-func decode(e meta.Entry) (*pb.Freeze, error) {
-	f := new(pb.Freeze)
-	if err := pb.DecodeStored(f, e.Value); err != nil {
-		return nil, fmt.Errorf("meta record %q: %w", e.Key, err)
-	}
-	return f, nil
-}
-
-func put(tx *meta.Tx, f *pb.Freeze) {
-	value, _ := f.MarshalVT() // generated marshalling has no failing path
-	tx.Put(prefix+f.Name, value)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
 // check refuses a request that the store could not make sense of. Requests that only nodes send are
@@ -44,6 +45,9 @@ func check(req *pb.Request) error {
 	}
 	if !complete {
 		return pb.Errorf(pb.Code_INVALID, "the request %T lacks a part that it needs", req.Op)
+	}
+	if req.Wide && !store.MayBeWide(req) {
+		return pb.Errorf(pb.Code_INVALID, "the request %T cannot be wide", req.Op)
 	}
 	if req.Meta {
 		return nil

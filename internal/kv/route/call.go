@@ -92,6 +92,7 @@ func (c cause) String() string { return fmt.Sprintf("%v: %s", c.from, c.err.Mess
 func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 	c.r, c.ctx, c.txn = r, ctx, req.GetTxn()
 	c.req.Op, c.req.TimeoutMs, c.req.Meta, c.req.Pinned, c.req.User = req.Op, req.TimeoutMs, req.Meta, req.Pinned, req.User
+	c.req.Wide = req.Wide
 	c.begin()
 }
 
@@ -189,7 +190,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	}
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
-	req.Meta, req.Pinned, req.User = c.req.Meta, c.req.Pinned, c.req.User
+	req.Meta, req.Pinned, req.User, req.Wide = c.req.Meta, c.req.Pinned, c.req.User, c.req.Wide
 	return req
 }
 

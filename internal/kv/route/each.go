@@ -2,7 +2,6 @@ package route
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,11 +20,12 @@ const (
 	fewSpans = 8
 )
 
+var errNoSet = pb.Errorf(pb.Code_INVALID, "spans must be sorted and disjoint, and none may be empty")
+
 // part is the share of a set of spans that the directory places in one range.
 type part struct {
-	rg     *pb.Range
-	spans  []*pb.Span
-	leader uint32
+	rg    *pb.Range
+	spans []*pb.Span
 }
 
 // cutter divides a set of spans into parts, in key order, looking up routes only as it needs them.
@@ -39,30 +39,51 @@ type cutter struct {
 
 func (c *cutter) done() bool { return len(c.rest) == 0 }
 
-func (c *cutter) next(ctx context.Context) (part, error) {
-	key := c.rest[0].Start
-	if bytes.Compare(key, c.from) < 0 {
-		key = c.from
+// key returns the first key that is left.
+func (c *cutter) key() []byte {
+	if key := c.rest[0].Start; bytes.Compare(key, c.from) > 0 {
+		return key
 	}
-	seg, err := c.r.locate(ctx, key)
-	if err != nil {
-		return part{}, err
+	return c.from
+}
+
+// cut takes what is left within a segment that holds the first key, and appends it to spans.
+func (c *cutter) cut(seg *segment, spans []*pb.Span) []*pb.Span {
+	bounds := seg.span
+	if bytes.Compare(bounds.Start, c.from) < 0 {
+		bounds = &pb.Span{Start: c.from, End: bounds.End}
 	}
-	bounds := &pb.Span{Start: key, End: seg.span.End}
-	spans := keys.Clip(c.rest, bounds)
-	if seg.outdated() && (len(spans) > fewSpans || !keys.IsPoint(spans[0])) && !seg.explored.Swap(true) {
+	for c.from = bounds.End; !c.done() && keys.Below(c.rest[0].Start, c.from); c.rest = c.rest[1:] {
+		if spans = append(spans, keys.Intersect(c.rest[0], bounds)); !keys.Encloses(&pb.Span{End: c.from}, c.rest[0]) {
+			break
+		}
+	}
+	return spans
+}
+
+// locate returns the segment of the first key that is left, having asked once for those that have replaced it.
+func (c *cutter) locate(ctx context.Context) (*segment, error) {
+	for {
+		seg, err := c.r.locate(ctx, c.key())
+		if err != nil || !seg.outdated() {
+			return seg, err
+		}
+		bounds := &pb.Span{Start: c.key(), End: seg.span.End}
+		if spans := keys.Overlapping(c.rest, bounds); len(spans) <= fewSpans && keys.IsPoint(spans[0]) || seg.explored.Swap(true) {
+			return seg, nil
+		}
 		w := &lookupRequest{span: bounds, wide: true, done: c.r.rt.NewSignal()}
 		c.r.repairs.add(w)
 		w.done.Wait(ctx, exploreWait)
-		return c.next(ctx)
 	}
-	taken := len(spans)
-	if !keys.Encloses(&pb.Span{End: bounds.End}, c.rest[taken-1]) {
-		taken--
+}
+
+func (c *cutter) next(ctx context.Context) (part, error) {
+	seg, err := c.locate(ctx)
+	if err != nil {
+		return part{}, err
 	}
-	c.rest, c.from = c.rest[taken:], bounds.End
-	route := seg.route.Load()
-	return part{route.Range, spans, route.Leader}, nil
+	return part{seg.route.Load().Range, c.cut(seg, nil)}, nil
 }
 
 // divide returns all the parts of a set.
@@ -78,35 +99,17 @@ func (r *Router) divide(ctx context.Context, set []*pb.Span) ([]part, error) {
 	return parts, nil
 }
 
-// Count returns the number of ranges that the directory places a set of spans in.
-func (r *Router) Count(ctx context.Context, spans []*pb.Span) (int, error) {
-	parts, err := r.divide(ctx, spans)
-	return len(parts), err
-}
-
 // Each calls f for each range's part of a set of spans, on at most width tasks, starting them in key
 // order. A part for which f returns WRONG_RANGE is divided again, so the parts for which f has
 // returned nil tile the set if Each returns nil. After any other error it starts no more, waits for
 // those that are running, and returns that error. rg is a hint, and may be the parent of the true range.
 func (r *Router) Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error {
-	return r.each(ctx, spans, width, false, f)
-}
-
-// EachByLeader is Each, but starts one node's parts after another's, so that their requests share packets.
-func (r *Router) EachByLeader(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error {
-	return r.each(ctx, spans, width, true, f)
-}
-
-func (r *Router) each(ctx context.Context, spans []*pb.Span, width int, byLeader bool, f func(context.Context, *pb.Range, []*pb.Span) error) error {
 	if !keys.IsSet(spans) {
-		return pb.Errorf(pb.Code_INVALID, "spans must be sorted and disjoint, and none may be empty")
+		return errNoSet
 	}
 	parts, err := r.divide(ctx, spans)
 	if err != nil {
 		return err
-	}
-	if byLeader && len(parts) > width {
-		slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.leader, b.leader) })
 	}
 	o := &fanOut{r: r, ctx: ctx, f: f, width: max(width, 1), workers: 1, others: sched.NewGroup(r.rt)}
 	o.push(parts)

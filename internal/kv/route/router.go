@@ -6,7 +6,8 @@
 //
 // From the bottom up: directory.go and segment.go are the cache, and lookup.go fills it. call.go
 // is one request's tries, which replicas.go aims at a range and nodes.go at any node. throttle.go
-// holds tries back from a busy node. each.go divides spans among ranges, and get.go and pages.go read across them.
+// holds tries back from a busy node. each.go divides spans among ranges, wide.go asks many with a request
+// for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, and relay.go takes tries round a broken link. origin.go makes
 // a change expire, and replay.go is the receiver's guard against tries that are late or delivered twice.
 //

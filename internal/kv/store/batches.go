@@ -56,6 +56,10 @@ func batchPace(small float64) float64 {
 // admit dispatches a request, unless it is a batch that should wait its turn. A transaction that depends on
 // what it has read never waits, since it would lose more races and might hold up others.
 func (s *Store) admit(q *replica.Request) {
+	if q.Wide {
+		s.spreadOut(q)
+		return
+	}
 	t := q.GetTxn()
 	if t == nil || q.Meta || len(t.Then) < s.sizes.batchWrites || len(t.Conditions)+len(t.Reads) > 0 {
 		if t != nil || q.GetGet() != nil {

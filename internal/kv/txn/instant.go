@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -20,19 +21,17 @@ const (
 // Instant chooses a timestamp at which to read spans.
 func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error) {
 	if !in.Linearizable {
-		return c.highest(ctx, in.Spans, func(part []*pb.Span) *pb.Request {
-			return &pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part}}}
-		}, nil)
+		return c.probe(ctx, in.Spans)
 	}
 	age := c.clock.Now()
 	// Each try holds writers off the ranges that answer, so one that keeps failing must not keep coming.
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, longestPause) {
-		n, err := c.router.Count(ctx, in.Spans)
+		d, err := c.router.Divide(ctx, in.Spans)
 		if err != nil {
 			return 0, err
 		}
-		if n > keys.MaxCurrentRanges {
-			return 0, pb.Errorf(pb.Code_LIMIT, "a current read may cover at most %d ranges, and this one covers %d: read as of now instead, which includes every acknowledged write", keys.MaxCurrentRanges, n)
+		if d.Ranges > keys.MaxCurrentRanges {
+			return 0, pb.Errorf(pb.Code_LIMIT, "a current read may cover at most %d ranges, and this one covers %d: read as of now instead, which includes every acknowledged write", keys.MaxCurrentRanges, d.Ranges)
 		}
 		at, err := c.freeze(ctx, in.Spans, age)
 		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
@@ -45,18 +44,28 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 	}
 }
 
+// probe returns the highest of the timestamps that the ranges of spans have reached.
+func (c *Coordinator) probe(ctx context.Context, spans []*pb.Span) (int64, error) {
+	d, err := c.router.Divide(ctx, spans)
+	if err != nil {
+		return 0, err
+	}
+	var tally route.Tally
+	err = c.router.Ask(ctx, d, route.Question{Take: tally.TakeAll, Request: func(part []*pb.Span) *pb.Request {
+		return &pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part}}}
+	}})
+	return tally.At, err
+}
+
 // freeze holds writers off all of spans at once, and moves every range's clock past the highest.
 // What the ranges held at that moment is then exactly their state as of that timestamp.
 func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (int64, error) {
 	id := c.newID()
-	var held [][]*pb.Span
 	var whole []*pb.Span
 	if len(spans) <= fewSpans {
 		whole = spans
 	}
-	at, err := c.highest(ctx, spans, func(part []*pb.Span) *pb.Request {
-		return &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: id, Spans: part, Age: age, Whole: whole}}}
-	}, &held)
+	at, held, err := c.hold(ctx, &pb.Hold{Id: id, Spans: spans, Age: age, Whole: whole})
 
 	// Writers are waiting for the releases, even if the reader no longer is.
 	ctx, cancel := c.rt.WithTimeout(context.Background(), releaseLimit)
@@ -73,18 +82,17 @@ func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (
 	return at, err
 }
 
-// highest asks each range of spans for a timestamp and returns the highest. It notes in served,
-// if given, the parts that answered or yet may.
-func (c *Coordinator) highest(ctx context.Context, spans []*pb.Span, ask func([]*pb.Span) *pb.Request, served *[][]*pb.Span) (at int64, err error) {
+// hold gives each range its part of h. It returns their highest timestamp, and the parts that are held or yet may be.
+func (c *Coordinator) hold(ctx context.Context, h *pb.Hold) (at int64, held [][]*pb.Span, err error) {
 	var mu sync.Mutex
-	err = c.router.EachByLeader(ctx, spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		response, err := c.router.Do(ctx, ask(part))
+	err = c.router.Each(ctx, h.Spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+		response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: h.Id, Spans: part, Age: h.Age, Whole: h.Whole}}})
 		mu.Lock()
 		defer mu.Unlock()
-		if at = max(at, response.GetAt()); served != nil && (err == nil || pb.Is(err, pb.Code_UNAVAILABLE)) {
-			*served = append(*served, part)
+		if at = max(at, response.GetAt()); err == nil || pb.Is(err, pb.Code_UNAVAILABLE) {
+			held = append(held, part)
 		}
 		return err
 	})
-	return at, err
+	return at, held, err
 }

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// A wide request is one operation for many of the node's ranges. Each gets an ordinary request, so no rule
+// of a range is written twice. The answer names only those that refuse or have something to say.
+
+const (
+	// wideStep is how many ranges a wide request starts on in one turn, so that other requests pass between.
+	wideStep = 512
+	// widePages is how many pages of one request may be under way, since each holds a reader and may be large.
+	widePages = 8
+	// wideBytes is the size of the answer at which no more ranges are started.
+	wideBytes = 4 << 20
+)
+
+// MayBeWide reports whether a request's operation can be divided among ranges.
+func MayBeWide(req *pb.Request) bool { return !req.Meta && narrowed(req, nil) != nil }
+
+func spansOf(req *pb.Request) []*pb.Span {
+	return slices.Concat(req.GetPage().GetSpans(), req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(),
+		req.GetResolve().GetSpans(), req.GetFreeze().GetSpans())
+}
+
+// narrowed returns a request's operation on some of its spans, or nil if it cannot be divided.
+func narrowed(req *pb.Request, spans []*pb.Span) *pb.Request {
+	part := &pb.Request{Clock: req.Clock, TimeoutMs: req.TimeoutMs, Pinned: req.Pinned, User: req.User}
+	switch page, prepare, f := req.GetPage(), req.GetPrepare(), req.GetFreeze(); {
+	case page.GetAt() > 0:
+		part.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: page.At, Limit: page.Limit, Query: page.Query}}
+	case req.GetProbe() != nil:
+		part.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans, Arm: req.GetProbe().Arm}}
+	case prepare.GetLock().GetFence() != nil:
+		l := prepare.Lock
+		lock := &pb.Lock{Id: l.Id, Deadline: l.Deadline, Age: l.Age, Spans: spans, Fence: l.Fence}
+		part.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: prepare.Holding, Since: prepare.Since, Spare: prepare.Spare}}
+	case req.GetResolve() != nil:
+		part.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: req.GetResolve().Id, Spans: spans, Outcome: req.GetResolve().Outcome}}
+	case f != nil:
+		part.Op = &pb.Request_Freeze{Freeze: &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}}
+	default:
+		return nil
+	}
+	return part
+}
+
+// spread is a wide request that is being served.
+type spread struct {
+	*Store
+	request  *replica.Request
+	deadline time.Duration
+	// window is how many ranges may be under way.
+	window int
+	// What has not been started is the keys of rest from the key from onward. Both belong to the loop.
+	rest []*pb.Span
+	from []byte
+
+	mu       sync.Mutex
+	response *pb.Response
+	result   *pb.WideResult
+	bytes    int
+	// waiting counts the ranges under way. stepping says that a step is running or queued, and ended that none will be.
+	waiting         int
+	stepping, ended bool
+}
+
+// spreadOut starts on a wide request.
+func (s *Store) spreadOut(q *replica.Request) {
+	w := &spread{Store: s, request: q, deadline: s.now() + patience(q.Request), window: 1 << 30, rest: spansOf(q.Request), result: new(pb.WideResult), stepping: true}
+	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
+		w.window = widePages
+	}
+	w.step()
+}
+
+// step starts some more ranges. It runs on the loop.
+func (w *spread) step() {
+	limit, room := wideStep, wideBytes
+	if w.cfg.Simulated {
+		limit, room = 3, 300
+	}
+	for started := 0; ; started++ {
+		w.mu.Lock()
+		begun := w.from != nil
+		w.ended = len(w.rest) == 0 || begun && (w.bytes >= room || w.now() >= w.deadline || w.ctx.Err() != nil)
+		if w.ended || started == limit || w.waiting >= w.window {
+			w.stepping = false
+			w.proceed()
+			return
+		}
+		w.waiting++
+		w.mu.Unlock()
+		w.start()
+	}
+}
+
+func (w *spread) key() []byte {
+	if key := w.rest[0].Start; bytes.Compare(key, w.from) > 0 {
+		return key
+	}
+	return w.from
+}
+
+// start passes on the next range's part, or refuses the keys up to the next range that the node has.
+func (w *spread) start() {
+	bounds := &pb.Span{Start: w.key()}
+	r := w.replicas.find(bounds.Start)
+	if r != nil {
+		bounds.End = r.Range().Span.GetEnd()
+	} else if next := w.replicas.after(bounds.Start); next < len(w.replicas.user) {
+		bounds.End = w.replicas.user[next].start
+	}
+	spans := keys.Overlapping(w.rest, bounds)
+	if w.rest = w.rest[len(spans):]; !keys.Encloses(bounds, keys.Hull(spans)) {
+		last := spans[len(spans)-1]
+		if !keys.Encloses(&pb.Span{End: bounds.End}, last) {
+			w.rest = spans[len(spans)-1 : len(spans)+len(w.rest)]
+		}
+		spans = keys.Clip(spans, bounds)
+	}
+	w.from = bounds.End
+	q := &replica.Request{Request: narrowed(w.request.Request, spans), Deadline: w.deadline}
+	if q.Done = func(response *pb.Response) { w.take(bounds, response) }; r != nil {
+		r.Submit(q)
+	} else {
+		q.Done(pb.Failure(w.wrongRange(q.Request)))
+	}
+}
+
+// take notes one range's answer. It may run off the loop.
+func (w *spread) take(bounds *pb.Span, response *pb.Response) {
+	w.mu.Lock()
+	if w.waiting--; fold(w.response, response) {
+		w.result.Quiet++
+	} else {
+		w.result.Parts = append(w.result.Parts, &pb.WideResult_Part{Bounds: bounds, Response: response})
+		w.bytes += response.SizeVT() + len(bounds.Start) + len(bounds.End)
+	}
+	w.proceed()
+}
+
+// fold adds a range's answer to that of a wide request, unless the caller must see it by itself.
+func fold(total, response *pb.Response) bool {
+	page := response.GetPage()
+	if response.Error != nil || response.Result != nil && (page == nil || page.SizeVT() > (&pb.PageResult{At: page.At}).SizeVT()) {
+		return false
+	}
+	if response.At > 0 {
+		total.At = max(total.At, response.At)
+		total.GetWide().Stamped++
+	}
+	return true
+}
+
+// proceed queues a step or answers the request, if it is time for either. It unlocks mu.
+func (w *spread) proceed() {
+	step, finish := !w.stepping && !w.ended && w.waiting <= w.window/2, !w.stepping && w.ended && w.waiting == 0
+	w.stepping = w.stepping || step
+	w.mu.Unlock()
+	if step && !w.soon(w.step) {
+		w.mu.Lock()
+		w.stepping, w.ended = false, true
+		w.proceed()
+	}
+	if !finish {
+		return
+	}
+	if len(w.rest) > 0 {
+		w.result.Resume = w.key()
+	}
+	slices.SortFunc(w.result.Parts, func(a, b *pb.WideResult_Part) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
+	w.request.Done(w.response)
+}
