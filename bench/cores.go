@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/bench/rates"
 )
 
 const (
@@ -77,12 +79,7 @@ func (o *options) pinned(node int) []string {
 }
 
 // cpuSeconds returns the CPU time of a cluster's processes, as the kernel counts it.
-func cpuSeconds(c processes) (float64, error) {
-	return sumProcesses(c, func(p procfs.Proc) (float64, error) {
-		stat, err := p.Stat()
-		return stat.CPUTime(), err
-	})
-}
+func cpuSeconds(c processes) (float64, error) { return rates.CPUSeconds(pids(c)) }
 
 func sumProcesses[N uint64 | float64](c processes, read func(procfs.Proc) (N, error)) (total N, err error) {
 	for node := range nodes {

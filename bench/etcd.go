@@ -6,12 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
@@ -21,9 +18,8 @@ import (
 // etcdCluster is three etcd processes, tuned with GOGC=400 and a backend batch interval of 10 ms.
 type etcdCluster struct {
 	*etcdStore
+	commands
 	endpoints []string
-	commands  [nodes][]string
-	running   [nodes]*exec.Cmd
 }
 
 func etcdVersion(ctx context.Context, binary string) string {
@@ -37,7 +33,7 @@ func (t *trial) startEtcd(ctx context.Context, dir string) (_ cluster, err error
 	if err != nil {
 		return nil, err
 	}
-	c := &etcdCluster{endpoints: addresses[:nodes]}
+	c := &etcdCluster{commands: commands{env: []string{"GOGC=400"}}, endpoints: addresses[:nodes]}
 	if c.etcdStore, err = openEtcdStore(c.endpoints); err != nil {
 		return nil, err
 	}
@@ -47,13 +43,12 @@ func (t *trial) startEtcd(ctx context.Context, dir string) (_ cluster, err error
 	}
 	for i := range nodes {
 		clients, peers := "http://"+addresses[i], "http://"+addresses[nodes+i]
-		c.commands[i] = append(t.pinned(i), t.system.binary, "--name", fmt.Sprint("n", i), "--data-dir", filepath.Join(dir, fmt.Sprint("n", i)),
+		c.lines[i] = append(t.pinned(i), t.system.binary, "--name", fmt.Sprint("n", i), "--data-dir", filepath.Join(dir, fmt.Sprint("n", i)),
 			"--listen-client-urls", clients, "--advertise-client-urls", clients, "--listen-peer-urls", peers, "--initial-advertise-peer-urls", peers,
 			"--initial-cluster", strings.Join(members, ","), "--backend-batch-interval", "10ms", "--quota-backend-bytes", fmt.Sprint(8<<30),
 			"--logger", "zap", "--log-level", "error")
-		err = errors.Join(err, c.Restart(i))
 	}
-	if err == nil {
+	if err = c.startAll(); err == nil {
 		err = await(ctx, c.healthy)
 	}
 	if err != nil {
@@ -77,47 +72,11 @@ func withSecondChances(try func(rate float64) (traffic.Step, error)) func(float6
 	}
 }
 
-func freeAddresses(n int) (addresses []string, err error) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = listener.Close() }() // not before all are chosen, so that they differ
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
-}
-
-func (c *etcdCluster) Restart(i int) error {
-	c.Kill(i)
-	cmd := exec.Command(c.commands[i][0], c.commands[i][1:]...)
-	cmd.Env = append(os.Environ(), "GOGC=400")
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	c.running[i] = cmd
-	return nil
-}
-
-func (c *etcdCluster) Kill(i int) {
-	if cmd := c.running[i]; cmd != nil {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
-		c.running[i] = nil
-	}
-}
-
-func (c *etcdCluster) Pid(i int) int { return c.running[i].Process.Pid }
-func (c *etcdCluster) Pause(i int)   { _ = c.running[i].Process.Signal(syscall.SIGSTOP) }
-func (c *etcdCluster) Resume(i int)  { _ = c.running[i].Process.Signal(syscall.SIGCONT) }
+func (c *etcdCluster) Endpoints() []string { return c.endpoints }
 
 func (c *etcdCluster) Stop() {
 	c.close()
-	for i := range nodes {
-		c.Kill(i)
-	}
+	c.commands.Stop()
 }
 
 func (c *etcdCluster) store() traffic.Store { return c.etcdStore }

@@ -5,12 +5,13 @@ package main
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"math/rand/v2"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/ebbkv/ebb/bench/rates"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
@@ -21,29 +22,21 @@ const etcdClients = 4
 // The client does not say when a failed write had no effect, so every such outcome stays open.
 type etcdStore struct {
 	clients []*clientv3.Client
-	turn    atomic.Uint32
+	close   func()
 }
 
 func openEtcdStore(endpoints []string) (*etcdStore, error) {
-	s := &etcdStore{}
-	for range etcdClients {
-		c, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
-		if err != nil {
-			s.close()
-			return nil, err
-		}
-		s.clients = append(s.clients, c)
-	}
-	return s, nil
+	return openEtcdStores(endpoints, etcdClients)
 }
 
-func (s *etcdStore) close() {
-	for _, c := range s.clients {
-		_ = c.Close()
-	}
+func openEtcdStores(endpoints []string, n int) (*etcdStore, error) {
+	clients, closeAll, err := rates.OpenAll(n, func() (*clientv3.Client, error) {
+		return clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+	})
+	return &etcdStore{clients, closeAll}, err
 }
 
-func (s *etcdStore) next() *clientv3.Client { return s.clients[s.turn.Add(1)%etcdClients] }
+func (s *etcdStore) next() *clientv3.Client { return s.clients[rand.IntN(len(s.clients))] }
 
 func firstRow(kvs []*mvccpb.KeyValue) traffic.Row {
 	if len(kvs) == 0 {

@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net/netip"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -23,12 +24,12 @@ import (
 
 type options struct {
 	ebb, baseline, etcd, oldEtcd string
-	systems                      string
+	systems, older               string
 	cores                        string
 	etcdLeader                   bool
 	runs                         int
 	scale, from                  float64
-	step, soak                   time.Duration
+	step, hold, soak             time.Duration
 
 	dir       string   // for binaries and data
 	nodeCores []string // for each node, as taskset takes them
@@ -36,18 +37,23 @@ type options struct {
 
 func main() {
 	log.SetFlags(log.Ltime)
+	if len(os.Args) == 3 && os.Args[1] == floorFlag {
+		log.Fatal(serveFloor(netip.MustParseAddrPort(os.Args[2])))
+	}
 	var o options
 	flag.StringVar(&o.ebb, "ebb", "", "the ebb `binary` (default: built from this checkout)")
-	flag.StringVar(&o.baseline, "baseline", "", "another ebb `binary`, such as an older commit's, for a column of its own")
+	flag.StringVar(&o.baseline, "baseline", "", "another ebb `binary` that speaks this checkout's protocol, for a column of its own")
+	flag.StringVar(&o.older, "older", "", "`checkouts` of any older commits, with commas, for a column each in lone-reads, lone-mix, held and shared")
 	flag.StringVar(&o.etcd, "etcd", "", "the etcd `binary` (default: built at the version in go.mod)")
 	flag.StringVar(&o.oldEtcd, "old-etcd", "", "an older etcd `binary`, for the scan only (default: etcd in PATH, if it is 3.4)")
 	flag.BoolVar(&o.etcdLeader, "etcd-leader", false, "send etcd's mixes to its leader alone, not to all three members")
-	flag.StringVar(&o.systems, "systems", "ebb,baseline,etcd,old-etcd", "which to run")
+	flag.StringVar(&o.systems, "systems", "ebb,baseline,older,etcd,old-etcd,floor", "which to run")
 	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system")
 	flag.Float64Var(&o.scale, "scale", 1, "multiplies the amount of data; below 1 only to try things out")
 	flag.Float64Var(&o.from, "from", 5000, "the first `rate` of each ladder; one near the peak saves time")
 	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")
+	flag.DurationVar(&o.hold, "hold", time.Minute, "how long a rate must last to count as held")
 	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
 	flag.Usage = usage
 	flag.Parse()
@@ -60,11 +66,13 @@ func main() {
 	}
 }
 
+const generatorGC = 800
+
 // collectSeldom keeps the generator's own garbage collection out of most steps. By default it runs several
 // times a second at Ebb's rates, and its pauses would count as the latency of whichever system is measured.
 func collectSeldom() {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(800)
+		debug.SetGCPercent(generatorGC)
 	}
 }
 
@@ -82,8 +90,8 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || !(o.from >= 1) {
-		return errors.New("-runs, -step and -from must be positive, and -scale from 0.01 to 100")
+	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || o.hold <= 0 || !(o.from >= 1) {
+		return errors.New("-runs, -step, -hold and -from must be positive, and -scale from 0.01 to 100")
 	}
 	if o.nodeCores, err = claimCores(o.cores); err != nil {
 		return err
@@ -114,6 +122,9 @@ type system struct {
 	name, binary string
 	isEbb        bool
 	scanOnly     bool
+	// ratesOnly runs a system that has only the scenarios of package rates, and generator is an older build's.
+	ratesOnly func(t *trial, ctx context.Context, chosen []string) error
+	generator string
 	// lastPeak lets a later run's ladder start near the answer.
 	lastPeak map[string]float64
 }
@@ -127,6 +138,17 @@ func (o *options) findSystems(ctx context.Context) (systems []*system, err error
 			s.binary, err = o.build(ctx, o.ebb, "..", "./cmd/ebb")
 		case "baseline":
 			s.binary, s.isEbb = o.baseline, true
+		case "older":
+			for checkout := range strings.FieldsFuncSeq(o.older, func(r rune) bool { return r == ',' }) {
+				older, err := o.buildOlder(ctx, checkout)
+				if err != nil {
+					return nil, err
+				}
+				systems = append(systems, older)
+			}
+		case "floor":
+			s.ratesOnly = (*trial).runFloor
+			s.binary, err = os.Executable()
 		case "etcd":
 			s.binary, err = o.build(ctx, o.etcd, ".", "go.etcd.io/etcd/server/v3")
 			s.name = "etcd " + etcdVersion(ctx, s.binary)
@@ -153,14 +175,18 @@ func (o *options) build(ctx context.Context, given, dir, pkg string) (string, er
 	if given != "" {
 		return given, nil
 	}
-	log.Printf("building %s", pkg)
 	binary := filepath.Join(o.dir, filepath.Base(pkg))
-	cmd := exec.CommandContext(ctx, "go", "build", "-C", dir, "-o", binary, pkg)
+	return binary, compile(ctx, dir, pkg, binary)
+}
+
+func compile(ctx context.Context, dir, pkg, binary string) error {
+	log.Printf("building %s", pkg)
+	cmd := exec.CommandContext(ctx, "go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", binary, pkg)
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // as both systems are released
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building %s (run this from the bench folder, or name a binary): %w\n%s", pkg, err, out)
+		return fmt.Errorf("building %s (run this from the bench folder, or name a binary): %w\n%s", pkg, err, out)
 	}
-	return binary, nil
+	return nil
 }
 
 func choose(names []string) ([]scenario, error) {

@@ -144,8 +144,8 @@ func (t *trial) etcdClient(ctx context.Context) error {
 	return t.reportPeak(what, peak, err)
 }
 
-// billing gives Ebb a window short enough that it collects throughout the ladder. etcd does not compact.
-func (t *trial) billing(ctx context.Context) error {
+// startCollecting gives Ebb a window short enough that it collects throughout a ladder. etcd does not compact.
+func (t *trial) startCollecting(ctx context.Context) error {
 	const retention = 5 * time.Second
 	if err := t.start(ctx, retention, 0); err != nil {
 		return err
@@ -162,6 +162,13 @@ func (t *trial) billing(ctx context.Context) error {
 		if run.Stop(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (t *trial) billing(ctx context.Context) error {
+	if err := t.startCollecting(ctx); err != nil {
+		return err
 	}
 	peak, err := t.climb(ctx, "billing", t.checked, traffic.Billing)
 	return t.reportPeak("Billing mix", peak, err)

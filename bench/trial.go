@@ -10,9 +10,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
+	"github.com/ebbkv/ebb/bench/rates"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
@@ -36,6 +36,7 @@ type processes interface {
 // cluster is what differs between the systems.
 type cluster interface {
 	processes
+	Endpoints() []string
 	store() traffic.Store
 	healthy(context.Context) error
 	leader(context.Context) (node int, err error)
@@ -56,12 +57,20 @@ type trial struct {
 	cluster cluster // nil until a scenario needs it
 	data    *dataset.Set
 	checked *traffic.Client
+	loads   int          // how often every key has been written
 	peak    traffic.Step // of the plain mix; zero until a scenario needs it
 }
 
 // run goes on after a scenario fails, on a fresh cluster, and returns every failure.
 func (t *trial) run(ctx context.Context, chosen []scenario) (failures error) {
 	defer t.reportSteal(machineTime())
+	if t.system.ratesOnly != nil {
+		var names []string
+		for _, s := range chosen {
+			names = append(names, s.name)
+		}
+		return t.system.ratesOnly(t, ctx, names)
+	}
 	for _, s := range chosen {
 		if ctx.Err() != nil || s.ebbOnly && !t.system.isEbb || t.system.scanOnly && s.name != "scan" {
 			continue
@@ -95,10 +104,15 @@ func (t *trial) dataDir() string { return filepath.Join(t.dir, "data") }
 
 func (t *trial) splits() []dataset.Key { return t.data.Splits(ranges, 0) }
 
+func (t *trial) newData(corrupt int) (err error) {
+	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Corrupt: t.scaled(corrupt), Spans: 1, ValueSize: 256, Workers: 1}
+	t.data, err = dataset.New(shape, 0)
+	return err
+}
+
 // start starts a cluster and loads a million fresh invoices. Only Ebb has a retention; 0 is its default.
 func (t *trial) start(ctx context.Context, retention time.Duration, corrupt int) (err error) {
-	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Corrupt: t.scaled(corrupt), Spans: 1, ValueSize: 256, Workers: 1}
-	if t.data, err = dataset.New(shape, 0); err != nil {
+	if err := t.newData(corrupt); err != nil {
 		return err
 	}
 	if t.system.isEbb {
@@ -113,31 +127,15 @@ func (t *trial) start(ctx context.Context, retention time.Duration, corrupt int)
 	return t.load(ctx)
 }
 
-// load writes every key, and waits until the nodes have finished the work that it leaves them.
 func (t *trial) load(ctx context.Context) error {
-	if err := t.checked.Load(ctx, traffic.Bulk{Splits: t.splits(), Width: 32, Progress: func(int) {}}); err != nil {
-		return fmt.Errorf("loading: %w", err)
-	}
-	return t.quiet(ctx)
+	t.loads++
+	return rates.Load(ctx, t.checked, t.splits(), pids(t.cluster))
 }
 
-// quiet waits, for a while at most, until the nodes use under half a core between them.
-func (t *trial) quiet(ctx context.Context) error {
-	const window = 250 * time.Millisecond
-	for range 60 {
-		cpu, err := t.cpuDuring(ctx, window)
-		if err != nil || cpu < window.Seconds()/2 {
-			return err
-		}
-	}
-	return nil
-}
+func (t *trial) quiet(ctx context.Context) error { return rates.Quiet(ctx, pids(t.cluster)) }
 
 func (t *trial) cpuDuring(ctx context.Context, d time.Duration) (float64, error) {
-	before, beforeErr := cpuSeconds(t.cluster)
-	sleepErr := traffic.Sleep(ctx, d)
-	after, afterErr := cpuSeconds(t.cluster)
-	return after - before, errors.Join(beforeErr, sleepErr, afterErr)
+	return rates.CPUDuring(ctx, pids(t.cluster), d)
 }
 
 // stop ends the cluster, if there is one. A wrong answer fails the whole benchmark.
@@ -147,12 +145,9 @@ func (t *trial) stop() error {
 	}
 	err := os.RemoveAll(t.dataDir())
 	if t.checked != nil {
-		v := t.checked.Record.Verdict()
-		if log.Printf("  %d answers checked, %d wrong", v.Checked, v.Wrong); v.Wrong > 0 {
-			err = fmt.Errorf("wrong answers: %q", v.Examples)
-		}
+		err = errors.Join(err, rates.Judge(t.checked.Record))
 	}
-	t.cluster, t.checked = nil, nil
+	t.cluster, t.checked, t.loads = nil, nil, 0
 	return err
 }
 
@@ -171,18 +166,7 @@ func (t *trial) climb(ctx context.Context, name string, c *traffic.Client, mix t
 		c = &traffic.Client{Store: store, Data: c.Data, Record: c.Record}
 	}
 	try := func(rate float64) (traffic.Step, error) {
-		run := c.Start(ctx, offered(mix, rate), "warmup")
-		_ = traffic.Sleep(ctx, t.step/4)
-		run.SetPhase("measured")
-		start := time.Now()
-		cpu, err := t.cpuDuring(ctx, t.step)
-		took := time.Since(start)
-		step := traffic.NewStep(rate, run.Stop().Phase("measured"), took, cpu)
-		log.Printf("    %s at %.0f/s: p50 %.2f ms, p99 %.1f ms, %d failed, %.0f per CPU-second", name, rate, step.P50, step.P99, step.Failed, step.OpsPerCPU)
-		if err == nil && !step.Good() {
-			runtime.GC() // or the next step would pay for this one's backlog
-			err = t.quiet(ctx)
-		}
+		step, _, err := t.target(t.cluster, nil).Offer(ctx, c, offered(mix, rate), t.step)
 		return step, err
 	}
 	if !t.system.isEbb {

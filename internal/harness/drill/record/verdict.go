@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 )
 
@@ -83,7 +82,7 @@ func ParseTag(s string) Tag {
 	case badDeployTag:
 		return BadDeploy
 	}
-	if digits, ok := strings.CutPrefix(s, pb.RewindTagPrefix); ok {
+	if digits, ok := strings.CutPrefix(s, rewindTagPrefix); ok {
 		if id, err := strconv.ParseUint(digits, 10, 31); err == nil {
 			return RewindTag(id)
 		}
@@ -100,7 +99,7 @@ func (t Tag) String() string {
 	case foreignTag:
 		return "(not the drill's)"
 	}
-	return pb.RewindTag(uint64(t - RewindTag(0)))
+	return rewindTagPrefix + strconv.FormatUint(uint64(t-RewindTag(0)), 10)
 }
 
 // Observe turns what a store returned for k into a Version.
@@ -111,3 +110,6 @@ func (r *Record) Observe(k dataset.Key, exists bool, value []byte, at int64, tag
 	}
 	return v
 }
+
+// rewindTagPrefix is as the manual gives it. The checks take nothing from the code that they check.
+const rewindTagPrefix = "rewind:"

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/latency"
 )
@@ -132,7 +134,7 @@ func (r *Run) pace(ctx context.Context, n int) {
 		due := time.Duration(place / r.load.Rate * float64(time.Second))
 		now := r.Elapsed()
 		if now < due {
-			time.Sleep(due - now)
+			r.sleep(due - now)
 		}
 		if stop := r.stopAt.Load(); stop != 0 && due > time.Duration(stop) {
 			return
@@ -147,6 +149,17 @@ func (r *Run) pace(ctx context.Context, n int) {
 		} else {
 			r.dispatch(l, j)
 		}
+	}
+}
+
+// sleep waits in the kernel for Poisson arrivals. Go's timers are a millisecond coarse in an idle process, and would send them in bunches.
+func (r *Run) sleep(d time.Duration) {
+	if !r.load.Poisson {
+		time.Sleep(d)
+		return
+	}
+	for end := time.Now().Add(d); d > 0; d = time.Until(end) {
+		_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(d.Nanoseconds())))
 	}
 }
 

@@ -1,0 +1,245 @@
+//go:build linux
+
+// Package rates measures what a store costs and holds under many independent clients.
+//
+// It is also compiled inside checkouts of older commits, whose clients speak other protocols (see ./older).
+// So it imports nothing of Ebb but the drill's generator and checks.
+package rates
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/latency"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+)
+
+const (
+	// Independent is how many clients share the load, so that its requests seldom share a packet.
+	Independent = 256
+	// everyday is a rate at which nothing is saved by batching.
+	everyday = 12_000
+	// The closed loop has sharers clients, and callers goroutines between them.
+	sharers, callers = 5, 1024
+	requestTimeout   = 5 * time.Second
+	// holdBackOff is the share of a rate that is tried next, when it could not be held.
+	holdBackOff = 0.85
+)
+
+// Target is a loaded cluster under measurement.
+type Target struct {
+	Data *dataset.Set
+	// Connect opens clients of which each request takes one at random.
+	Connect func(clients int) (_ traffic.Server, closeAll func(), _ error)
+	// Pids are the servers' processes.
+	Pids   []int
+	Report func(measure string, figure float64)
+	// Step is how long a rate is measured, and Hold how long the best must then last.
+	Step, Hold time.Duration
+	// From is the first rate of a ladder.
+	From float64
+}
+
+// Scenario is one measurement of a target.
+type Scenario struct {
+	Name, About string
+	Run         func(*Target, context.Context) error
+}
+
+// Scenarios run in this order.
+var Scenarios = []Scenario{
+	{"lone-reads", "reads alone at 12,000 a second, from 256 clients", func(t *Target, ctx context.Context) error {
+		return t.cost(ctx, "Lone reads", traffic.Mix{})
+	}},
+	{"lone-mix", "the plain mix at 12,000 a second, from 256 clients", func(t *Target, ctx context.Context) error {
+		return t.cost(ctx, "Lone plain mix", traffic.Plain)
+	}},
+	{"held", "the highest rate of the plain mix from 256 clients that lasts for -hold", func(t *Target, ctx context.Context) error {
+		return t.Held(ctx, "Plain mix held", traffic.Plain)
+	}},
+	{"shared", "the plain mix in a closed loop, from 1,024 callers on five clients", (*Target).shared},
+}
+
+// CPUSeconds returns the CPU time of some processes, as the kernel counts it.
+func CPUSeconds(pids []int) (total float64, err error) {
+	for _, pid := range pids {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0, err
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		total += stat.CPUTime()
+	}
+	return total, nil
+}
+
+// CPUDuring waits for d, and returns the CPU time that some processes used meanwhile.
+func CPUDuring(ctx context.Context, pids []int, d time.Duration) (float64, error) {
+	before, beforeErr := CPUSeconds(pids)
+	sleepErr := traffic.Sleep(ctx, d)
+	after, afterErr := CPUSeconds(pids)
+	return after - before, errors.Join(beforeErr, sleepErr, afterErr)
+}
+
+// Quiet waits, for a while at most, until some processes use under half a core between them.
+func Quiet(ctx context.Context, pids []int) error {
+	const window = 250 * time.Millisecond
+	for range 60 {
+		cpu, err := CPUDuring(ctx, pids, window)
+		if err != nil || cpu < window.Seconds()/2 {
+			return err
+		}
+	}
+	return nil
+}
+
+// Offer measures one load for d, after a warm-up.
+func (t *Target) Offer(ctx context.Context, s traffic.Server, load traffic.Load, d time.Duration) (traffic.Step, *latency.Stats, error) {
+	run := traffic.Start(ctx, s, t.Data, load, "warmup")
+	_ = traffic.Sleep(ctx, t.Step/4)
+	run.SetPhase("measured")
+	start := time.Now()
+	cpu, err := CPUDuring(ctx, t.Pids, d)
+	took := time.Since(start)
+	stats := run.Stop().Phase("measured")
+	step := traffic.NewStep(load.Rate, stats, took, cpu)
+	log.Printf("    %.0f/s for %v: p50 %.2f ms, p99 %.1f ms, %d failed, %.0f per CPU-second", load.Rate, d, step.P50, step.P99, step.Failed, step.OpsPerCPU)
+	if err == nil && !step.Good() {
+		runtime.GC() // or the next step would pay for this one's backlog
+		err = Quiet(ctx, t.Pids)
+	}
+	return step, stats, err
+}
+
+func poisson(mix traffic.Mix, rate float64) traffic.Load {
+	return traffic.Load{Mix: mix, Rate: rate, Timeout: requestTimeout, Poisson: true}
+}
+
+// connect opens clients, and uses them until all have their connections and routes.
+func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (traffic.Server, func(), error) {
+	s, closeAll, err := t.Connect(clients)
+	if err != nil {
+		return nil, nil, err
+	}
+	run := traffic.Start(ctx, s, t.Data, poisson(mix, everyday), "warmup")
+	err = traffic.Sleep(ctx, 3*time.Second)
+	run.Stop()
+	if err = errors.Join(err, Quiet(ctx, t.Pids)); err != nil {
+		closeAll()
+	}
+	return s, closeAll, err
+}
+
+func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats) {
+	t.Report(what+": server CPU, µs an operation", 1e6/step.OpsPerCPU)
+	for _, kind := range []struct {
+		name string
+		took latency.Histogram
+	}{{"read", stats.Reads}, {"write", stats.Writes}, {"transfer", stats.Transfers}} {
+		if kind.took.Count() > 0 {
+			t.Report(what+": "+kind.name+" p50, ms", kind.took.Millis(50))
+			t.Report(what+": "+kind.name+" p99, ms", kind.took.Millis(99))
+		}
+	}
+}
+
+func (t *Target) cost(ctx context.Context, what string, mix traffic.Mix) error {
+	s, closeAll, err := t.connect(ctx, Independent, mix)
+	if err != nil {
+		return err
+	}
+	defer closeAll()
+	step, stats, err := t.Offer(ctx, s, poisson(mix, everyday), 2*t.Step)
+	if err != nil {
+		return err
+	}
+	if step.Failed > 0 {
+		return fmt.Errorf("%d requests failed", step.Failed)
+	}
+	t.reportStep(what, step, stats)
+	return nil
+}
+
+// Held finds the peak of a mix in short steps, and then comes down from it until a rate lasts.
+func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
+	s, closeAll, err := t.connect(ctx, Independent, mix)
+	if err != nil {
+		return err
+	}
+	defer closeAll()
+	_, peak, err := traffic.Climb(t.From, func(rate float64) (traffic.Step, error) {
+		step, _, err := t.Offer(ctx, s, poisson(mix, rate), t.Step)
+		return step, err
+	})
+	if err != nil {
+		return err
+	}
+	t.Report(what+": best short step, ops/s", peak.Served)
+	for rate := peak.Offered * holdBackOff; rate > peak.Offered/8; rate *= holdBackOff {
+		step, stats, err := t.Offer(ctx, s, poisson(mix, rate), t.Hold)
+		if err != nil {
+			return err
+		}
+		if step.Good() {
+			t.Report(what+": ops/s at p99 <= 20 ms", step.Served)
+			t.reportStep(what, step, stats)
+			return nil
+		}
+	}
+	return errors.New("no rate lasted within the limit")
+}
+
+func (t *Target) shared(ctx context.Context) error {
+	s, closeAll, err := t.connect(ctx, sharers, traffic.Plain)
+	if err != nil {
+		return err
+	}
+	defer closeAll()
+	ctx, cancel := context.WithTimeout(ctx, 3*t.Step+requestTimeout)
+	defer cancel()
+	chooser, start := traffic.NewChooser(t.Data, traffic.Plain, 1), time.Now()
+	from, to := t.Step, 3*t.Step
+	each := make([]latency.Stats, callers)
+	var running sync.WaitGroup
+	for n := range each {
+		running.Go(func() {
+			random := rand.New(rand.NewPCG(t.Data.Seed, uint64(n)))
+			for sent := time.Since(start); sent < to && ctx.Err() == nil; {
+				request := chooser.Draw(random)
+				err := s.Do(ctx, request)
+				now := time.Since(start)
+				if now >= from && now < to || err != nil {
+					each[n].Record(latency.Sample{Took: now - sent, Write: request.IsWrite(), Failed: err != nil})
+				}
+				sent = now
+			}
+		})
+	}
+	_ = traffic.Sleep(ctx, from-time.Since(start))
+	cpu, err := CPUDuring(ctx, t.Pids, to-from)
+	running.Wait()
+	var stats latency.Stats
+	for n := range each {
+		stats.Add(&each[n])
+	}
+	if err != nil || stats.Failed > 0 {
+		return errors.Join(err, fmt.Errorf("%d requests failed", stats.Failed))
+	}
+	stats.Ended = stats.Served()
+	step := traffic.NewStep(0, &stats, to-from, cpu)
+	t.Report("Five shared clients: ops/s", step.Served)
+	t.reportStep("Five shared clients", step, &stats)
+	return nil
+}
