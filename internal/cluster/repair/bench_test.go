@@ -1,138 +1,315 @@
+//go:build linux
+
 package repair
 
 import (
-	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-var badInvoices = flag.Int("bad", 300_000, "how many bad invoices BenchmarkLedger repairs")
+var (
+	badInvoices = flag.Int("bad", 300_000, "how many bad invoices BenchmarkIncident repairs")
+	memory      = flag.Int64("memory", 48, "its engine's memory, in MiB")
+	keep        = flag.String("keep", "", "a folder in which it keeps its stores for the next run")
+)
 
-// billing writes a ledger in 200 ranges. An invoice is a transaction of four writes, and a payment one of three.
-type billing struct {
-	*store
-	accounts int
-	issued   []int
-	chained  bool
-	invoice  []byte
+// incident is some damage, and the data around it. Sizes are multiples of the bad invoices.
+type incident struct {
+	name string
+	// old invoices come before the damage, and later ones after it. The damage is in the first of so many equal parts of the customers.
+	old, later float64
+	parts      int
+	// overwrites makes each invoice a single write to one of the old ones, chosen at random.
+	overwrites bool
+	// chained makes each invoice build on its tenant's last.
+	chained bool
 }
 
-func newBilling(b *testing.B, chained bool) *billing {
-	accounts := *badInvoices / 10
+// Each small incident is followed by the same damage with ten times the data and ten times the later writes.
+var incidents = []incident{
+	{name: "ledger", old: 1, later: 0.67, parts: 1},
+	{name: "ledger-more-customers", old: 10, later: 6.7, parts: 10},
+	{name: "ledger-longer-history", old: 10, later: 6.7, parts: 1},
+	{name: "clustered", old: 3.3, later: 1, parts: 3, overwrites: true},
+	{name: "clustered-deep", old: 33, later: 10, parts: 30, overwrites: true},
+	{name: "scattered", old: 3.3, later: 1, parts: 1, overwrites: true},
+	{name: "scattered-deep", old: 33, later: 10, parts: 1, overwrites: true},
+	{name: "chained", old: 1, later: 0, parts: 1, chained: true},
+}
+
+// billing writes an incident in 200 ranges. An invoice is a transaction of four writes, and a payment one of three.
+type billing struct {
+	*store
+	incident
+	truth
+	tenants int
+	issued  []int
+	value   [256]byte
+}
+
+// truth is what a plan must find.
+type truth struct {
+	To, Now int64
+	// Writes are the bad ones outside the counters, and Kept the bad transactions that a good put builds on.
+	Writes, Kept uint64
+}
+
+const accountsPerTenant = 10
+
+func newBilling(b *testing.B, in incident) *billing {
+	l := &billing{incident: in, tenants: in.parts * *badInvoices / 100}
+	ranges := map[string]int{"bal/": 30, "count/": 10, "idx/": 30, "inv/": 100, "last/": 10, "post/": 20}
+	if in.overwrites {
+		l.tenants, ranges = int(in.old*float64(*badInvoices)), map[string]int{"inv/": 200}
+	}
 	var splits []string
-	for prefix, n := range map[string]int{"bal/": 30, "count/": 10, "idx/": 30, "inv/": 100, "last/": 10, "post/": 20} {
+	for prefix, n := range ranges {
 		for i := range n {
-			splits = append(splits, numbered(prefix, i*accounts/n))
+			splits = append(splits, numbered(prefix, i*l.tenants/n))
 		}
 	}
-	l := &billing{store: newStore(b, splits...), accounts: accounts, issued: make([]int, accounts), chained: chained}
-	l.invoice = bytes.Repeat([]byte(`{"line":"a widget","cents":1250}`), 8)
-	for account := range accounts {
-		l.commit("", op{key: numbered("bal/", account), amount: 1000})
+	dir := filepath.Join(*keep, fmt.Sprint(in.name, "-", *badInvoices))
+	if *keep == "" {
+		dir = b.TempDir()
 	}
+	saved, err := os.ReadFile(filepath.Join(dir, "truth"))
+	if l.Now = began; err == nil {
+		err = json.Unmarshal(saved, &l.truth)
+	}
+	l.store = openStore(b, mvcc.Options{Dir: dir, Memory: *memory << 20}, l.Now, splits)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.fill()
+		saved, _ = json.Marshal(l.truth) // it has only numbers
+		err = os.WriteFile(filepath.Join(dir, "truth"), saved, 0o600)
+	}
+	l.must(err)
 	return l
 }
 
-func (l *billing) issue(tag string) (account, number int) {
-	account = l.random.IntN(l.accounts)
-	l.issued[account]++
-	name := numbered(numbered("", account)+"/", l.issued[account])
+func (l *billing) fill() {
+	times := func(multiple float64) int { return int(multiple * float64(*badInvoices)) }
+	if l.overwrites {
+		l.overwrite(times(l.later))
+	} else {
+		l.bill(times(l.old), times(l.later))
+	}
+	for i := range l.views {
+		l.views[i].Index.Seal(l.batch, l.now, chunkBytes)
+	}
+	l.Now = l.now
+	l.must(errors.Join(l.batch.Commit(), l.engine.Flush()))
+	for used := processorTime(); ; used = processorTime() { // until compactions have stopped
+		if time.Sleep(time.Second); processorTime()-used < 20*time.Millisecond {
+			return
+		}
+	}
+}
+
+// invoice is valid until the next call. About half of it can be compressed away.
+func (l *billing) invoice() []byte {
+	value := append(l.value[:0], '{')
+	for len(value) < len(l.value)-25 {
+		value = fmt.Appendf(value, `"line":"%016x",`, l.random.Uint64())
+	}
+	return value
+}
+
+func (l *billing) overwrite(later int) {
+	for i := range l.tenants {
+		l.commit("old", op{key: numbered("inv/", i), value: l.invoice()})
+	}
+	l.To, l.Writes = l.now, uint64(*badInvoices)
+	damaged := map[int]bool{}
+	for _, i := range l.random.Perm(l.tenants / l.parts)[:*badInvoices] {
+		l.commit("bad", op{key: numbered("inv/", i), value: l.invoice()})
+		damaged[i] = true
+	}
+	for range later {
+		i := l.random.IntN(l.tenants)
+		if l.commit("good", op{key: numbered("inv/", i), value: l.invoice()}); damaged[i] {
+			l.Kept, damaged[i] = l.Kept+1, false
+		}
+	}
+}
+
+func (l *billing) bill(old, later int) {
+	l.issued = make([]int, l.tenants)
+	for tenant := range l.tenants {
+		for account := range accountsPerTenant {
+			l.commit("old", op{key: accountOf("bal/", tenant, account), amount: 1000})
+		}
+	}
+	for range old {
+		l.issue("old", l.random.IntN(l.tenants))
+	}
+	l.To = l.now
+	for range *badInvoices {
+		tenant := l.random.IntN(l.tenants / l.parts)
+		account := l.issue("bad", tenant)
+		if l.Writes += 3; l.random.IntN(40) == 0 {
+			name := numbered(numbered("", tenant)+"/", l.issued[tenant])
+			l.commit("good", op{key: "inv/" + name, value: l.invoice()}, op{key: "post/" + name, value: []byte("paid")}, op{key: accountOf("bal/", tenant, account), amount: -125})
+			l.Kept++
+		}
+	}
+	for range later {
+		l.issue("good", l.random.IntN(l.tenants))
+	}
+}
+
+func accountOf(table string, tenant, account int) string {
+	return numbered(table, tenant) + string(rune('0'+account))
+}
+
+func (l *billing) issue(tag string, tenant int) (account int) {
+	account = l.random.IntN(accountsPerTenant)
+	l.issued[tenant]++
+	number := l.issued[tenant]
 	ops := []op{
-		{key: "inv/" + name, value: l.invoice}, {key: "idx/" + name, value: []byte("12500")},
-		{key: numbered("bal/", account), amount: 12500}, {key: numbered("count/", account/10*10), amount: 1},
+		{key: numbered(numbered("inv/", tenant)+"/", number), value: l.invoice()}, {key: numbered(accountOf("idx/", tenant, account)+"/", number), value: []byte("12500")},
+		{key: accountOf("bal/", tenant, account), amount: 12500}, {key: numbered("count/", tenant), value: fmt.Appendf(nil, "%09d", number)},
 	}
 	if l.chained {
-		ops = append(ops, op{key: numbered("last/", account/10*10), value: []byte("n" + name)})
+		ops = append(ops, op{key: numbered("last/", tenant), value: []byte(ops[0].key)})
 	}
 	l.commit(tag, ops...)
-	return account, l.issued[account]
+	return account
 }
 
-func (l *billing) pay(account, number int) {
-	name := numbered(numbered("", account)+"/", number)
-	l.commit("good", op{key: "inv/" + name, value: l.invoice}, op{key: "post/" + name, value: []byte("paid")}, op{key: numbered("bal/", account), amount: -125})
-}
-
-// traffic writes about as much as a cluster under the drill takes in 200 ms.
-func (l *billing) traffic() {
-	for range 300 {
-		account := l.random.IntN(l.accounts)
-		l.pay(account, 1+l.random.IntN(l.issued[account]+1))
-		l.issue("good")
-	}
+func usage() (u syscall.Rusage) {
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a bad argument
+	return u
 }
 
 func processorTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a bad argument
+	u := usage()
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
-func measure(b *testing.B, unit string, f func()) {
-	runtime.GC()
-	began := processorTime()
-	f()
-	b.ReportMetric(float64((processorTime() - began).Milliseconds()), unit)
+// chill empties the engine's cache, and drops its files from the kernel's. It returns their size.
+func (l *billing) chill() (size int64) {
+	l.must(l.engine.Close())
+	l.must(filepath.WalkDir(l.options.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		end, err := f.Seek(0, 2)
+		size += end
+		return errors.Join(err, f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+	}))
+	l.open()
+	return size
 }
 
-// BenchmarkLedger plans a repair, with 6.7 writes since T for each bad invoice. Times are processor time, of the
-// planner and all the ranges together. Run it with -benchtime 1x.
-func BenchmarkLedger(b *testing.B) {
-	for _, shape := range []struct {
-		name    string
-		paid    float64
-		chained bool
-	}{{"paid=1%", 0.01, false}, {"paid=10%", 0.1, false}, {"chained", 0.01, true}} {
-		b.Run(shape.name, func(b *testing.B) {
-			l := newBilling(b, shape.chained)
-			to := l.now
-			for range *badInvoices {
-				if account, number := l.issue("bad"); l.random.Float64() < shape.paid {
-					l.pay(account, number)
-				}
-				if l.random.IntN(3) > 0 {
-					l.issue("good")
-				}
+// measure reports a step's time, and the processor time of the planner and all the ranges together.
+func measure(b *testing.B, step string, f func()) {
+	runtime.GC()
+	start, used := time.Now(), processorTime()
+	pprof.Do(b.Context(), pprof.Labels("step", step), func(context.Context) { f() })
+	b.ReportMetric(float64(time.Since(start).Milliseconds()), step+"-ms")
+	b.ReportMetric(float64((processorTime() - used).Milliseconds()), step+"-cpu-ms")
+}
+
+// BenchmarkIncident finds and repairs damage on one engine, from a cold start. Run it with -benchtime 1x, and TMPDIR on a disk.
+func BenchmarkIncident(b *testing.B) {
+	for _, in := range incidents {
+		b.Run(in.name, func(b *testing.B) {
+			l := newBilling(b, in)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(l.chill())/1e6, "disk-MB")
+			read := usage().Inblock
+			measure(b, "activity", l.chart)
+			p := l.plan(l.To, pb.Rule_KEEP, keys.Prefix([]byte("count/")))
+			defer p.Close()
+			measure(b, "preview", func() { l.preview(p) })
+			b.ReportMetric(float64(usage().Inblock-read)*512/1e6, "read-MB")
+			b.ReportMetric(float64(l.pageBytes.Load())/1e6, "sent-MB")
+			b.ReportMetric(float64(p.held)/1e6, "held-MB")
+			measure(b, "list", func() { l.list(p) })
+			measure(b, "stage", func() { l.must(p.Stage(b.Context(), &pb.Stage{Job: 1})) })
+			l.now++
+			for i := range l.views { // as mark does, but without storing anything
+				v := &l.views[i]
+				v.Markers, v.Rewound = []*pb.Marker{{Spans: keys.Clip(p.Spans, v.Span), At: l.now, To: p.To, Job: 1, Rule: p.Rule}}, l.now
+				v.Index.Skip(l.now)
 			}
-			l.must(l.batch.Commit())
-			l.must(l.engine.Flush())
-			for l.engine.Behind() {
-				time.Sleep(time.Second)
-			}
-			for _, dependents := range []pb.Rule_Dependents{pb.Rule_KEEP, pb.Rule_UNDO, pb.Rule_CUT} {
-				b.Run(dependents.String(), func(b *testing.B) { l.repair(b, to, dependents) })
+			undo := New(p.env, Spec{Spans: p.Spans, To: l.now - 1, Rule: &pb.Rule{Undoes: l.now}})
+			defer undo.Close()
+			measure(b, "undo", func() { l.round(undo, 2) })
+			if undo.Account().Undone != p.Account().Undone {
+				b.Errorf("the repair's account is %v, and the undo's %v", p.Account(), undo.Account())
 			}
 		})
 	}
 }
 
-func (l *billing) repair(b *testing.B, to int64, dependents pb.Rule_Dependents) {
-	p := l.plan(to, dependents, keys.Prefix([]byte("count/")))
-	defer p.Close()
-	l.pageBytes.Store(0)
-	l.logBytes.Store(0)
-	measure(b, "plan-ms", func() { l.round(p, 1) })
-	b.ReportMetric(float64(l.pageBytes.Load())/1e6, "read-MB")
-	b.ReportMetric(float64(l.logBytes.Load())/1e6, "logged-MB")
-	b.ReportMetric(float64(p.held)/1e6, "held-MB")
-	measure(b, "summary-ms", func() {
-		_, err := p.Summary(b.Context())
+func (l *billing) chart() {
+	var bad uint64
+	query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: began, Width: (l.now-began)/60 + 1}}}
+	p := l.plan(0, pb.Rule_KEEP)
+	l.must(pass{Plan: p, at: l.now, query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query }, take: func(_ *pb.Span, page *pb.PageResult) error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, bucket := range page.Buckets {
+			if bucket.Tag == "bad" {
+				bad += bucket.Writes
+			}
+		}
+		return nil
+	}}.run(l.Context(), []*pb.Span{keys.All()}, nil))
+	if bad < l.Writes {
+		l.Errorf("the chart has %d bad writes, and there are at least %d", bad, l.Writes)
+	}
+}
+
+func (l *billing) preview(p *Plan) {
+	l.must(p.Advance(l.Context(), l.now))
+	l.must(p.Solve(l.Context()))
+	page, err := p.Summary(l.Context())
+	l.must(err)
+	var discarded uint64
+	for _, tag := range page.Summary.Tags {
+		discarded += tag.Discarded
+	}
+	a := p.Account()
+	if a.Undone+a.Kept != uint64(*badInvoices) || a.Outside > 0 || !l.chained && (a.Kept != l.Kept || discarded != l.Writes/uint64(*badInvoices)*a.Undone) {
+		l.Errorf("the account is %v, with %d writes discarded, and the truth %+v", a, discarded, l.truth)
+	}
+}
+
+// list lists the kept transactions, or the first 100,000.
+func (l *billing) list(p *Plan) {
+	var listed uint64
+	for more := true; more && listed < 100_000; {
+		page, follow, err := p.Transactions(l.Context(), &pb.TransactionsQuery{Skip: listed})
 		l.must(err)
-	})
-	l.traffic()
-	l.must(l.batch.Commit())
-	measure(b, "last-read-ms", func() { l.must(p.Advance(b.Context(), l.now)) })
-	measure(b, "last-solve-ms", func() {
-		l.must(p.Solve(b.Context()))
-		l.must(p.Stage(b.Context(), &pb.Stage{Job: 1}))
-	})
-	b.ReportMetric(0, "ns/op")
-	b.Log(fmt.Sprint(p.Account().Undone, " undone, ", p.Account().Kept+p.Account().Discarded+p.Account().Cut, " listed"))
+		for _, txn := range page {
+			if len(txn.Writes) != int(txn.Writes[0].Count) {
+				l.Fatalf("a transaction of %d writes is listed with %d", txn.Writes[0].Count, len(txn.Writes))
+			}
+		}
+		listed, more = listed+uint64(len(page)), follow
+	}
+	l.TB.(*testing.B).ReportMetric(float64(listed), "listed")
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -17,32 +19,68 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
 
-// store is one engine, cut into ranges, and a plan's router to them.
+// store is one engine, cut into ranges that each keep an index, and a plan's router to them.
 type store struct {
 	testing.TB
-	engine *mvcc.Engine
-	batch  *mvcc.Batch
-	views  []mvcc.View
-	now    int64
-	values map[string]int64
-	random *rand.Rand
+	options mvcc.Options
+	engine  *mvcc.Engine
+	batch   *mvcc.Batch
+	views   []mvcc.View
+	now     int64
+	values  map[string]int64
+	random  *rand.Rand
 
 	mu                  sync.Mutex
 	pageBytes, logBytes atomic.Int64
 }
 
+// began is before a store's first write.
+const began = 1e15
+
 func newStore(tb testing.TB, splits ...string) *store {
-	engine, err := mvcc.Open(mvcc.Options{Dir: tb.TempDir(), Memory: 600 << 20})
-	if err != nil {
-		tb.Fatal(err)
-	}
-	s := &store{TB: tb, engine: engine, batch: engine.NewBatch(), now: 1e15, values: map[string]int64{}, random: rand.New(rand.NewPCG(1, 2))}
-	tb.Cleanup(func() { s.must(engine.Close()) })
+	return openStore(tb, mvcc.Options{Dir: tb.TempDir(), Memory: 600 << 20}, began, splits)
+}
+
+func openStore(tb testing.TB, options mvcc.Options, now int64, splits []string) *store {
+	s := &store{TB: tb, options: options, now: now, values: map[string]int64{}, random: rand.New(rand.NewPCG(1, 2))}
 	slices.Sort(splits)
 	for i, start := range append([]string{""}, splits...) {
 		s.views = append(s.views, mvcc.View{Range: uint64(i + 2), Span: &pb.Span{Start: []byte(start), End: []byte(append(splits, "")[i])}})
 	}
+	s.open()
+	tb.Cleanup(func() { s.must(s.engine.Close()) })
+	records, err := s.engine.Records()
+	s.must(err)
+	for i := range s.views {
+		v := &s.views[i]
+		var record []byte
+		for _, r := range records[v.Range] {
+			if r.Key == mvcc.IndexRecord {
+				record = r.Value
+			}
+		}
+		index, err := mvcc.OpenIndex(v.Range, record, 0, 0) // whoever stored it sealed every tail
+		s.must(err)
+		v.Index = *index
+	}
 	return s
+}
+
+func (s *store) open() {
+	engine, err := mvcc.Open(s.options)
+	s.must(err)
+	s.engine, s.batch = engine, engine.NewBatch()
+}
+
+// chunkBytes is a real node's.
+const chunkBytes = 32 << 10
+
+func (s *store) write(key string, v mvcc.Stored) {
+	s.batch.Write(mvcc.User, []byte(key), s.now, v)
+	index := &s.view([]byte(key)).Index
+	if index.Add([]byte(key), s.now, &v); index.TailBytes() >= chunkBytes {
+		index.Seal(s.batch, s.now-1, chunkBytes)
+	}
 }
 
 func (s *store) must(err error) {
@@ -68,10 +106,13 @@ func (s *store) commit(tag string, ops ...op) {
 		} else if n, isNumber := keys.Number(len(o.value) < 9, o.value); isNumber && n != 0 {
 			s.values[o.key] = n
 		}
-		s.batch.Write(mvcc.User, []byte(o.key), s.now, v)
+		s.write(o.key, v)
 	}
 	if s.random.IntN(1000) == 0 {
 		s.must(s.batch.Commit())
+		for s.engine.Pressure() >= 1 {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
@@ -97,7 +138,7 @@ func (s *store) Each(ctx context.Context, spans []*pb.Span, width int, f func(co
 }
 
 func (s *store) view(key []byte) *mvcc.View {
-	return &s.views[slices.IndexFunc(s.views, func(v mvcc.View) bool { return keys.Contains(v.Span, key) })]
+	return &s.views[sort.Search(len(s.views), func(i int) bool { return keys.Below(key, s.views[i].Span.End) })]
 }
 
 func (s *store) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
@@ -138,8 +179,12 @@ func (s *store) mark(p *Plan, job uint64) {
 	for i := range s.views {
 		if v := &s.views[i]; keys.Meet(p.Spans, []*pb.Span{v.Span}) {
 			v.Markers = append(v.Markers, &pb.Marker{Spans: keys.Clip(p.Spans, v.Span), At: s.now, To: p.To, Job: job, Rule: p.Rule})
+			v.Rewound = s.now
+			v.Index.Seal(s.batch, s.now-1, chunkBytes)
+			v.Index.Skip(s.now)
 		}
 	}
+	s.must(s.batch.Commit())
 }
 
 func (s *store) get(key string) string {

@@ -16,7 +16,7 @@ func (s *store) clear(tag string, span *pb.Span, found ...string) {
 	by := mvcc.Stored{Tag: tag, Client: 1, Sequence: uint64(s.now), Count: uint64(len(found))}
 	s.batch.NoteSpanDelete(s.views[0].Range, span, s.now, by)
 	for _, key := range found {
-		s.batch.Write(mvcc.User, []byte(key), s.now, by)
+		s.write(key, by)
 	}
 }
 
