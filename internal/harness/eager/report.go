@@ -12,6 +12,7 @@ type Report struct {
 	// Refused says that a preview expects a refusal.
 	Refused bool    `json:",omitzero"`
 	Counts  *Counts `json:",omitzero"`
+	Totals  *Totals `json:",omitzero"`
 	// Keys is in key order, and Txns in commit order.
 	Keys []KeyReport `json:",omitzero"`
 	Txns []TxnReport `json:",omitzero"`
@@ -19,6 +20,9 @@ type Report struct {
 
 // Counts are the sizes of an Account's lists. Outside counts transactions.
 type Counts struct{ Undone, Kept, Cut, Discarded, Outside, Negative int }
+
+// Totals count the changed keys by whether they exist before and after, the conflicts, and the versions that are discarded.
+type Totals struct{ Changed, Created, Deleted, Conflicts, Discarded int }
 
 // KeyReport is a key that is rewound, or a conflict, or both.
 type KeyReport struct {
@@ -75,6 +79,9 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	if want := j.counts(r); r.Counts != nil && *r.Counts != want {
 		err = fmt.Errorf("it counts %+v, and should count %+v: %v", *r.Counts, want, j.Account)
 	}
+	if want := j.totals(); r.Totals != nil && *r.Totals != want {
+		err = errors.Join(err, fmt.Errorf("its summary has %+v, and should have %+v: %v", *r.Totals, want, j.Account))
+	}
 	if r.Keys != nil {
 		err = errors.Join(err, j.verifyKeys(r.Keys, same))
 	}
@@ -114,6 +121,30 @@ func (j *Job) counts(r Report) (c Counts) {
 		}
 	}
 	return c
+}
+
+// totals takes a plain rewind to discard every version after To, and any other the writes that it switches off.
+func (j *Job) totals() Totals {
+	t := Totals{Conflicts: len(j.Conflicts)}
+	for _, c := range j.Changes {
+		switch {
+		case c.Before.Exists == c.After.Exists:
+			t.Changed++
+		case c.After.Exists:
+			t.Created++
+		default:
+			t.Deleted++
+		}
+		if j.plain() {
+			t.Discarded += len(j.store.History(c.Key, c.Before.At)) - len(j.store.History(c.Key, j.To))
+		}
+	}
+	for w := range j.off {
+		if !w.passes() && !j.plain() {
+			t.Discarded++
+		}
+	}
+	return t
 }
 
 func (j *Job) verifyKeys(got []KeyReport, same func(got, want Version) bool) error {

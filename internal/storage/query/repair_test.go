@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -229,11 +231,22 @@ func (l *ledger) listKeys(plan *repair.Plan, report *eager.Report) error {
 		}
 	}
 	report.Keys = keyReports(changes)
-	summary, err := plan.Summary(l.t.Context())
-	if err == nil && summary.Count != uint64(len(changes)) {
-		err = fmt.Errorf("the summary counts %d keys, and the list has %d", summary.Count, len(changes))
+	page, err := plan.Summary(l.t.Context())
+	if err != nil {
+		return err
 	}
-	return err
+	t := new(eager.Totals)
+	for _, tag := range page.Summary.Tags {
+		t.Changed, t.Created, t.Deleted = t.Changed+int(tag.Changed), t.Created+int(tag.Created), t.Deleted+int(tag.Deleted)
+		t.Conflicts, t.Discarded = t.Conflicts+int(tag.Conflicts), t.Discarded+int(tag.Discarded)
+	}
+	alike := func(a, b *pb.Change) bool {
+		return bytes.Equal(a.Key, b.Key) && a.Conflict == b.Conflict && a.Rewound == b.Rewound && bytes.Equal(a.After.Value, b.After.Value)
+	}
+	if report.Totals = t; !slices.EqualFunc(page.Summary.Samples, changes[:min(len(changes), rows.MaxSamples)], alike) {
+		return fmt.Errorf("the summary's samples are %v, and the list has %v", page.Summary.Samples, changes)
+	}
+	return nil
 }
 
 func (l *ledger) listTransactions(plan *repair.Plan, report *eager.Report) error {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ebbkv/ebb/test/blackbox/record"
@@ -47,6 +48,11 @@ func (t *trial) checkAnswer(op *record.Op) {
 	case record.Diff:
 		t.Tally["diffs"]++
 		t.checkChanges(op, t.ledger.diff(op.Spans, op.Since, op.At))
+	case record.Activity:
+		t.Tally["charts of activity"]++
+		if want := t.ledger.activity(op.Spans, op.Since, op.At); !maps.Equal(op.Tags, want) {
+			t.violate(WrongChanges, op, firstKey(op), "from %d to %d it counted %v, and should have counted %v", op.Since, op.At, op.Tags, want)
+		}
 	}
 }
 

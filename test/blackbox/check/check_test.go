@@ -134,6 +134,8 @@ func newStory() *story {
 	s.add("count", record.Op{Kind: record.Count, Spans: everything, AsOf: 25, At: 25, Count: 3})
 	s.add("diff", record.Op{Kind: record.Diff, Spans: everything, Since: 20, AsOf: 50, At: 50,
 		Changes: []record.Change{{Key: b, Before: bad, After: paid}, {Key: c, After: restored(created, 2, 50)}}})
+	s.add("activity", record.Op{Kind: record.Activity, Spans: everything, Since: 40, AsOf: 50, At: 50,
+		Tags: map[string]record.Tally{record.RewindTag(2): {Count: 2, First: 50, Last: 50}}})
 	s.add("history", record.Op{Kind: record.History, Spans: []record.Span{record.One(b)}, AsOf: 59, At: 59, Pinned: true,
 		Rows: []record.Row{{Key: b, Version: paid}, {Key: b, Version: bad}, {Key: b, Version: good}}})
 	s.add("now", record.Op{Kind: record.Now, At: 60})
@@ -193,6 +195,7 @@ func TestEachWrongRecordFails(t *testing.T) {
 		"another time is read":          {WrongRead, func(_ *story, op ops) { op["below the rewind"].At = 38 }},
 		"a count is short":              {WrongRead, func(_ *story, op ops) { op["count"].Count-- }},
 		"a diff misses a key":           {WrongChanges, func(_ *story, op ops) { op["diff"].Changes = op["diff"].Changes[1:] }},
+		"a chart misses a rewind":       {WrongChanges, func(_ *story, op ops) { op["activity"].Tags = nil }},
 		"a conflict is not flagged":     {WrongAccount, func(_ *story, op ops) { op["changes"].Report.Keys[1].Conflict = false }},
 		"a job miscounts":               {WrongAccount, func(s *story, _ ops) { s.Jobs[0].Counts.Cut = 0 }},
 		"a transaction is cut unasked":  {WrongRead, func(_ *story, op ops) { op["filtered"].Dependents = eager.Keep }},

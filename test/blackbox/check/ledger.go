@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -105,4 +106,16 @@ func (l ledger) diff(spans []record.Span, from, to record.Timestamp) []record.Ch
 		}
 	}
 	return changes
+}
+
+// activity counts by tag the versions after one timestamp, up to another.
+func (l ledger) activity(spans []record.Span, from, to record.Timestamp) map[string]record.Tally {
+	tags := map[string]record.Tally{}
+	for _, k := range keysOf(spans...) {
+		for _, v := range l.upTo(k, to)[len(l.upTo(k, from)):] {
+			old := tags[v.Tag]
+			tags[v.Tag] = record.Tally{Count: old.Count + 1, First: min(cmp.Or(old.First, v.At), v.At), Last: max(old.Last, v.At)}
+		}
+	}
+	return tags
 }

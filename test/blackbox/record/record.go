@@ -102,6 +102,12 @@ type Change struct {
 	Before, After Version
 }
 
+// Tally is one tag's versions in a stretch of time.
+type Tally struct {
+	Count       int
+	First, Last Timestamp
+}
+
 // Test is what a condition asks.
 type Test string
 
@@ -157,6 +163,8 @@ const (
 	Diff    Kind = "diff"
 	Now     Kind = "now"
 	Rewind  Kind = "rewind"
+	// Activity counts the versions after Since.
+	Activity Kind = "activity"
 	// Plan is a preview of a rewind that would commit just after At, or the account of Job.
 	Plan Kind = "plan"
 	// Freeze holds from At until Expires or its Release. ReadAt, unless it is 0, was read before the release was sent.
@@ -237,16 +245,17 @@ type Op struct {
 	// Earliest is the earliest readable time that a refusal named.
 	Earliest Timestamp `json:",omitzero"`
 	// At is the timestamp that it committed or read at, or 0 if it was not told.
-	At        Timestamp    `json:",omitzero"`
-	ReadAt    Timestamp    `json:",omitzero"`
-	Succeeded bool         `json:",omitzero"`
-	Rows      []Row        `json:",omitzero"`
-	Count     int          `json:",omitzero"`
-	Changes   []Change     `json:",omitzero"`
-	Job       uint64       `json:",omitzero"`
-	Sums      []int64      `json:",omitzero"`
-	Report    eager.Report `json:",omitzero"`
-	Expires   Timestamp    `json:",omitzero"`
+	At        Timestamp        `json:",omitzero"`
+	ReadAt    Timestamp        `json:",omitzero"`
+	Succeeded bool             `json:",omitzero"`
+	Rows      []Row            `json:",omitzero"`
+	Count     int              `json:",omitzero"`
+	Changes   []Change         `json:",omitzero"`
+	Tags      map[string]Tally `json:",omitzero"`
+	Job       uint64           `json:",omitzero"`
+	Sums      []int64          `json:",omitzero"`
+	Report    eager.Report     `json:",omitzero"`
+	Expires   Timestamp        `json:",omitzero"`
 	// Release has no Return unless it was acknowledged.
 	Release Interval `json:",omitzero"`
 	// Runs counts the runs of an update's function. Pending is set if the last saw a write in flight.

@@ -156,7 +156,10 @@ func (w *worker) lookAround(group record.Span) {
 		op := w.newOp(record.Diff, w.around(group))
 		op.Since = w.past(op)
 		op.AsOf = max(op.Since, w.ago(w.upTo(time.Second)).at)
+		chart := *op
 		w.call(op, w.native.diff)
+		chart.ID, chart.Kind = w.lastID.Add(1), record.Activity
+		w.call(&chart, w.native.activity)
 	case n < 19:
 		w.call(w.newOp(record.Now), w.native.now)
 	default:

@@ -193,6 +193,15 @@ func (n native) diff(ctx context.Context, op *record.Op) error {
 	return n.changes(op, n.Diff(ctx, n.space.spans(op.Spans...), client.DiffOptions{From: timestamp(op.Since), To: timestamp(op.AsOf)}))
 }
 
+func (n native) activity(ctx context.Context, op *record.Op) error {
+	chart, err := n.Activity(ctx, n.space.spans(op.Spans...), client.ActivityOptions{From: timestamp(op.Since), To: timestamp(op.AsOf)})
+	op.At, op.Tags = record.Timestamp(chart.To), map[string]record.Tally{}
+	for _, line := range chart.Tags {
+		op.Tags[line.Tag] = record.Tally{Count: int(line.Total), First: record.Timestamp(line.FirstWrite), Last: record.Timestamp(line.LastWrite)}
+	}
+	return err
+}
+
 func (n native) now(ctx context.Context, op *record.Op) error {
 	at, err := n.Now(ctx)
 	op.At = record.Timestamp(at)

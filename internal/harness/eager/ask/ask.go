@@ -68,7 +68,9 @@ func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.
 		return r, 0, err
 	}
 	defer p.Close()
-	r = eager.Report{Preview: true, Refused: p.Refusal != nil, Counts: Counts(p.Account)}
+	r = eager.Report{Preview: true, Refused: p.Refusal != nil, Counts: Counts(p.Account), Totals: &eager.Totals{
+		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
+	}}
 	if r.Keys, err = c.keys(p.Changes(ctx, client.ChangeOptions{})); err == nil && (plan.Undo != 0 || !plan.Filter.Empty()) {
 		r.Txns, err = c.txns(p.Transactions(ctx, client.TransactionOptions{}))
 	}
