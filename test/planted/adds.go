@@ -27,8 +27,8 @@ func init() {
 		{name: "an add that fails elsewhere commits at the anchor", edits: []edit{
 			{"kv/txn/effects.go", "cmp.Or(total.Error, f.GetError())", "cmp.Or(total.Error)"},
 		}},
-		{name: "an add's retry returns its own results", edits: []edit{
-			{"kv/txn/effects.go", "if a.decision.Outcome.GetAt() != 0 {", "if len(a.prepared) > 0 && a.prepared[0].Succeeded {"},
+		{name: "an add's retry returns later results", edits: []edit{
+			{"kv/txn/effects.go", "added, earlier.At,", "added, 0,"},
 		}},
 		{name: "an add's two retries both find nothing", script: true, edits: []edit{
 			{"kv/replica/once.go", " || s.logged != logged", ""},

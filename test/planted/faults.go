@@ -146,7 +146,7 @@ var faults = []fault{
 		{"kv/replica/state.go", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
 	}},
 	{name: "dropping a decision whose resolves do not tile", edits: []edit{
-		{"kv/txn/txn.go", "c.Resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.Resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
+		{"kv/txn/recovery.go", "c.resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
 	}},
 	{name: "dropping a decision before its deadline", edits: []edit{
 		{"kv/replica/sweep.go", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},

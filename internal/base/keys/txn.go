@@ -95,6 +95,29 @@ func OfTxn(t *pb.Txn) []*pb.Span {
 	return Normalize(spans)
 }
 
+// TxnWithin reports whether all of a transaction's keys are in a span.
+func TxnWithin(t *pb.Txn, span *pb.Span) bool {
+	within := func(key, end []byte, isSpan bool) bool {
+		if isSpan {
+			return !Below(key, end) || Encloses(span, &pb.Span{Start: key, End: end})
+		}
+		return Contains(span, key)
+	}
+	for _, c := range t.Conditions {
+		if !within(c.Key, c.End, c.Target == pb.Condition_UNCHANGED_SINCE) {
+			return false
+		}
+	}
+	for _, branch := range [...][]*pb.Write{t.Then, t.Otherwise} {
+		for _, w := range branch {
+			if !within(w.Key, w.End, DeletesSpan(w)) {
+				return false
+			}
+		}
+	}
+	return len(t.Reads) == 0 || Encloses(span, Hull(t.Reads))
+}
+
 // Written returns the set of the keys that a transaction may write.
 func Written(t *pb.Txn) []*pb.Span { return OfTxn(&pb.Txn{Then: t.Then, Otherwise: t.Otherwise}) }
 

@@ -52,9 +52,15 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	}
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Commit, *pb.Request_Resolve,
-		*pb.Request_Decide, *pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
-		*pb.Request_SnapshotChunk, *pb.Request_Instant, *pb.Request_Stage, *pb.Request_Freeze:
+		*pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
+		*pb.Request_SnapshotChunk, *pb.Request_Stage, *pb.Request_Freeze:
 		m.store.Submit(req, reply)
+	case *pb.Request_Decide:
+		if err := m.coordinator.CheckDecide(req.GetDecide()); err != nil {
+			reply(pb.Failure(err))
+		} else {
+			m.store.Submit(req, reply)
+		}
 	case *pb.Request_Hello:
 		if m != nil {
 			n.clock.Observe(req.Clock)
@@ -159,6 +165,9 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 		return &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, err
 	case *pb.Request_Split:
 		return m.split(ctx, req)
+	case *pb.Request_Instant:
+		at, err := m.coordinator.Instant(ctx, op.Instant)
+		return &pb.Response{At: at}, err
 	case *pb.Request_Now:
 		m.clock.Observe(req.Clock)
 		at, err := m.now(ctx)

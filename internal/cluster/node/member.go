@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/store"
+	"github.com/ebbkv/ebb/internal/kv/txn"
 )
 
 // rangeIDBlock is how many range ids a node reserves at once. It is small to keep ids short.
@@ -30,11 +31,12 @@ type member struct {
 	cluster uint64
 	id      uint32
 
-	router  *route.Router
-	records *meta.DB
-	store   *store.Store
-	jobs    *rewind.Jobs
-	control *control.Controller
+	router      *route.Router
+	records     *meta.DB
+	store       *store.Store
+	jobs        *rewind.Jobs
+	coordinator *txn.Coordinator
+	control     *control.Controller
 
 	// ctx ends when the node closes, or learns that it has left the cluster.
 	ctx    context.Context
@@ -96,12 +98,16 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
 		Simulated: cfg.Simulated,
 	})
+	m.coordinator = txn.New(txn.Config{
+		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence,
+		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) },
+	})
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Simulated: cfg.Simulated, Router: m.router, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
-		NewLife: m.newLife, NewRangeID: m.newRangeID, ResolveFence: m.jobs.ResolveFence, Usage: cfg.Usage,
+		NewLife: m.newLife, NewRangeID: m.newRangeID, Coordinator: m.coordinator, Usage: cfg.Usage,
 	})
 	if err != nil {
 		m.jobs.Close()
@@ -125,6 +131,7 @@ func (m *member) run() {
 	newReporter(m).run()
 	timekeeper.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
+	m.coordinator.Close()
 	m.jobs.Close()
 	if m.closeError = m.store.Close(); m.closeError == nil {
 		m.recordStop()

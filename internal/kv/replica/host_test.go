@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/kvtest"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/cache"
@@ -67,7 +68,7 @@ func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
 	h.unsynced, h.replicas = nil, nil
-	h.env = &Env{Host: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits, ChunkBytes: 256}
+	h.env = &Env{Host: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits, ChunkBytes: 256}
 	h.env.Env = consensus.Env{
 		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
@@ -161,8 +162,12 @@ func (h *testHost) SendSnapshot(*Replica, uint64) {}
 func (h *testHost) QueueMaintenance(*Replica)     {}
 func (h *testHost) Rewinding()                    {}
 
-// PushTxn and Finish never end: the script plays the other ranges.
-func (h *testHost) PushTxn(l *pb.Lock, patient bool, _ func()) {
+// Run answers with what it was told. Push and Finish never end: the script plays the other ranges.
+func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Duration, answer func(*pb.Response)) {
+	answer(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "is with the coordinator, after the try (%s)", kvtest.Format(earlier))))
+}
+
+func (h *testHost) Push(l *pb.Lock, patient bool, _ func()) {
 	h.printf("the range asks for the outcome of %d, patient=%t", l.Id.Low, patient)
 }
 

@@ -91,18 +91,18 @@ func (r *Replica) forgetRetries() {
 	maps.DeleteFunc(r.lead.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
 }
 
-// earlier returns the result of an earlier attempt that wrote, or nil if there was none. If not ok,
-// the request waits or has been answered.
-func (r *Replica) earlier(q *Request, c *pb.Commit) (result *pb.TxnResult, ok, answered bool) {
-	t, s := c.Txn, &q.search
-	if t.Attempt == 0 || !c.ThenWrites && !c.Receipt {
+// earlier returns the result of an earlier attempt that wrote, or nil if there was none. It has
+// the sums only of a transaction in one range. If not ok, the request waits or has been answered.
+func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+	s := &q.search
+	if t.Attempt == 0 || len(t.Then)+len(t.Otherwise) == 0 {
 		return nil, true, false
 	}
 	if r.replicating(t) {
 		return nil, false, q.wait("a write in flight")
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
-		if *s = (search{r.searchEarlier(q, c), logged}); s.lookup == nil {
+		if *s = (search{r.searchEarlier(q, t), logged}); s.lookup == nil {
 			return nil, false, true
 		}
 	}
@@ -112,11 +112,14 @@ func (r *Replica) earlier(q *Request, c *pb.Commit) (result *pb.TxnResult, ok, a
 	case s.err != nil:
 		return nil, false, q.fail(s.err)
 	}
+	if s.earlier != nil {
+		r.unclaim(t.Claim)
+	}
 	return s.earlier, true, false
 }
 
-func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
-	t, anchor, byReceipt := c.Txn, c.Anchor, c.Receipt
+func (r *Replica) searchEarlier(q *Request, t *pb.Txn) *lookup {
+	anchor, byReceipt, within := keys.Anchor(t), keys.NeedsReceipt(t), keys.TxnWithin(t, r.desc.Span)
 	var receipt *pb.Outcome
 	// complete says that what an earlier attempt left would still be there.
 	complete := r.applied.Threshold <= t.Start
@@ -135,8 +138,9 @@ func (r *Replica) searchEarlier(q *Request, c *pb.Commit) *lookup {
 			}
 		}
 		if at != 0 {
-			l.earlier = written(at, succeeded)
-			l.earlier.Sums, l.err = sumsAt(reader, keys.Branch(t, succeeded), at)
+			if l.earlier = written(at, succeeded); within {
+				l.earlier.Sums, l.err = sumsAt(reader, keys.Branch(t, succeeded), at)
+			}
 		} else if !complete {
 			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(anchor)))
 		}

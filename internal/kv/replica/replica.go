@@ -34,6 +34,8 @@ type Env struct {
 	Cache  *cache.Cache
 	Window Window
 	Tokens Tokens
+	// Coordinator is the node's.
+	Coordinator Coordinator
 	// PageLimits bounds the size and the work of one page.
 	PageLimits query.Limits
 	// ChunkBytes is the size of the changes that make a chunk of the index.
@@ -78,11 +80,6 @@ type Host interface {
 	Remove(r *Replica, by *pb.Range)
 	// SendSnapshot copies a replica to a member.
 	SendSnapshot(r *Replica, to uint64)
-	// PushTxn learns an overdue lock's outcome and resolves it, then calls done on the loop.
-	// If patient, it leaves an attempt alone whose coordinator has asked for time.
-	PushTxn(lock *pb.Lock, patient bool, done func())
-	// Finish resolves the locks of a decision whose coordinator has not, then calls done on the loop.
-	Finish(d *pb.Decision, done func())
 	// QueueMaintenance says that the replica has markers to settle or history to collect.
 	QueueMaintenance(*Replica)
 	// Rewinding says that a rewind has taken a step in some range, and that its next is expected.

@@ -172,8 +172,8 @@ func (q *Request) Within(span *pb.Span) bool {
 	if get := q.GetGet(); get != nil {
 		return keys.Contains(span, get.Keys[0]) && keys.Contains(span, get.Keys[len(get.Keys)-1])
 	}
-	if t := q.GetTxn(); t != nil && isBlind(t) && len(t.Then) == 1 {
-		return keys.Contains(span, t.Then[0].Key)
+	if t := q.GetTxn(); t != nil {
+		return keys.TxnWithin(t, span)
 	}
 	return keys.Encloses(span, keys.Hull(q.keys()))
 }
@@ -197,7 +197,9 @@ func (r *Replica) Submit(q *Request) {
 	q.age = ageOf(q.Request, q.since)
 	q.confirmation.turn = r.env.Leases.Turn()
 	r.load.count(q)
-	r.env.heat.count(q.txn(), q.arrived)
+	if !q.crosses(r.desc.Span) { // or its parts will be counted
+		r.env.heat.count(q.txn(), q.arrived)
+	}
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
 		// A turn given to a client that is about to give up is lost, and the oldest go first.
@@ -295,7 +297,8 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}
-	if !q.Within(r.desc.Span) {
+	crosses := !q.Within(r.desc.Span)
+	if crosses && !q.crosses(r.desc.Span) {
 		err := pb.Errorf(pb.Code_WRONG_RANGE, "range %d holds only %s", r.desc.Id, keys.Format(r.desc.Span))
 		err.Routes = []*pb.Route{r.Route()}
 		return q.fail(err)
@@ -317,6 +320,9 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	}
 	if safe < q.Clock {
 		safe, _ = r.safeTime()
+	}
+	if crosses {
+		return r.passOn(q, q.GetTxn(), safe)
 	}
 	switch op := q.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Page:
@@ -352,6 +358,9 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	case *pb.Request_Txn:
 		return r.transact(q, op.Txn, safe)
 	case *pb.Request_Commit:
+		if err := r.checkOrder(op.Commit.Txn); err != nil {
+			return q.fail(err)
+		}
 		return r.commit(q, op.Commit, safe)
 	case *pb.Request_Prepare:
 		return r.prepare(q, op.Prepare, safe)

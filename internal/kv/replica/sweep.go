@@ -29,7 +29,7 @@ func (r *Replica) sweep() (awake bool) {
 		}
 		if overdue, patient := r.overdue(l); overdue {
 			l.pushing, l.pushed = true, r.now()
-			r.env.Host.PushTxn(l.Lock, patient, func() { l.pushing = false })
+			r.env.Coordinator.Push(l.Lock, patient, r.onLoop(func() { l.pushing = false }))
 		}
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
@@ -43,6 +43,12 @@ func (r *Replica) sweep() (awake bool) {
 		}
 	}
 	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries) > 0
+}
+
+// onLoop returns a function that any task may call to have f run on the loop.
+func (r *Replica) onLoop(f func()) func() {
+	host := r.env.Host
+	return func() { host.Later(f) }
 }
 
 // mayLog reports whether the leader may log a command of its own accord.
@@ -74,7 +80,7 @@ func (r *Replica) sweepDecisions(decisions []*decision) {
 			spent, d.sweptBy = append(spent, d.Id), r.lead
 		case !d.finishing:
 			d.finishing = true
-			r.env.Host.Finish(d.Decision, func() { d.finishing = false })
+			r.env.Coordinator.Finish(d.Decision, r.onLoop(func() { d.finishing = false }))
 		}
 	}
 	if len(spent) > 0 {

@@ -15,6 +15,14 @@ func isBlind(t *pb.Txn) bool {
 
 // transact runs a transaction whose keys are all in this range: a commit with nothing prepared.
 func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
+	if err := r.checkOrder(t); err != nil {
+		return q.fail(err)
+	}
+	if result, ok, answered := r.earlier(q, t); !ok {
+		return answered
+	} else if result != nil {
+		return q.reply(&pb.Response{Result: &pb.Response_Txn{Txn: result}})
+	}
 	return r.commit(q, &pb.Commit{
 		Txn: t, Anchor: keys.Anchor(t), PreparedSucceeded: true,
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: true,
@@ -24,15 +32,6 @@ func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 // commit runs the anchor's part of a transaction. One command holds its writes and its decision.
 func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	t := c.Txn
-	if err := r.checkOrder(t); err != nil {
-		return q.fail(err)
-	}
-	if result, ok, answered := r.earlier(q, c); !ok {
-		return answered
-	} else if result != nil {
-		r.unclaim(t.Claim)
-		return q.reply(commitResponse(c, result, &pb.Outcome{}))
-	}
 	if ok, answered := r.admit(q, writeAccess(t, c.Id != nil)); !ok {
 		return answered
 	}

@@ -11,11 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
-const (
-	defaultTimeoutMs = 5000
-	// maxCoordinating bounds the transactions across ranges that a node runs at once.
-	maxCoordinating = 2048
-)
+const defaultTimeoutMs = 5000
 
 // patience returns how long a request may take here. It ends a little before the sender gives up,
 // so that the sender learns that nothing was written rather than nothing at all.
@@ -28,22 +24,12 @@ func patience(req *pb.Request) time.Duration {
 func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 	var task func(context.Context) (*pb.Response, error)
 	switch op := req.Op.(type) {
-	case *pb.Request_Instant:
-		task = func(ctx context.Context) (*pb.Response, error) {
-			at, err := s.coordinator.Instant(ctx, op.Instant)
-			return &pb.Response{At: at}, err
-		}
 	case *pb.Request_Split:
 		task = func(ctx context.Context) (*pb.Response, error) {
 			return &pb.Response{}, s.split(ctx, op.Split.Key, 0.5)
 		}
 	case *pb.Request_SnapshotChunk:
 		task = func(context.Context) (*pb.Response, error) { return &pb.Response{}, s.receiveChunk(op.SnapshotChunk) }
-	case *pb.Request_Decide:
-		if op.Decide.Patient && s.coordinator.WantsTime(op.Decide.Id) {
-			done(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")))
-			return
-		}
 	}
 	if task == nil {
 		s.enqueue(&replica.Request{Request: req, Done: done})
@@ -64,11 +50,7 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 	}
 }
 
-// call serves a request on this node's replica, and waits for the answer.
-func (s *Store) call(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	return s.await(ctx, &replica.Request{Request: req})
-}
-
+// await serves a request on this node's replica, and waits for the answer.
 func (s *Store) await(ctx context.Context, q *replica.Request) (*pb.Response, error) {
 	var response *pb.Response
 	answered := s.rt.NewSignal()
@@ -98,10 +80,6 @@ func (s *Store) dispatch(q *replica.Request) {
 		return
 	}
 	q.Deadline = s.now() + patience(q.Request)
-	if home := r.Range().Span; q.GetTxn() != nil && !q.Within(home) {
-		s.coordinate(r, q)
-		return
-	}
 	r.Submit(q)
 }
 
@@ -115,27 +93,4 @@ func (s *Store) wrongRange(req *pb.Request) *pb.Error {
 		err.Routes = []*pb.Route{meta}
 	}
 	return err
-}
-
-// coordinate runs a transaction that reaches beyond its anchor's range.
-func (s *Store) coordinate(r *replica.Replica, q *replica.Request) {
-	if !r.Group().Leading() && !r.Group().Standing() {
-		q.Done(pb.Failure(r.NotLeader()))
-		return
-	}
-	if s.coordinating.Load() >= maxCoordinating {
-		s.env.Refused++
-		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d is coordinating too many transactions", s.cfg.Node)))
-		return
-	}
-	if !s.cfg.Clock.Observe(max(q.Clock, q.GetTxn().Sent, q.GetTxn().Start)) {
-		q.Done(pb.Failure(pb.Errorf(pb.Code_UNAVAILABLE, "the clock of node %d is behind the sender's", s.cfg.Node)))
-		return
-	}
-	s.coordinating.Add(1)
-	home := r.Range().Span
-	s.tasks.Go(func() {
-		defer s.coordinating.Add(-1)
-		s.coordinator.Run(s.ctx, patience(q.Request), q.GetTxn(), home, q.Done)
-	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// errandLimit bounds one attempt at a job that a replica will ask for again if it fails.
+// errandLimit bounds one attempt at a job that will be started again if it fails.
 const errandLimit = 5 * time.Second
 
 // host is the store as its replicas see it.
@@ -67,26 +67,6 @@ func (h host) QueueMaintenance(r *replica.Replica) {
 }
 
 func (h host) Rewinding() { h.engine.StandBy(h.maintainer.standby.extend(h.now())) }
-
-func (h host) PushTxn(lock *pb.Lock, patient bool, done func()) {
-	decide := func(ctx context.Context, l *pb.Lock) (*pb.Outcome, error) {
-		return h.coordinator.Decide(ctx, l, patient)
-	}
-	if lock.Fence != nil {
-		decide = h.cfg.ResolveFence
-	}
-	h.errand("chasing a lock", done, func(ctx context.Context) error {
-		outcome, err := decide(ctx, lock)
-		if err != nil {
-			return err
-		}
-		return h.coordinator.Resolve(ctx, lock.Id, lock.Spans, outcome)
-	})
-}
-
-func (h host) Finish(d *pb.Decision, done func()) {
-	h.errand("finishing a transaction", done, func(ctx context.Context) error { return h.coordinator.Finish(ctx, d) })
-}
 
 // errand runs a job outside the loop, then done on it.
 func (s *Store) errand(what string, done func(), job func(context.Context) error) {

@@ -8,7 +8,7 @@
 //	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
 //	                       ▲        ├─▶ log sync
 //	                       │        ├─▶ reads that miss the cache, scans
-//	                       └────────┴─▶ coordinators, snapshots, settling, collection, splits
+//	                       └────────┴─▶ snapshots, settling, collection, splits
 package store
 
 import (
@@ -29,7 +29,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
-	"github.com/ebbkv/ebb/internal/kv/txn"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -66,8 +65,8 @@ type Config struct {
 	NewLife func()
 	// NewRangeID returns an id that no range has had.
 	NewRangeID func(context.Context) (uint64, error)
-	// ResolveFence returns the outcome of an overdue fence's attempt, aborting it if it has none.
-	ResolveFence func(context.Context, *pb.Lock) (*pb.Outcome, error)
+	// Coordinator runs the transactions that reach beyond a range.
+	Coordinator replica.Coordinator
 }
 
 // Store is a node's replicas. Its exported methods are safe for concurrent use; all else belongs to the loop.
@@ -85,12 +84,10 @@ type Store struct {
 	failed atomic.Bool
 	tasks  *sched.Group
 
-	inbox        inbox
-	intake       intake
-	gets, scans  *lane
-	plans        *lane
-	coordinator  *txn.Coordinator
-	coordinating atomic.Int64
+	inbox       inbox
+	intake      intake
+	gets, scans *lane
+	plans       *lane
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
 	statusSnapshot atomic.Pointer[statusSnapshot]
 
@@ -172,7 +169,6 @@ func Open(cfg Config) (*Store, error) {
 	s.statusSnapshot.Store(&statusSnapshot{})
 	s.batches.room = max(int(cfg.Memory/128), 1<<20)
 	s.snapshots.sending = map[transfer]int64{}
-	s.coordinator = txn.New(rt, cfg.Router, cfg.Clock, s.call)
 
 	if err := s.openFiles(); err != nil {
 		return nil, err
@@ -199,7 +195,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
 		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk,
-		Host: host{s}, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		Host: host{s}, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,

@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -42,10 +41,10 @@ func (a *attempt) heat(hot []*pb.Heat) []*pb.Heat {
 }
 
 // sums returns the results of all the adds that committed, given the anchor's answer with those in home.
-func (a *attempt) sums(ctx context.Context, home *pb.Span, result *pb.TxnResult) ([]int64, error) {
+func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 	added := keys.Added(keys.Branch(a.txn, result.Succeeded))
 	if len(added) == 0 {
-		return nil, nil
+		return nil
 	}
 	sums := make([]int64, len(added))
 	place := func(within *pb.Span, part []int64) {
@@ -56,28 +55,25 @@ func (a *attempt) sums(ctx context.Context, home *pb.Span, result *pb.TxnResult)
 		}
 	}
 	place(home, result.Sums)
-	if a.decision.Outcome.GetAt() != 0 {
-		for _, p := range a.prepared {
-			place(p.hull, p.effect(result.Succeeded).GetSums())
-		}
-		return sums, nil
+	for _, p := range a.prepared {
+		place(p.hull, p.effect(result.Succeeded).GetSums())
 	}
+	return sums
+}
 
-	// An earlier attempt committed, so this one's prepares added a second time, and are aborted.
-	others := slices.DeleteFunc(slices.Clone(added), func(key []byte) bool { return keys.Contains(home, key) })
-	if len(others) == 0 {
-		return sums, nil
+// readSums adds to the result of an earlier try what its adds came to.
+func (c *Coordinator) readSums(ctx context.Context, t *pb.Txn, earlier *pb.TxnResult) error {
+	added := keys.Added(keys.Branch(t, earlier.Succeeded))
+	if len(added) == 0 {
+		return nil
 	}
-	read, err := a.router.Get(ctx, others, result.At, route.ReadOptions{Pinned: true})
+	read, err := c.router.Get(ctx, added, earlier.At, route.ReadOptions{Pinned: true})
 	if err != nil {
-		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)
+		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)
 	}
-	versions := read.Versions
-	for i, key := range added {
-		if !keys.Contains(home, key) {
-			sums[i], _ = keys.Number(versions[0].Exists, versions[0].Value)
-			versions = versions[1:]
-		}
+	for _, v := range read.Versions {
+		sum, _ := keys.Number(v.Exists, v.Value)
+		earlier.Sums = append(earlier.Sums, sum)
 	}
-	return sums, nil
+	return nil
 }

@@ -52,17 +52,18 @@ func (s *script) run(lines []*kvtest.Line) {
 		desc := &pb.Range{Id: uint64(2 + i), Span: span, Generation: 1, Members: []*pb.Member{{Node: 1, Since: 1}}}
 		router.Directory().Learn(&pb.Route{Range: desc, Leader: 1, Term: 1})
 	}
-	c := New(s.rt, router, clock, s.call)
+	c := New(Config{Runtime: s.rt, Router: router, Clock: clock, Local: s.send})
 	life, end := s.rt.WithCancel(context.Background())
 	for _, l := range lines {
 		switch word := l.Word(); word {
 		case "txn":
 			t := l.Txn()
 			home := keys.Overlapping(ranges, keys.Point(keys.Anchor(t)))[0]
-			s.rt.Go(func() {
-				c.Run(life, time.Minute, t, home, func(r *pb.Response) { s.printf("answer: %s", kvtest.Format(r)) })
-				s.printf("done")
-			})
+			var earlier *pb.TxnResult
+			if at := l.Int("committed", 0); at != 0 {
+				earlier = &pb.TxnResult{Succeeded: true, At: at}
+			}
+			c.Run(t, home, earlier, s.rt.Mono()+time.Minute, func(r *pb.Response) { s.printf("answer: %s", kvtest.Format(r)) })
 		case "instant":
 			in := &pb.Instant{Spans: []*pb.Span{l.Span()}, Linearizable: true}
 			s.rt.Go(func() {
@@ -90,8 +91,12 @@ func (s *script) run(lines []*kvtest.Line) {
 		l.Done()
 		s.rt.Sleep(10 * time.Millisecond)
 	}
+	if c.running.Load() > 0 {
+		s.printf("the coordinator is still at work")
+	}
 	s.printed = s.out.String()
 	end()
+	c.Close()
 	s.rt.Sleep(time.Minute)
 }
 
@@ -100,16 +105,4 @@ func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
 	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole"))
-}
-
-func (s *script) call(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	response, answered := pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "no answer")), s.rt.NewSignal()
-	s.send(req, func(r *pb.Response) {
-		response = r
-		answered.Notify()
-	})
-	if answered.Wait(ctx, time.Hour); response.Error != nil {
-		return nil, response.Error
-	}
-	return response, nil
 }

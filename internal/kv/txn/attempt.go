@@ -1,14 +1,3 @@
-// Package txn coordinates work that spans ranges: transactions, and choosing a timestamp to read at.
-//
-// A transaction is coordinated by the leader of its anchor key. It prepares the other ranges, and
-// then the anchor's range runs its own part and logs the decision in a single entry:
-//
-//	other ranges   prepare ──┐                ┌──▶ resolve
-//	anchor's range           └─▶ commit ──────┤                 forget, after the deadline
-//	client                                    └──▶ answer
-//
-// The commit timestamp is that entry's stamp, which is above every prepare's. If the coordinator
-// dies, a range with an overdue lock asks the anchor, which logs "aborted" unless it has decided.
 package txn
 
 import (
@@ -16,11 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -33,38 +20,10 @@ const (
 	cleanupLimit = 2 * time.Second
 	// longestPause bounds the wait between attempts.
 	longestPause = 50 * time.Millisecond
-	// width bounds the ranges that one coordinator talks to at once.
-	width = 256
 )
 
-// Local serves a request on this node's own replica, once.
-type Local func(context.Context, *pb.Request) (*pb.Response, error)
-
-// Coordinator is safe for concurrent use.
-type Coordinator struct {
-	rt     sched.Runtime
-	router *route.Router
-	clock  *hlc.Clock
-	local  Local
-	// spared has, for each running attempt, when others may abort it.
-	spared sync.Map
-}
-
-// New returns a node's coordinator.
-func New(rt sched.Runtime, router *route.Router, clock *hlc.Clock, local Local) *Coordinator {
-	return &Coordinator{rt: rt, router: router, clock: clock, local: local}
-}
-
-// newID returns ids in order of time, so that the records of locks and decisions are stored next to the last ones.
-func (c *Coordinator) newID() *pb.LockID {
-	return &pb.LockID{High: uint64(c.clock.Now()), Low: c.rt.Uint64()}
-}
-
-// Run runs a transaction whose anchor is in home, a range that this node leads. It answers as soon
-// as the outcome is known, and returns when the locks are resolved.
-func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn, home *pb.Span, answer func(*pb.Response)) {
-	ctx, cancel := c.rt.WithTimeout(life, timeout)
-	defer cancel()
+// runAlone answers as soon as the outcome is known, and returns when the locks are resolved.
+func (c *Coordinator) runAlone(ctx context.Context, t *pb.Txn, home *pb.Span, answer func(*pb.Response)) {
 	others := keys.Subtract(keys.OfTxn(t), []*pb.Span{home})
 	allowed := lifetime + perMiB*time.Duration(t.SizeVT())/(1<<20)
 
@@ -83,12 +42,10 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 		allowed = max(allowed, min(8*(c.rt.Mono()-began), longestLifetime))
 		// An attempt that gave way to an older transaction tries again, as old as it was.
 		again := pb.Is(err, pb.Code_CONFLICT) && ctx.Err() == nil
-		if err == nil {
-			answer(&pb.Response{Result: &pb.Response_Txn{Txn: result}})
-		} else if !again {
-			answer(pb.Failure(err))
+		if !again {
+			answer(respond(result, err))
 		}
-		a.cleanUp(life)
+		a.cleanUp()
 		if !again {
 			return
 		}
@@ -98,14 +55,6 @@ func (c *Coordinator) Run(life context.Context, timeout time.Duration, t *pb.Txn
 		}
 	}
 }
-
-// WantsTime reports whether an attempt is running here and should not be aborted yet.
-func (c *Coordinator) WantsTime(id *pb.LockID) bool {
-	until, running := c.spared.Load(keyOf(id))
-	return running && c.rt.Mono() < until.(time.Duration)
-}
-
-func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }
 
 // attempt is one pass through the two phases.
 type attempt struct {
@@ -124,9 +73,8 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	d.Outcome = &pb.Outcome{} // only this attempt's Commit can make it anything else
 	// With nothing to read or write on failure, one false condition is the whole answer.
 	failFast := len(t.Otherwise) == 0 && len(t.Reads) == 0
-	// A retry must still ask the anchor, since its own earlier try may be what made the condition
-	// false. So must a claimant, to give its turn back.
-	early := failFast && t.Attempt == 0 && t.Claim == 0
+	// A claimant must still ask the anchor, to give its turn back.
+	early := failFast && t.Claim == 0
 	failed, err := a.prepare(ctx, early)
 	if err != nil {
 		return nil, err
@@ -150,8 +98,8 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	d.Outcome = response.GetCommit().Outcome
 	result := response.GetCommit().Result
 	result.Heat = a.heat(result.Heat)
-	result.Sums, err = a.sums(ctx, home, result)
-	return result, err
+	result.Sums = a.sums(home, result)
+	return result, nil
 }
 
 // prepare locks the other ranges. failed is the answer of one whose conditions do not hold, if any.
@@ -183,46 +131,20 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 	return failed, err
 }
 
-func (a *attempt) cleanUp(life context.Context) {
+func (a *attempt) cleanUp() {
 	d := a.decision
 	if a.unlocked {
 		return
 	}
-	ctx, cancel := a.rt.WithTimeout(life, cleanupLimit)
+	ctx, cancel := a.rt.WithTimeout(a.life, cleanupLimit)
 	defer cancel()
 	// Failures here are left to the ranges, which chase overdue locks and unfinished decisions.
 	if d.Outcome == nil {
-		outcome, err := a.Decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil}, false)
+		outcome, err := a.decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil}, false)
 		if err != nil {
 			return
 		}
 		d.Outcome = outcome
 	}
-	_ = a.Finish(ctx, d)
-}
-
-// Decide returns the outcome of a lock's attempt, aborting it if it has none. A decision is dropped
-// only once its locks are resolved, so "aborted" for one that was dropped harms no lock that matters.
-func (c *Coordinator) Decide(ctx context.Context, l *pb.Lock, patient bool) (*pb.Outcome, error) {
-	decide := &pb.Decide{Id: l.Id, Anchor: l.Anchor, Deadline: l.Deadline, Patient: patient}
-	response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Decide{Decide: decide}})
-	return response.GetOutcome(), err
-}
-
-// Resolve applies an outcome to an attempt's locks in spans, however they have split since.
-func (c *Coordinator) Resolve(ctx context.Context, id *pb.LockID, spans []*pb.Span, outcome *pb.Outcome) error {
-	return c.router.Each(ctx, spans, width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		resolve := &pb.Resolve{Id: id, Spans: []*pb.Span{keys.Hull(part)}, Outcome: outcome}
-		_, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Resolve{Resolve: resolve}})
-		return err
-	})
-}
-
-// Finish resolves all of a decision's locks, and then lets the anchor's range forget it.
-func (c *Coordinator) Finish(ctx context.Context, d *pb.Decision) error {
-	if err := c.Resolve(ctx, d.Id, d.Prepared, d.Outcome); err != nil || d.Outcome.GetAt() == 0 {
-		return err
-	}
-	_, err := c.local(ctx, &pb.Request{Op: &pb.Request_Forget{Forget: &pb.Forget{Id: d.Id, Anchor: d.Anchor}}})
-	return err
+	_ = a.finish(ctx, d)
 }

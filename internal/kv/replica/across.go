@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Coordinator is how a leader reaches other ranges. No method blocks, and each may call back from any task.
+type Coordinator interface {
+	// Run runs a transaction that reaches beyond home, its anchor's range, until a deadline in monotonic time.
+	// No earlier try can still commit, and earlier is the result of the one that has, if any.
+	Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, deadline time.Duration, answer func(*pb.Response))
+	// Push learns an overdue lock's outcome and resolves it.
+	// If patient, it leaves an attempt alone whose coordinator has asked for time.
+	Push(lock *pb.Lock, patient bool, done func())
+	// Finish resolves the locks of a decision whose coordinator has not.
+	Finish(d *pb.Decision, done func())
+}
+
+// crosses reports whether a request is a transaction that is anchored in a span and reaches beyond it.
+func (q *Request) crosses(span *pb.Span) bool {
+	t := q.GetTxn()
+	return t != nil && !keys.TxnWithin(t, span) && keys.Contains(span, keys.Anchor(t))
+}
+
+// passOn gives the coordinator a transaction that crosses ranges.
+//
+// A retry first concludes here, as if its conditions had failed. After that no leader of the anchor
+// accepts an earlier try, so the coordinator can treat it as a first.
+func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
+	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
+	if err := r.checkOrder(t); err != nil {
+		return q.fail(err)
+	}
+	if t.Attempt == 0 {
+		coordinator.Run(t, home, nil, q.Deadline, answer)
+		return true
+	}
+	earlier, ok, answered := r.earlier(q, t)
+	if !ok {
+		return answered
+	}
+	q.Done = func(response *pb.Response) {
+		if response.Error != nil {
+			answer(response)
+		} else {
+			coordinator.Run(t, home, earlier, q.Deadline, answer)
+		}
+	}
+	return r.conclude(q, safe, func(int64) *pb.Response { return &pb.Response{} })
+}

@@ -1,0 +1,81 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// errandLimit bounds one attempt at a job that a range will ask for again if it fails.
+const errandLimit = 5 * time.Second
+
+// Push learns an overdue lock's outcome and resolves it, and then calls done. It never blocks.
+// If patient, it leaves an attempt alone whose coordinator has asked for time.
+func (c *Coordinator) Push(l *pb.Lock, patient bool, done func()) {
+	c.errand("chasing a lock", done, func(ctx context.Context) (err error) {
+		var outcome *pb.Outcome
+		if l.Fence != nil {
+			outcome, err = c.cfg.DecideFence(ctx, l)
+		} else {
+			outcome, err = c.decide(ctx, l, patient)
+		}
+		if err != nil {
+			return err
+		}
+		return c.resolve(ctx, l.Id, l.Spans, outcome)
+	})
+}
+
+// Finish resolves the locks of a decision whose coordinator has not, and then calls done. It never blocks.
+func (c *Coordinator) Finish(d *pb.Decision, done func()) {
+	c.errand("finishing a transaction", done, func(ctx context.Context) error { return c.finish(ctx, d) })
+}
+
+func (c *Coordinator) errand(what string, done func(), job func(context.Context) error) {
+	c.spawn(func() {
+		ctx, cancel := c.rt.WithTimeout(c.life, errandLimit)
+		defer cancel()
+		if err := job(ctx); err != nil {
+			c.cfg.Logger.Debug(what, "error", err)
+		}
+		done()
+	})
+}
+
+// CheckDecide refuses a patient request to abort an attempt that is running here, and has asked for time.
+func (c *Coordinator) CheckDecide(d *pb.Decide) error {
+	if until, running := c.spared.Load(keyOf(d.Id)); d.Patient && running && c.rt.Mono() < until.(time.Duration) {
+		return pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")
+	}
+	return nil
+}
+
+func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }
+
+// decide returns the outcome of a lock's attempt, aborting it if it has none. A decision is dropped
+// only once its locks are resolved, so "aborted" for one that was dropped harms no lock that matters.
+func (c *Coordinator) decide(ctx context.Context, l *pb.Lock, patient bool) (*pb.Outcome, error) {
+	decide := &pb.Decide{Id: l.Id, Anchor: l.Anchor, Deadline: l.Deadline, Patient: patient}
+	response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Decide{Decide: decide}})
+	return response.GetOutcome(), err
+}
+
+// resolve applies an outcome to an attempt's locks in spans, however they have split since.
+func (c *Coordinator) resolve(ctx context.Context, id *pb.LockID, spans []*pb.Span, outcome *pb.Outcome) error {
+	return c.router.Each(ctx, spans, width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+		resolve := &pb.Resolve{Id: id, Spans: []*pb.Span{keys.Hull(part)}, Outcome: outcome}
+		_, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Resolve{Resolve: resolve}})
+		return err
+	})
+}
+
+// finish resolves all of a decision's locks, and then lets the anchor's range forget it.
+func (c *Coordinator) finish(ctx context.Context, d *pb.Decision) error {
+	if err := c.resolve(ctx, d.Id, d.Prepared, d.Outcome); err != nil || d.Outcome.GetAt() == 0 {
+		return err
+	}
+	_, err := c.local(ctx, &pb.Request{Op: &pb.Request_Forget{Forget: &pb.Forget{Id: d.Id, Anchor: d.Anchor}}})
+	return err
+}
