@@ -1,0 +1,239 @@
+// Package budget shares out the processor time that a node's requests can spare.
+//
+// Work that is long or that can wait goes in steps, pays for each, and pauses while it is in the red.
+// There are two accounts that it may draw on:
+//
+//   - The spare time is common to all. Its rate, the level, rises for as long as requests are served promptly,
+//     and falls when they are late while such work runs. The more urgent classes have first call on it.
+//   - Each class also has a floor, which does not depend on requests. It rises with the class's debt, so work
+//     that was put off is never put off for good. What is done on the floor leaves that much less to spare.
+//
+// If a class falls further behind with no limit on it at all, writes are admitted more slowly.
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	// tolerance is the share of the time for which a core's worth of work may leave requests late.
+	tolerance = 0.01
+	// riseTime is how long the level takes to grow e-fold while none is late.
+	riseTime = 300 * time.Millisecond
+	// lowestLevel is in cores. The highest is twice what there are, since a step's time includes its waits for the disk.
+	lowestLevel = 0.02
+	// With fewer requests a second than fullTraffic, their lateness counts for less in proportion.
+	fullTraffic = 200
+	// memory is how far back the traffic and the use of the budget are averaged.
+	memory = 100 * time.Millisecond
+	// An account saves for at most savingTime, which makes up for a sleep that has run over.
+	savingTime = 2 * time.Millisecond
+	// overdraft bounds what an account can owe. A step that took longer has been waiting, not working.
+	overdraft = 20 * time.Millisecond
+	// claimTime is how long a class that had to wait keeps less urgent ones from the spare time.
+	claimTime = 2 * longestPause
+	// longestPause is how soon paused work notices that the level or its debt has risen.
+	longestPause = 10 * time.Millisecond
+)
+
+// Config describes the machine.
+type Config struct {
+	Runtime sched.Runtime
+	Cores   float64
+	// LeastStep is the least that a step costs. It is for a simulation, where work takes no time.
+	LeastStep time.Duration
+}
+
+// Budget is safe for concurrent use. A nil Budget allows everything.
+type Budget struct {
+	Config
+	ctx context.Context
+	// requests counts those since the accounts were last brought up to date.
+	requests atomic.Int64
+	// behind is set while some debt is over 1.
+	behind atomic.Bool
+
+	mu      sync.Mutex
+	updated time.Duration
+	// level and use are in cores, and traffic in requests a second.
+	level, use, traffic float64
+	spare, writes       account
+	classes             [Classes]class
+}
+
+type class struct {
+	floor account
+	debt  float64
+	spent time.Duration
+	// claims is until when the class wants the spare time.
+	claims time.Duration
+	seats  seats
+}
+
+// New returns a budget. Nothing waits for it once ctx has ended.
+func New(ctx context.Context, c Config) *Budget {
+	b := &Budget{Config: c, ctx: ctx, updated: c.Runtime.Mono()}
+	b.level = b.highestLevel()
+	return b
+}
+
+func (b *Budget) highestLevel() float64 { return 2 * b.Cores }
+
+// account is a token bucket of processor time.
+type account struct{ balance time.Duration }
+
+func (a *account) earn(cores float64, elapsed time.Duration) {
+	a.balance = min(a.balance+scale(elapsed, cores), scale(savingTime, cores))
+}
+
+func (a *account) pay(cost time.Duration) { a.balance = max(a.balance-cost, -overdraft) }
+
+// due returns how long the account will be in the red.
+func (a *account) due(cores float64) time.Duration {
+	if a.balance >= 0 {
+		return 0
+	}
+	return scale(-a.balance, 1/cores) + 1
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// lock takes mu, and brings everything up to the present.
+func (b *Budget) lock() {
+	b.mu.Lock()
+	elapsed := b.Runtime.Mono() - b.updated
+	if elapsed <= 0 {
+		return
+	}
+	b.updated += elapsed
+	b.spare.earn(b.level, elapsed)
+	b.writes.earn(b.writeRate(), elapsed)
+	for c := range Classes {
+		b.classes[c].floor.earn(b.floor(c), elapsed)
+	}
+	fade := 1 + float64(elapsed)/float64(memory)
+	b.use /= fade
+	b.traffic = (b.traffic + float64(b.requests.Swap(0))/memory.Seconds()) / fade
+	b.level = min(b.level*(1+float64(elapsed)/float64(riseTime)), b.highestLevel())
+}
+
+// Served counts requests that other work should give way to.
+func (b *Budget) Served(requests int) { b.requests.Add(int64(requests)) }
+
+// Late says that for so long, a request that came would have had to wait more than it should.
+//
+// The work is blamed in proportion to how much of it there is. So the level settles where the share of the time
+// that requests are late, times the cores in use, is the tolerance. A node that is now and then late by itself still
+// gets work done, and one that is always late leaves only the floors.
+func (b *Budget) Late(by time.Duration) {
+	b.lock()
+	defer b.mu.Unlock()
+	harm := float64(by) * min(b.use, 1) * min(b.traffic/fullTraffic, 1)
+	// One stall, however long, says no more than that the level should be halved.
+	b.level = max(b.level/(1+min(harm/(tolerance*float64(riseTime)), 1)), min(lowestLevel, b.highestLevel()))
+}
+
+// SetDebt says how far behind a class is. At 0 it can wait. From 1 it has no limit, and from there to 2 writes slow to a stop.
+func (b *Budget) SetDebt(c Class, debt float64) {
+	if b == nil {
+		return
+	}
+	b.lock()
+	defer b.mu.Unlock()
+	b.classes[c].debt = max(debt, 0)
+	b.behind.Store(b.deepestDebt() > 1)
+}
+
+func (b *Budget) deepestDebt() (debt float64) {
+	for c := range b.classes {
+		debt = max(debt, b.classes[c].debt)
+	}
+	return debt
+}
+
+// floor returns the cores that a class may use whatever requests are seeing.
+func (b *Budget) floor(c Class) float64 {
+	debt := min(b.classes[c].debt, 1)
+	return (terms[c].floor + debt*debt/2) * b.Cores
+}
+
+// writeRate returns the cores that writes may use. It falls steeply, so that the debt settles well short of 2 on any machine.
+func (b *Budget) writeRate() float64 {
+	left := min(max(2-b.deepestDebt(), 0), 1)
+	return max(left*left*left*b.highestLevel(), lowestLevel)
+}
+
+// Behind reports whether small writes must ask for a Pause too.
+func (b *Budget) Behind() bool { return b.behind.Load() }
+
+// Spend pays for work that has been done, or is about to be.
+func (b *Budget) Spend(c Class, cost time.Duration) {
+	b.lock()
+	defer b.mu.Unlock()
+	b.spend(c, cost)
+}
+
+func (b *Budget) spend(c Class, cost time.Duration) {
+	cost = max(cost, b.LeastStep)
+	own := &b.classes[c]
+	if own.spent += cost; c.writes() {
+		b.writes.pay(cost)
+	}
+	if c == Write {
+		return
+	}
+	if own.floor.balance >= 0 {
+		own.floor.pay(cost)
+	}
+	b.spare.pay(cost)
+	b.use += float64(min(cost, overdraft)) / float64(memory)
+}
+
+// Pause returns how long a class must wait before it asks again, or 0 if it may go on.
+func (b *Budget) Pause(c Class) time.Duration {
+	b.lock()
+	defer b.mu.Unlock()
+	return b.pause(c)
+}
+
+func (b *Budget) pause(c Class) (pause time.Duration) {
+	if own := &b.classes[c]; c != Write && own.debt < 1 {
+		spare := b.spare.due(b.level)
+		for other := range Classes {
+			if terms[other].rank < terms[c].rank {
+				spare = max(spare, b.classes[other].claims-b.updated)
+			}
+		}
+		if pause = min(spare, own.floor.due(b.floor(c))); pause > 0 {
+			own.claims = b.updated + claimTime
+		}
+	}
+	if c.writes() && b.Behind() {
+		pause = max(pause, b.writes.due(b.writeRate()))
+	}
+	return min(pause, longestPause)
+}
+
+// Report is a budget's state.
+type Report struct {
+	// Level is the cores that requests can spare.
+	Level float64
+	Debt  [Classes]float64
+	Spent [Classes]time.Duration
+}
+
+// Report returns the present state.
+func (b *Budget) Report() Report {
+	b.lock()
+	defer b.mu.Unlock()
+	r := Report{Level: min(b.level, b.Cores)}
+	for c := range Classes {
+		r.Debt[c], r.Spent[c] = b.classes[c].debt, b.classes[c].spent
+	}
+	return r
+}

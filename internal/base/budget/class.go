@@ -1,0 +1,48 @@
+package budget
+
+// Class is a kind of work.
+type Class int
+
+// The classes, most urgent first.
+const (
+	// Repair is the reading for a rewind's plan or a preview.
+	Repair Class = iota
+	// Scan is any other long read.
+	Scan
+	// Batch is a write of many keys, such as a piece of an import.
+	Batch
+	Snapshot
+	Flush
+	Compaction
+	// Settling includes rebuilding the index of changes.
+	Settling
+	Collection
+	// Write is any other write. It waits only while some class has a debt over 1.
+	Write
+	// Classes is how many there are.
+	Classes
+)
+
+// terms has each class's rank in line for the spare time, and its floor with no debt as a share of the cores.
+//
+// Batches rank with the flushes and compactions that they cause, so that they cannot run up a debt at others' expense.
+// A repair's floor is high because its last reads are made with traffic fenced, which no other signal shows.
+var terms = [Classes]struct {
+	name  string
+	rank  int
+	floor float64
+}{
+	Repair:     {"repair", 0, 0.25},
+	Scan:       {"scan", 1, 0.05},
+	Batch:      {"batch", 2, 0.02},
+	Snapshot:   {"snapshot", 2, 0.05},
+	Flush:      {"flush", 2, 0.01},
+	Compaction: {"compaction", 2, 0.01},
+	Settling:   {"settling", 3, 0.01},
+	Collection: {"collection", 3, 0.01},
+	Write:      {"write", 3, 0.01},
+}
+
+func (c Class) String() string { return terms[c].name }
+
+func (c Class) writes() bool { return c == Batch || c == Write }

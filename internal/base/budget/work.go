@@ -1,0 +1,120 @@
+package budget
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Work is one task's long job. A nil Work never waits.
+type Work struct {
+	budget *Budget
+	class  Class
+	// until is when the job stops pausing.
+	until time.Duration
+	// resumed is when the present step began.
+	resumed time.Duration
+	// A read is long from its first Step, and then needs a seat.
+	read, seated bool
+}
+
+// Begin starts a job. It does not wait.
+func (b *Budget) Begin(c Class) *Work {
+	if b == nil {
+		return nil
+	}
+	return &Work{budget: b, class: c, until: sched.Forever, resumed: b.Runtime.Mono()}
+}
+
+// BeginRead starts a job that a caller waits for, and that will not pause past a moment of monotonic time.
+// One that ends before its first Step costs nothing, and has waited for no other.
+func (b *Budget) BeginRead(c Class, until time.Duration) *Work {
+	w := b.Begin(c)
+	if w != nil {
+		w.read, w.until = true, until
+	}
+	return w
+}
+
+// Step pays for the time since the last, and returns when the next may begin. It is to be called a few times a
+// millisecond, with no mutex held.
+func (w *Work) Step() {
+	if w == nil {
+		return
+	}
+	b := w.budget
+	b.lock()
+	b.spend(w.class, b.updated-w.resumed)
+	if w.read && !w.seated {
+		w.takeSeat()
+	}
+	for b.ctx.Err() == nil && b.updated < w.until {
+		pause := b.pause(w.class)
+		if pause == 0 {
+			break
+		}
+		b.mu.Unlock()
+		sched.Sleep(b.ctx, b.Runtime, pause)
+		b.lock()
+	}
+	pressed := b.classes[w.class].debt >= 1
+	b.mu.Unlock()
+	if !pressed {
+		b.Runtime.Yield()
+	}
+	w.Resume()
+}
+
+// Resume leaves out the time since the last Step, which the job has spent waiting for something else.
+func (w *Work) Resume() {
+	if w != nil {
+		w.resumed = w.budget.Runtime.Mono()
+	}
+}
+
+// End pays for the last step. It does not wait.
+func (w *Work) End() {
+	if w == nil || w.read && !w.seated {
+		return
+	}
+	b := w.budget
+	b.lock()
+	defer b.mu.Unlock()
+	if b.spend(w.class, b.updated-w.resumed); w.seated {
+		s := &b.classes[w.class].seats
+		for s.taken--; len(s.line) > 0 && s.taken < b.seats(); s.taken++ {
+			s.line[0].Notify()
+			s.line = slices.Delete(s.line, 0, 1)
+		}
+	}
+}
+
+// seats has a class's long reads go in order, and only as many at once as there are cores to spare. Two reads that
+// each ran half of the time would now and then have both of two cores, and would both finish late.
+type seats struct {
+	taken int
+	line  []sched.Signal
+}
+
+func (b *Budget) seats() int { return int(math.Ceil(min(b.level, b.Cores))) }
+
+// takeSeat is called with mu held, and lets go of it while it waits. A read that is out of time takes one too many.
+func (w *Work) takeSeat() {
+	b := w.budget
+	s := &b.classes[w.class].seats
+	if w.seated = true; len(s.line) == 0 && s.taken < b.seats() {
+		s.taken++
+		return
+	}
+	called, patience := b.Runtime.NewSignal(), max(w.until-b.updated, 0)
+	s.line = append(s.line, called)
+	b.mu.Unlock()
+	called.Wait(b.ctx, patience)
+	b.lock()
+	if i := slices.Index(s.line, called); i >= 0 {
+		s.line = slices.Delete(s.line, i, i+1)
+		s.taken++
+	}
+}
