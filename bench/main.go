@@ -77,7 +77,7 @@ func collectSeldom() {
 }
 
 func usage() {
-	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but elections run.")
+	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but elections and deep run.")
 	for _, s := range scenarios {
 		fmt.Fprintf(os.Stderr, "  %-12s %s\n", s.name, s.about)
 	}
@@ -197,7 +197,7 @@ func choose(names []string) ([]scenario, error) {
 	}
 	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		if len(names) == 0 {
-			return s.name == "elections"
+			return s.name == "elections" || s.name == "deep"
 		}
 		return !slices.Contains(names, s.name)
 	}), nil
