@@ -23,7 +23,8 @@ func rateScenarios() (all []scenario) {
 	}
 	return append(all,
 		scenario{name: "held-etcd", about: "held, through etcd's client", shares: true, run: (*trial).heldEtcd},
-		scenario{name: "held-billing", about: "held, with the billing mix and collection running", run: (*trial).heldBilling},
+		scenario{name: "held-billing", about: "held, with the billing mix and collection running", run: heldBilling("Billing mix held", traffic.Billing)},
+		scenario{name: "held-update", about: "the same with transfers by Update", run: heldBilling("Billing mix by Update held", traffic.Billing.WithUpdates())},
 	)
 }
 
@@ -68,13 +69,13 @@ func (t *trial) heldEtcd(ctx context.Context) error {
 	})
 }
 
-func (t *trial) heldBilling(ctx context.Context) error {
-	if err := t.startCollecting(ctx); err != nil {
-		return err
+func heldBilling(what string, mix traffic.Mix) func(*trial, context.Context) error {
+	return func(t *trial, ctx context.Context) error {
+		if err := t.startCollecting(ctx); err != nil {
+			return err
+		}
+		return t.overwritten(ctx, t.ownClients, func(target *rates.Target, ctx context.Context) error { return target.Held(ctx, what, mix) })
 	}
-	return t.overwritten(ctx, t.ownClients, func(target *rates.Target, ctx context.Context) error {
-		return target.Held(ctx, "Billing mix held", traffic.Billing)
-	})
 }
 
 func init() { scenarios = append(rateScenarios(), scenarios...) }

@@ -151,6 +151,11 @@ func (t *trial) startCollecting(ctx context.Context) error {
 		return err
 	}
 	if ebb, ok := t.cluster.(*ebbCluster); ok {
+		for _, key := range t.data.BalanceSplits(ranges) {
+			if err := ebb.client.Split(ctx, key); err != nil {
+				return err
+			}
+		}
 		run := t.checked.Start(ctx, offered(traffic.Billing, 10_000), "warmup")
 		err := await(ctx, func(ctx context.Context) error {
 			statuses, err := ebb.survey(ctx)

@@ -96,7 +96,7 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
 	flags.BoolVar(&f.Ledger, "ledger", false, "run a billing service with JSON invoices and real balances, repair it by tag, and audit its books")
-	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how a ledger's transfers change balances: add or update")
+	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how transfers change balances: add or update")
 	flags.StringVar(&f.dependents, "dependents", "keep", "what a ledger's repair does with the transactions that build on bad ones: keep or undo")
 	flags.Float64Var(&f.Paid, "paid", f.Paid, "the share of a ledger's bad invoices that are paid at once")
 	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
@@ -126,7 +126,7 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
 		}
 	}
-	for _, name := range []string{"transfers", "dependents", "paid", "chained"} {
+	for _, name := range []string{"dependents", "paid", "chained"} {
 		if !f.Ledger && flags.Changed(name) {
 			return usagef("--%s needs --ledger", name)
 		}

@@ -4,90 +4,67 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/drill"
+	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 )
 
 // bank has one hot account in a range of its own, and many others in 15 more ranges.
 type bank struct {
 	*rig
-	*books
+	books    books.Books
 	refusals atomic.Int64
 }
 
-const (
-	hotAccount   = "hot"
-	coldAccounts = 15_000
-)
+const coldAccounts = 15_000
 
-func coldAccount(i int) string { return fmt.Sprintf("account/%05d", i) }
+var hotAccount = []byte("hot")
+
+func coldAccount(i int) []byte { return fmt.Appendf(nil, "account/%05d", i) }
+
+// coldThousand returns the accounts of one range.
+func coldThousand(first int) (accounts [][]byte) {
+	for i := range 1000 {
+		accounts = append(accounts, coldAccount(first+i))
+	}
+	return accounts
+}
 
 func newBank(t testing.TB) *bank {
 	options := devcluster.Options{}
 	for i := 1000; i < coldAccounts; i += 1000 {
-		options.SplitKeys = append(options.SplitKeys, []byte(coldAccount(i)))
+		options.SplitKeys = append(options.SplitKeys, coldAccount(i))
 	}
-	options.SplitKeys = append(options.SplitKeys, []byte(hotAccount))
-	b := &bank{rig: newRig(t, options), books: newBooks()}
+	options.SplitKeys = append(options.SplitKeys, hotAccount)
+	b := &bank{rig: newRig(t, options)}
 	for i := 0; i < coldAccounts; i += 1000 {
-		var deposits []client.Write
-		for j := range 1000 {
-			deposits = append(deposits, client.Add([]byte(coldAccount(i+j)), 300))
-		}
-		at, err := b.Batch(t.Context(), deposits)
-		b.must(err)
-		for j := range 1000 {
-			b.note(coldAccount(i+j), entry{kind: added, at: at, amount: 300, balance: 300})
-		}
+		b.must(b.teller(b.Client).Deposit(t.Context(), 300, coldThousand(i)...))
 	}
 	return b
 }
 
+func (b *bank) teller(c *client.Client) drill.Teller { return drill.Teller{Books: &b.books, Client: c} }
+
 // transfer moves money into or out of the hot account, which is nearly always close to empty.
-// The cold account is named first, so the client has to find the hot one for itself.
 func (b *bank) transfer(c *client.Client) error {
-	cold, amount := coldAccount(rand.IntN(coldAccounts)), 1+rand.Int64N(100)
-	from, toHot := cold, amount
+	from, to := coldAccount(rand.IntN(coldAccounts)), hotAccount
 	if rand.IntN(100) < 51 {
-		from, toHot = hotAccount, -amount
+		from, to = to, from
 	}
-	floors := map[string]client.Timestamp{cold: b.floor(cold), hotAccount: b.floor(hotAccount)}
-	result, err := c.Txn(b.Context(), client.Txn{
-		If:   []client.Condition{client.AtLeast([]byte(from), amount)},
-		Then: []client.Write{client.Add([]byte(cold), -toHot), client.Add([]byte(hotAccount), toHot)},
-	})
-	if errors.Is(err, client.ErrConditionFailed) {
+	made, err := b.teller(c).Transfer(b.Context(), from, to, 1+rand.Int64N(100), 0)
+	if !made && err == nil {
 		b.refusals.Add(1)
-		b.note(from, entry{kind: refused, at: result.ReadAt, floor: floors[from], amount: amount})
-		return nil
-	} else if err == nil {
-		b.note(cold, entry{kind: added, at: result.At, floor: floors[cold], amount: -toHot, balance: result.Sums[0]})
-		b.note(hotAccount, entry{kind: added, at: result.At, floor: floors[hotAccount], amount: toHot, balance: result.Sums[1]})
 	}
 	return err
 }
 
-func (b *bank) read(accounts ...string) error {
-	keys, floors := make([][]byte, len(accounts)), make([]client.Timestamp, len(accounts))
-	for i, account := range accounts {
-		keys[i], floors[i] = []byte(account), b.floor(account)
-	}
-	versions, at, err := b.GetMany(b.Context(), keys, client.Current)
-	for i, v := range versions {
-		var balance int64
-		if v.Exists {
-			if balance, err = strconv.ParseInt(string(v.Value), 10, 64); err != nil {
-				break
-			}
-		}
-		b.note(accounts[i], entry{kind: seen, at: at, floor: floors[i], balance: balance})
-	}
-	return err
+func (b *bank) read(accounts ...[]byte) error {
+	return b.teller(b.Client).Read(b.Context(), accounts...)
 }
 
 // hotLoad is what runs beside 256 callers that transfer.
@@ -113,13 +90,10 @@ func (b *bank) run(load hotLoad, length time.Duration) (transfers, gets, audits 
 	time.Sleep(length)
 	transfers, gets, audits = stopTransfers(), stopGets(), stopAudits()
 	for i := 0; i < coldAccounts; i += 1000 {
-		accounts := []string{hotAccount}
-		for j := range 1000 {
-			accounts = append(accounts, coldAccount(i+j))
-		}
-		b.must(b.read(accounts...))
+		b.must(b.read(append(coldThousand(i), hotAccount)...))
 	}
-	b.must(b.audit())
+	_, err := b.books.Audit(0)
+	b.must(err)
 	return transfers, gets, audits
 }
 

@@ -36,6 +36,7 @@ type Config struct {
 	RecordFile string
 
 	Mix        string // "billing" or "plain"
+	Transfers  string // "add" or "update"
 	Rate       float64
 	HotKeyCap  float64
 	DeployRate float64       // keys a second; 0 for no limit
@@ -51,7 +52,6 @@ type Config struct {
 
 	// Ledger runs a billing service in place of random values, and repairs it by tag. The fields below go with it.
 	Ledger     bool
-	Transfers  string // "add" or "update"
 	Dependents client.Dependents
 	Paid       float64 // the share of bad invoices that are paid at once
 	Chained    bool    // each invoice builds on its tenant's last
@@ -84,6 +84,13 @@ func Default() Config {
 
 var mixes = map[string]traffic.Mix{"billing": traffic.Billing, "plain": traffic.Plain}
 
+func (c Config) mix() traffic.Mix {
+	if c.Transfers == "update" {
+		return mixes[c.Mix].WithUpdates()
+	}
+	return mixes[c.Mix]
+}
+
 // Check says what is wrong with the configuration, if anything.
 func (c Config) Check() error {
 	if _, err := dataset.New(c.Shape, c.Worker); err != nil {
@@ -94,6 +101,8 @@ func (c Config) Check() error {
 	switch {
 	case !knownMix:
 		return fmt.Errorf("the mix must be billing or plain, not %q", c.Mix)
+	case c.Transfers != "add" && c.Transfers != "update":
+		return fmt.Errorf("transfers must be by add or update, not %q", c.Transfers)
 	case c.ValueSize > client.MaxValue:
 		return fmt.Errorf("a value can have at most %d bytes", client.MaxValue)
 	case c.Spans > client.MaxRewindSpans:
@@ -119,8 +128,6 @@ func (c Config) Check() error {
 func (c Config) checkLedger() error {
 	switch {
 	case !c.Ledger:
-	case c.Transfers != "add" && c.Transfers != "update":
-		return fmt.Errorf("transfers must be by add or update, not %q", c.Transfers)
 	case c.Dependents == client.CutTransactions:
 		return errors.New("a repair that cuts transactions does not leave the books balanced: choose keep or undo")
 	case !(c.Paid >= 0 && c.Paid <= 1):
@@ -157,6 +164,9 @@ func (c Config) SplitKeys() ([][]byte, error) {
 	var keys [][]byte
 	for _, k := range data.Splits(c.Ranges, c.OtherRanges) {
 		keys = append(keys, data.Bytes(k))
+	}
+	if m := c.mix(); m.Transfers > 0 && !m.ByUpdate {
+		keys = append(keys, data.BalanceSplits(len(keys))...)
 	}
 	return keys, nil
 }

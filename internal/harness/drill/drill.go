@@ -176,7 +176,7 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	if err := d.team.Meet(ctx); err != nil {
 		return measured{}, err
 	}
-	load := traffic.Load{Mix: mixes[d.Mix], Rate: rate / float64(d.Workers), HotKeyCap: d.HotKeyCap, Timeout: d.Timeout, Poisson: d.Clients > 1}
+	load := traffic.Load{Mix: d.mix(), Rate: rate / float64(d.Workers), HotKeyCap: d.HotKeyCap, Timeout: d.Timeout, Poisson: d.Clients > 1}
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.traffic = traffic.Start(running, d.server, d.data, load, report.Warmup)

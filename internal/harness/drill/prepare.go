@@ -91,7 +91,7 @@ func (d *drill) split(ctx context.Context) error {
 		return err
 	}
 	starts := map[string]bool{}
-	for r, err := range d.Client.Ranges(ctx, d.everything()) {
+	for r, err := range d.Client.Ranges(ctx, client.Prefix([]byte(d.Prefix))) {
 		if err != nil {
 			return fmt.Errorf("listing ranges: %w", err)
 		}

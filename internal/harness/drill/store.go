@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
@@ -66,6 +67,12 @@ func (s Store) Transfer(ctx context.Context, puts [2]traffic.Put, saw func([2]tr
 		return writesOf(puts[:]), nil
 	})
 	return int64(at), classify(err)
+}
+
+// TransferByAdds implements traffic.Adder.
+func (s Store) TransferByAdds(ctx context.Context, b *books.Books, from, to []byte, amount, least int64) error {
+	_, err := Teller{b, s.caller()}.Transfer(ctx, from, to, amount, least)
+	return classify(err)
 }
 
 func writesOf(puts []traffic.Put) []client.Write {

@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/bits"
 )
@@ -24,6 +25,21 @@ func (d *Set) Bytes(k Key) []byte {
 		return append(b[:copy(b, d.issued)], '~')
 	}
 	return b
+}
+
+// Balance returns the key of an account's balance in one run. Balances are numbers, so they lie past All.
+func (d *Set) Balance(account Key, run uint32) []byte {
+	return fmt.Appendf(nil, "%s~balance/%09d/%08x", d.Prefix, account, run)
+}
+
+// BalanceSplits returns the keys at which the balances' ranges start, beside so many ranges of other keys.
+// They have their share, but enough that most transfers cross ranges.
+func (d *Set) BalanceSplits(others int) (keys [][]byte) {
+	n := min(max(others/(1+Slots), 8), int(d.accounts))
+	for i := range n {
+		keys = append(keys, d.Balance(Interval{0, d.accounts}.Part(i, n).Start, 0))
+	}
+	return keys
 }
 
 // Parse is the inverse of Bytes. It reports false for any key that is not in the set.

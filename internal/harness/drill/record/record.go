@@ -18,12 +18,17 @@ package record
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sort"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 )
+
+// Credit is how far below zero a balance may go.
+const Credit = 1000
 
 // shardCount is prime, so that keys at any stride spread over all shards.
 const shardCount = 1021
@@ -73,6 +78,10 @@ type shard struct {
 
 // Record is one worker's record. It is safe for concurrent use.
 type Record struct {
+	// Balances has the answers about balances, whose keys are those of the run Run. They start at 0, with Credit to draw on.
+	Balances books.Books
+	Run      uint32
+
 	data   *dataset.Set
 	shards [shardCount]shard
 
@@ -88,7 +97,7 @@ type Record struct {
 
 // New returns the record of a worker that has written nothing.
 func New(data *dataset.Set) *Record {
-	r := &Record{data: data}
+	r := &Record{Run: rand.Uint32(), data: data}
 	for i := range r.shards {
 		r.shards[i].open = map[openKey]openWrite{}
 	}

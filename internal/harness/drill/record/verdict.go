@@ -27,7 +27,11 @@ func (v *Verdict) Add(other Verdict) {
 
 // Verdict returns the verdict so far.
 func (r *Record) Verdict() Verdict {
-	var v Verdict
+	answers, err := r.Balances.Audit(-Credit)
+	v := Verdict{Checked: int64(answers)}
+	if err != nil {
+		v.Add(Verdict{Wrong: 1, Examples: []string{err.Error()}})
+	}
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.Lock()

@@ -5,12 +5,15 @@ import (
 	"math/rand/v2"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/record"
 )
 
 // Mix is a choice of requests.
 type Mix struct {
 	// The shares of all requests. What is left is point reads.
 	Puts, Transfers, Creates, Lists float64
+	// ByUpdate makes a transfer read both accounts and write them, instead of adding to their balances.
+	ByUpdate bool
 }
 
 var (
@@ -19,6 +22,12 @@ var (
 	// Billing is Plain, but a tenth of the writes are transfers, a tenth create invoices, and 2% of the reads are lists.
 	Billing = Mix{Puts: 0.16, Transfers: 0.02, Creates: 0.02, Lists: 0.016}
 )
+
+// WithUpdates returns the mix with its transfers made by reading and writing.
+func (m Mix) WithUpdates() Mix {
+	m.ByUpdate = true
+	return m
+}
 
 // Kind is what a request does.
 type Kind uint8
@@ -36,6 +45,7 @@ const (
 type Request struct {
 	Kind       Kind
 	Key, Other dataset.Key
+	ByUpdate   bool
 }
 
 // IsWrite reports whether the request writes.
@@ -73,7 +83,7 @@ func (c *Chooser) Draw(random *rand.Rand) Request {
 	case u < m.Creates+m.Lists:
 		return Request{Kind: List, Key: account()}
 	case u < m.Creates+m.Lists+m.Transfers:
-		r = Request{Kind: Transfer, Key: account(), Other: account()}
+		r = Request{Kind: Transfer, Key: account(), Other: account(), ByUpdate: m.ByUpdate}
 		for r.Other == r.Key {
 			r.Other = account()
 		}
@@ -95,6 +105,10 @@ func (c *Client) Do(ctx context.Context, r Request) error {
 	case Create:
 		return c.Put(ctx, c.Record.Issue())
 	case Transfer:
+		if adder, ok := c.Store.(Adder); ok && !r.ByUpdate {
+			from, to := c.Data.Balance(r.Key, c.Record.Run), c.Data.Balance(r.Other, c.Record.Run)
+			return adder.TransferByAdds(ctx, &c.Record.Balances, from, to, 1+rand.Int64N(100), -record.Credit)
+		}
 		return c.Transfer(ctx, r.Key, r.Other)
 	default:
 		return c.Get(ctx, r.Key)

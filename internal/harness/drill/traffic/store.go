@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 )
 
 var (
@@ -38,4 +40,10 @@ type Store interface {
 	Write(ctx context.Context, tag string, puts ...Put) (at int64, err error)
 	// Transfer reads both keys, tells saw, and writes both if neither has changed since. If one has, it starts again.
 	Transfer(ctx context.Context, puts [2]Put, saw func([2]Row)) (at int64, err error)
+}
+
+// Adder is a Store that has adds. Any other makes all its transfers by reading and writing.
+type Adder interface {
+	// TransferByAdds moves an amount between two balances, unless that would take the first below least, and notes the answer in b.
+	TransferByAdds(ctx context.Context, b *books.Books, from, to []byte, amount, least int64) error
 }
