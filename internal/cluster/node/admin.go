@@ -157,8 +157,7 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
 	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout, m.rt.Remaining(ctx)/2))
 	defer cancel()
-	resp, _ := m.router.Node(ctx, n.Id, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}) // without an answer there is no token
-	return resp.GetHello().GetNode().GetToken() == n.Token
+	return m.router.Reaches(ctx, n.Id)
 }
 
 // split returns once the directory has had its chance to hear, so that a listing that follows shows the new range.

@@ -100,9 +100,9 @@ func (r *Router) startSearch(node uint32, d *detour, peers []*pb.Member) {
 	d.searching = true
 	known := []target{d.via, r.detours.latest}
 	r.rt.Go(func() {
-		via, found := r.firstPath(node, []target{{}})
+		via, found := r.firstPath(context.Background(), node, []target{{}})
 		if !found {
-			via, found = r.firstPath(node, r.relays(node, known, peers))
+			via, found = r.firstPath(context.Background(), node, r.relays(node, known, peers))
 		}
 		r.endSearch(node, d, via, found)
 	})
@@ -180,9 +180,16 @@ func (r *Router) addressOf(to target) string {
 	return to.address
 }
 
+// Reaches reports whether a node answers, if only through a relay. It tries every path at once, so a
+// running node answers in a round trip, and not only after the direct path has been given up.
+func (r *Router) Reaches(ctx context.Context, node uint32) bool {
+	_, found := r.firstPath(ctx, node, append(r.relays(node, []target{r.relayTo(node)}, nil), target{}))
+	return found
+}
+
 // firstPath greets a node through all of relays at once, and returns the first to bring its answer. Zero is the direct path.
-func (r *Router) firstPath(node uint32, relays []target) (_ target, found bool) {
-	answers := r.askAll(context.Background(), len(relays), func(i int) (string, *pb.Request) {
+func (r *Router) firstPath(ctx context.Context, node uint32, relays []target) (_ target, found bool) {
+	answers := r.askAll(ctx, len(relays), func(i int) (string, *pb.Request) {
 		req := &pb.Request{Node: node, Cluster: r.dir.Cluster(), TimeoutMs: uint32(pathTimeout.Milliseconds()), Op: &pb.Request_Hello{Hello: &pb.Hello{}}}
 		if req.Relay = relays[i] != (target{}); req.Relay {
 			return r.addressOf(relays[i]), req
