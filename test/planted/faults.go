@@ -183,10 +183,10 @@ var faults = []fault{
 
 	// History.
 	{name: "a cached deletion outlives its collection", scenario: "TestCollectedDeletionReadsAsNeverWritten", edits: []edit{
-		{"kv/replica/read.go", "v.At <= r.applied.Threshold {", "false {"},
+		{"kv/replica/read.go", "v.At <= r.thresholds().OfKey(key) {", "false {"},
 	}},
 	{name: "collecting under a pin", edits: []edit{
-		{"kv/replica/window.go", "if pin.At < limit && keys.Meet(", "if pin.At < limit && pin.Name[0] == 'r' && keys.Meet("},
+		{"storage/mvcc/thresholds.go", "if pin.At < limit && ", "if pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
 		{"kv/replica/maintenance.go", "(r.env.Settling == SettleAll || !r.mayCollect())", "!r.mayCollect()"},

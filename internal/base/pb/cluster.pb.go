@@ -125,7 +125,7 @@ func (x Lookup_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lookup_Source.Descriptor instead.
 func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Problem_Kind int32
@@ -192,7 +192,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -482,6 +482,51 @@ func (x *Pin) GetExpires() int64 {
 	return 0
 }
 
+// Pinned has the spans of a range whose thresholds pins keep below the range's own. They are disjoint and in order.
+type Pinned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Pinned_Part         `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pinned) Reset() {
+	*x = Pinned{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pinned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pinned) ProtoMessage() {}
+
+func (x *Pinned) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pinned.ProtoReflect.Descriptor instead.
+func (*Pinned) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pinned) GetParts() []*Pinned_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Policy is one consistent reading of the meta range, as ranges need it.
 type Policy struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +546,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +558,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +571,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Policy) GetSettings() *Settings {
@@ -580,7 +625,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +637,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +650,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 type HelloResult struct {
@@ -623,7 +668,7 @@ type HelloResult struct {
 
 func (x *HelloResult) Reset() {
 	*x = HelloResult{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +680,7 @@ func (x *HelloResult) String() string {
 func (*HelloResult) ProtoMessage() {}
 
 func (x *HelloResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +693,7 @@ func (x *HelloResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResult.ProtoReflect.Descriptor instead.
 func (*HelloResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HelloResult) GetCluster() uint64 {
@@ -709,7 +754,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +766,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +779,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Init) GetAddresses() []string {
@@ -787,7 +832,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +844,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +857,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lookup) GetSpan() *Span {
@@ -864,7 +909,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +921,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +934,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LookupResult) GetCluster() uint64 {
@@ -937,7 +982,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +994,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1007,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Split) GetKey() []byte {
@@ -981,7 +1026,7 @@ type Now struct {
 
 func (x *Now) Reset() {
 	*x = Now{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1038,7 @@ func (x *Now) String() string {
 func (*Now) ProtoMessage() {}
 
 func (x *Now) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1051,7 @@ func (x *Now) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Now.ProtoReflect.Descriptor instead.
 func (*Now) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 // Configure changes the non-zero settings and returns the policy.
@@ -1021,7 +1066,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1078,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1091,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Configure) GetSettings() *Settings {
@@ -1077,7 +1122,7 @@ type PutPin struct {
 
 func (x *PutPin) Reset() {
 	*x = PutPin{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1134,7 @@ func (x *PutPin) String() string {
 func (*PutPin) ProtoMessage() {}
 
 func (x *PutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1147,7 @@ func (x *PutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPin.ProtoReflect.Descriptor instead.
 func (*PutPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutPin) GetPin() *Pin {
@@ -1145,7 +1190,7 @@ type PinRights struct {
 
 func (x *PinRights) Reset() {
 	*x = PinRights{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1202,7 @@ func (x *PinRights) String() string {
 func (*PinRights) ProtoMessage() {}
 
 func (x *PinRights) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1215,7 @@ func (x *PinRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
 func (*PinRights) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinRights) GetUser() string {
@@ -1198,7 +1243,7 @@ type DropPin struct {
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1255,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1268,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropPin) GetName() string {
@@ -1255,7 +1300,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1312,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1325,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type SetNode struct {
@@ -1293,7 +1338,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1350,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1363,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1343,7 +1388,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1400,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1413,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 // RangeState is what a leader says of its range.
@@ -1387,7 +1432,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1444,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1457,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -1475,7 +1520,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1532,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1545,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -1526,7 +1571,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1583,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1596,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -1573,7 +1618,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1630,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1643,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -1673,7 +1718,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1730,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1743,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -1930,7 +1975,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +1987,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2000,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2037,7 +2082,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2094,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2107,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2130,7 +2175,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2187,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2200,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2174,7 +2219,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2231,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2244,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2233,6 +2278,58 @@ func (x *Order) GetRemove() uint32 {
 func (x *Order) GetLeader() uint32 {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+type Pinned_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Threshold     int64                  `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pinned_Part) Reset() {
+	*x = Pinned_Part{}
+	mi := &file_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pinned_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pinned_Part) ProtoMessage() {}
+
+func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pinned_Part.ProtoReflect.Descriptor instead.
+func (*Pinned_Part) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Pinned_Part) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Pinned_Part) GetThreshold() int64 {
+	if x != nil {
+		return x.Threshold
 	}
 	return 0
 }
@@ -2271,7 +2368,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x03R\aexpires\"\xbd\x01\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\"{\n" +
+	"\x06Pinned\x12)\n" +
+	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
+	"\x04Part\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xbd\x01\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2450,7 +2552,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -2459,70 +2561,74 @@ var file_cluster_proto_goTypes = []any{
 	(*Settings)(nil),      // 4: ebb.v1.Settings
 	(*Versions)(nil),      // 5: ebb.v1.Versions
 	(*Pin)(nil),           // 6: ebb.v1.Pin
-	(*Policy)(nil),        // 7: ebb.v1.Policy
-	(*Hello)(nil),         // 8: ebb.v1.Hello
-	(*HelloResult)(nil),   // 9: ebb.v1.HelloResult
-	(*Init)(nil),          // 10: ebb.v1.Init
-	(*Lookup)(nil),        // 11: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 12: ebb.v1.LookupResult
-	(*Split)(nil),         // 13: ebb.v1.Split
-	(*Now)(nil),           // 14: ebb.v1.Now
-	(*Configure)(nil),     // 15: ebb.v1.Configure
-	(*PutPin)(nil),        // 16: ebb.v1.PutPin
-	(*PinRights)(nil),     // 17: ebb.v1.PinRights
-	(*DropPin)(nil),       // 18: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 19: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 20: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 21: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 22: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 23: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 24: ebb.v1.RangeList
-	(*Problem)(nil),       // 25: ebb.v1.Problem
-	(*StoreState)(nil),    // 26: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 27: ebb.v1.NodeStatus
-	(*Status)(nil),        // 28: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 29: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 30: ebb.v1.Order
-	(*Span)(nil),          // 31: ebb.v1.Span
-	(*Route)(nil),         // 32: ebb.v1.Route
-	(*Waiting)(nil),       // 33: ebb.v1.Waiting
+	(*Pinned)(nil),        // 7: ebb.v1.Pinned
+	(*Policy)(nil),        // 8: ebb.v1.Policy
+	(*Hello)(nil),         // 9: ebb.v1.Hello
+	(*HelloResult)(nil),   // 10: ebb.v1.HelloResult
+	(*Init)(nil),          // 11: ebb.v1.Init
+	(*Lookup)(nil),        // 12: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 13: ebb.v1.LookupResult
+	(*Split)(nil),         // 14: ebb.v1.Split
+	(*Now)(nil),           // 15: ebb.v1.Now
+	(*Configure)(nil),     // 16: ebb.v1.Configure
+	(*PutPin)(nil),        // 17: ebb.v1.PutPin
+	(*PinRights)(nil),     // 18: ebb.v1.PinRights
+	(*DropPin)(nil),       // 19: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 20: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 21: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 22: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 23: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 24: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 25: ebb.v1.RangeList
+	(*Problem)(nil),       // 26: ebb.v1.Problem
+	(*StoreState)(nil),    // 27: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 28: ebb.v1.NodeStatus
+	(*Status)(nil),        // 29: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 30: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 31: ebb.v1.Order
+	(*Pinned_Part)(nil),   // 32: ebb.v1.Pinned.Part
+	(*Span)(nil),          // 33: ebb.v1.Span
+	(*Route)(nil),         // 34: ebb.v1.Route
+	(*Waiting)(nil),       // 35: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	31, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	4,  // 2: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
-	6,  // 3: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	3,  // 4: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 5: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 6: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	31, // 7: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 8: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	32, // 9: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	32, // 10: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 11: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 12: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 13: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	17, // 14: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	31, // 15: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	17, // 16: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 17: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	32, // 18: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	31, // 19: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	22, // 20: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 21: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	25, // 22: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	33, // 23: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 24: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	26, // 25: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 26: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	25, // 27: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	27, // 28: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	7,  // 29: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	33, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	32, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
+	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
+	3,  // 5: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 6: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 7: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	33, // 8: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 9: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	34, // 10: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	34, // 11: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 12: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 13: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 14: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	18, // 15: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	33, // 16: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	18, // 17: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 18: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	34, // 19: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	33, // 20: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	23, // 21: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 22: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	26, // 23: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	35, // 24: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 25: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	27, // 26: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 27: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	26, // 28: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	28, // 29: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 30: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	33, // 31: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2538,7 +2644,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,7 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	case c.Freeze != nil:
 		r.applyFreeze(c.Freeze)
 	case c.Threshold != 0:
-		r.applyThreshold(c.Threshold)
+		r.applyThresholds(c)
 	case c.Right != nil:
 		r.applySplit(c)
 	case c.Range != nil:

@@ -145,8 +145,10 @@ func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 // explain words a condition's TOO_OLD as a read's is worded.
 func (r *Replica) explain(t *pb.Txn, err error) error {
 	for _, c := range t.GetConditions() {
-		if pb.Is(err, pb.Code_TOO_OLD) && c.Target == pb.Condition_UNCHANGED_SINCE && c.At < r.applied.Threshold {
-			return r.checkThreshold(c.At, r.applied.Threshold)
+		if pb.Is(err, pb.Code_TOO_OLD) && c.Target == pb.Condition_UNCHANGED_SINCE {
+			if err := r.checkThreshold(c.At, r.thresholds(), []*pb.Span{keys.OfCondition(c)}); err != nil {
+				return err
+			}
 		}
 	}
 	return err

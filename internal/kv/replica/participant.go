@@ -35,7 +35,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	var err error
 	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
 	if l.Stamp = r.env.Clock.Stamp(); l.Fence != nil {
-		err = r.checkFence(l.Fence, l.Stamp)
+		err = r.checkFence(l)
 	} else {
 		t := asked.Txn
 		err = r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise)

@@ -96,7 +96,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 			return q.wait(describe(l.Lock))
 		}
 	}
-	if err := r.checkThreshold(p.Arm, r.lead.threshold); err != nil {
+	if err := r.checkThreshold(p.Arm, r.proposedThresholds(), p.Spans); err != nil {
 		return q.fail(err)
 	}
 	if len(r.markers) >= maxMarkers {
@@ -185,7 +185,7 @@ func (r *Replica) cached(key []byte) *pb.Version {
 		return nil
 	}
 	v := r.env.Cache.Get(r.lead.cacheEpoch, key)
-	if v != nil && !v.Exists && v.At <= r.applied.Threshold {
+	if v != nil && !v.Exists && v.At <= r.thresholds().OfKey(key) {
 		return &pb.Version{}
 	}
 	return v

@@ -138,8 +138,6 @@ type leadership struct {
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span
-	// threshold is the highest proposed.
-	threshold int64
 	move      move
 	nextSweep time.Duration
 }
@@ -221,7 +219,7 @@ func Space(rangeID uint64) mvcc.Space {
 func (r *Replica) Reader() (*mvcc.Reader, error) {
 	return r.env.Host.Reader(mvcc.View{
 		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
-		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Rewound: r.applied.Rewound,
+		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
 	})
 }
 
@@ -274,7 +272,7 @@ func (r *Replica) noticeTerm() {
 	}
 	if leading && r.lead == nil {
 		r.lead = &leadership{
-			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(), threshold: r.applied.Threshold,
+			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(),
 		}
 		r.stirred = true
 		r.env.Host.Republish(r)

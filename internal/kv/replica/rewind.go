@@ -29,16 +29,17 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	return true
 }
 
-// checkFence refuses a fence whose history or exceptions may be gone by the given stamp.
-func (r *Replica) checkFence(f *pb.Fence, stamp int64) error {
-	if f.Expires != 0 && stamp > f.Expires {
+// checkFence refuses a fence whose history or exceptions may be gone by its stamp.
+func (r *Replica) checkFence(l *pb.Lock) error {
+	f := l.Fence
+	if f.Expires != 0 && l.Stamp > f.Expires {
 		return pb.Errorf(pb.Code_CONFLICT, "the rewind took too long to reach its fence")
 	}
 	var err error
 	if f.Rule != nil {
 		err = r.env.Window.Policy.Require(pb.Version2, "a rewind")
 	}
-	return cmp.Or(r.checkThreshold(f.To, r.lead.threshold), err)
+	return cmp.Or(r.checkThreshold(f.To, r.proposedThresholds(), l.Spans), err)
 }
 
 // commitFence turns a fence into a marker.

@@ -80,6 +80,8 @@ func (r *Replica) divide(right *state) {
 			}
 		}
 	}
+	right.setPinned(b, r.thresholds())
+	r.setPinned(b, r.thresholds())
 	r.divideRewinds(right)
 	r.divideFreezes(halves)
 	var moved []*pb.LockID

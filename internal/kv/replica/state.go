@@ -12,6 +12,7 @@ import (
 // The keys of a range's records. The last five are followed by an id.
 const (
 	appliedKey   = "a"
+	pinnedKey    = "p"
 	rangeKey     = "r"
 	tombstoneKey = "t"
 	decisionKey  = "d"
@@ -33,6 +34,8 @@ type state struct {
 	decisions []*decision
 	decided   map[lockID]*decision
 	freezes   []*pb.Freeze
+	// pinned has the spans whose thresholds are below the one in applied. Readers share it too.
+	pinned []*pb.Pinned_Part
 }
 
 type lockID struct{ high, low uint64 }
@@ -111,6 +114,10 @@ func decodeState(records []mvcc.Record) (state, error) {
 			err = pb.DecodeStored(s.applied, rec.Value)
 		case rangeKey:
 			err = pb.DecodeStored(s.desc, rec.Value)
+		case pinnedKey:
+			p := &pb.Pinned{}
+			err = pb.DecodeStored(p, rec.Value)
+			s.pinned = p.Parts
 		case lockKey:
 			l := &pb.Lock{}
 			err = pb.DecodeStored(l, rec.Value)

@@ -10,11 +10,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 const (
-	// metaRetention is the meta range's own history, in microseconds.
-	metaRetention = int64(time.Minute / time.Microsecond)
 	// unknownRetention is what a node serves until it has heard the policy.
 	unknownRetention = int64(5 * time.Second / time.Microsecond)
 	// policyWait is how long after one policy the next is expected.
@@ -56,7 +55,7 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 		return r.applied.Threshold
 	}
 	edge := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
-	return max(pinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.applied.Threshold)
+	return max(pinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.thresholds().Of(spans...))
 }
 
 // pinnedFrom returns the oldest time from which pins cover all of spans, if that is before edge, and otherwise edge.
@@ -88,12 +87,18 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 	if from := keys.Oldest(q.GetPage()); from > 0 {
 		at = min(at, from)
 	}
-	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
-		return r.checkThreshold(at, r.applied.Threshold)
+	if at < r.applied.Threshold {
+		if err := r.checkThreshold(at, r.thresholds(), q.keys()); err != nil {
+			return err
+		}
 	}
-	err := r.checkThreshold(at, r.earliest(q.keys()))
-	if err == nil || at < r.applied.Threshold || r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
-		return err
+	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
+		return nil
+	}
+	if earliest := r.earliest(q.keys()); at >= earliest {
+		return nil
+	} else if r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
+		return tooOld(at, earliest)
 	}
 	// Only below the horizon is the node's list of pins sure to be complete.
 	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policyWait {
@@ -113,74 +118,16 @@ func (q *Request) refuse(err error) (answered bool) {
 	return q.fail(err)
 }
 
-func (r *Replica) checkThreshold(at, threshold int64) error {
-	if at >= threshold {
-		return nil
+// checkThreshold refuses a time whose history some of spans have lost, or are about to.
+func (r *Replica) checkThreshold(at int64, t mvcc.Thresholds, spans []*pb.Span) error {
+	if threshold := t.Of(spans...); at < threshold {
+		return tooOld(at, max(threshold, r.earliest(spans)))
 	}
-	earliest := max(threshold, r.earliest([]*pb.Span{r.desc.Span}))
-	if threshold > r.applied.Threshold {
-		earliest = threshold
-	}
+	return nil
+}
+
+func tooOld(at, earliest int64) error {
 	err := pb.Errorf(pb.Code_TOO_OLD, "%s is older than the history kept: the earliest readable time is %s", hlc.Format(at), hlc.Format(earliest))
 	err.Earliest = earliest
 	return err
-}
-
-// collectable returns how far the threshold may rise, and how far it should at least rise at once.
-func (r *Replica) collectable() (limit, step int64) {
-	limit, retention := r.env.Clock.Now()-metaRetention, metaRetention
-	if r.desc.Id != pb.MetaRange {
-		policy := r.env.Window.Policy
-		limit, retention = policy.GetHorizon(), policy.GetSettings().GetRetention()
-		for _, pin := range policy.GetPins() {
-			if pin.At < limit && keys.Meet(pin.Spans, []*pb.Span{r.desc.Span}) {
-				limit = pin.At
-			}
-		}
-	}
-	// A lock will write just above its stamp, and a fence will read at its To.
-	hold := func(l *pb.Lock) {
-		if limit = min(limit, l.Stamp); l.Fence != nil {
-			limit = min(limit, l.Fence.To)
-		}
-	}
-	for _, l := range r.locks {
-		hold(l.Lock)
-	}
-	for _, p := range r.lead.inflight {
-		if p.command.Lock != nil {
-			hold(p.command.Lock)
-		}
-	}
-	return limit, retention / 4
-}
-
-// RaiseThreshold logs a higher threshold if enough writes have left the window.
-// A range that nobody writes never has any.
-func (r *Replica) RaiseThreshold() {
-	if r.noticeTerm(); r.applied.FirstWrite == 0 || !r.mayLog() {
-		return
-	}
-	limit, step := r.collectable()
-	if limit > r.lead.threshold && limit >= min(r.applied.FirstWrite+step, r.applied.LastWrite) {
-		r.env.Clock.Forward(limit)
-		r.lead.threshold = limit
-		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Threshold: limit}, nil, nil)
-	}
-}
-
-func (r *Replica) noteWrite(at int64) {
-	a := r.applied
-	if a.LastWrite = max(a.LastWrite, at); a.FirstWrite == 0 || at < a.FirstWrite {
-		a.FirstWrite = at
-	}
-}
-
-func (r *Replica) applyThreshold(threshold int64) {
-	a := r.applied
-	a.Threshold, a.FirstWrite = threshold, max(a.FirstWrite, threshold)
-	if a.LastWrite <= threshold {
-		a.FirstWrite = 0
-	}
-	r.checkMaintenance()
 }

@@ -1,10 +1,12 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -14,12 +16,12 @@ import (
 const longRun = 128
 
 // Collect takes one step towards deleting the versions that no read at or above upTo can see, and that no
-// rewind holds.
+// rewind or pin holds.
 // A pass starts with from nil and goes on from resume, with the same since and upTo, until resume
 // is nil. A step reads about budget stored versions. A pass may be abandoned after any step.
 //
 // since is the upTo of the last finished pass, or 0: only a key written after it can have new
-// garbage. A marker that has gone since then lowers it to its To. upTo must not be above the threshold.
+// garbage. A marker or a pin that has gone since then lowers it to what that held. upTo must not be above the threshold.
 func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edits, resume []byte, err error) {
 	if upTo > r.view.Threshold {
 		return nil, nil, fmt.Errorf("cannot collect up to %d: history is needed from %d", upTo, r.view.Threshold)
@@ -33,23 +35,28 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 	k := collector{edits: edits}
 	var stopped place
 	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget, storedOnly: true}
-	walk.SeesLater = r.view.Rewound > min(upTo, r.key.oldestTo)
+	held := min(upTo, r.key.oldestTo, r.view.thresholds().Lowest())
+	walk.SeesLater = r.view.Rewound > held
 	resume, err = r.Each(walk, func(c *Cursor) bool {
 		stopped = start
 		if start.below == 0 || string(start.key) != string(c.Key()) {
-			stopped = place{cover: c.cover(upTo)}
+			stopped = place{cover: c.cover(min(upTo, c.threshold()))}
 			stopped.below = stopped.cover
 		}
 		stopped.below = k.collectKey(c, stopped)
 		return stopped.below == 0
 	})
-	if err == nil && resume == nil {
-		err = r.collectSpanDeletes(edits, min(upTo, r.key.oldestTo))
+	if stopped.key = resume; err == nil && resume == nil {
+		if bytes.Equal(start.key, pastEveryKey) {
+			since = start.cover
+		}
+		if stopped.cover, err = r.collectSpanDeletes(edits, since, held, upTo, budget); stopped.cover != 0 {
+			stopped.key, stopped.below = slices.Clip(pastEveryKey), 0
+		}
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	stopped.key = resume
 	return edits, stopped.encode(), nil
 }
 
@@ -83,7 +90,7 @@ func (h *History) floor(upTo int64) int64 {
 }
 
 // place is where a pass resumes: at key, and if below is set, at its versions below that.
-// cover is then the oldest version that is still needed.
+// cover is then the oldest version that is still needed. At pastEveryKey, it is the time of the last span delete looked at.
 type place struct {
 	key          []byte
 	cover, below int64

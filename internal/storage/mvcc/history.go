@@ -69,6 +69,9 @@ func (h *History) init(it *pebble.Iterator, view *View) {
 // Key returns the present key. It is valid until the history moves to another.
 func (h *History) Key() []byte { return nameOf(h.prefix) }
 
+// threshold returns the present key's.
+func (h *History) threshold() int64 { return h.view.thresholds().OfKey(h.Key()) }
+
 // AsOf returns the newest logical version at or below ts.
 func (h *History) AsOf(ts int64) Version {
 	at, _ := h.locate(ts)
@@ -204,7 +207,7 @@ func (h *History) source(v Version) *Stored {
 // written, because another replica may have collected it.
 func (h *History) Copy(v Version) *pb.Version {
 	s := h.Load(v)
-	if !s.Exists && v.At <= h.view.Threshold {
+	if !s.Exists && v.At <= h.threshold() {
 		return &pb.Version{}
 	}
 	copied := s.Version(v.At)

@@ -20,13 +20,16 @@ type View struct {
 	Markers []*pb.Marker
 	// Staged has the markers' exceptions, and perhaps others. It is not modified.
 	Staged []*pb.Stage
-	// Threshold is the earliest timestamp that can be read.
+	// Threshold is the earliest timestamp at which every key can be read. The keys in Pinned have lower ones.
 	Threshold int64
+	Pinned    []*pb.Pinned_Part
 	// Rewound is the timestamp of the latest marker with a rule, settled or not.
 	Rewound int64
 	// Index is a copy of the replica's, or zero if it keeps none.
 	Index Index
 }
+
+func (v *View) thresholds() Thresholds { return Thresholds{v.Threshold, v.Pinned} }
 
 // Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.
 type Reader struct {
@@ -36,6 +39,8 @@ type Reader struct {
 	sharedIterator  *sharedIterator
 	it              *pebble.Iterator
 	key             History // for point reads, on it
+	// threshold is that of the spans that the reader is confined to.
+	threshold int64
 	// ration is the work left; see Ration.
 	ration int
 	// yield is called between the steps of a long pass.
@@ -56,7 +61,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	}
 	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield, memory: e.options.Memory}
 	r.key.init(nil, &r.view)
-	r.key.point = true
+	r.key.point, r.threshold = true, view.Threshold
 	return r, nil
 }
 
@@ -106,16 +111,21 @@ func (r *Reader) checkRation() error {
 	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range, counting deleted keys: use fewer or narrower ones")
 }
 
-// Threshold returns the view's threshold.
-func (r *Reader) Threshold() int64 { return r.view.Threshold }
+// Confine promises that passes and visits stay within some spans, so that those of a pin can be read as far back as it holds.
+func (r *Reader) Confine(spans []*pb.Span) { r.threshold = r.view.thresholds().Of(spans...) }
+
+// Threshold returns the earliest timestamp that passes and visits can read.
+func (r *Reader) Threshold() int64 { return r.threshold }
 
 // Readable fails with TOO_OLD if history at ts may have been collected.
-func (r *Reader) Readable(ts int64) error {
-	if ts >= r.view.Threshold {
+func (r *Reader) Readable(ts int64) error { return readable(ts, r.threshold) }
+
+func readable(ts, threshold int64) error {
+	if ts >= threshold {
 		return nil
 	}
-	err := pb.Errorf(pb.Code_TOO_OLD, "timestamp %d is older than the history kept, which starts at %d", ts, r.view.Threshold)
-	err.Earliest = r.view.Threshold
+	err := pb.Errorf(pb.Code_TOO_OLD, "timestamp %d is older than the history kept, which starts at %d", ts, threshold)
+	err.Earliest = threshold
 	return err
 }
 
@@ -138,7 +148,7 @@ func (r *Reader) Visit(key []byte, f func(*History)) error {
 
 // Get returns a key's logical version as of at.
 func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
-	if err := cmp.Or(r.Readable(at), r.checkRation()); err != nil {
+	if err := cmp.Or(readable(at, r.view.thresholds().OfKey(key)), r.checkRation()); err != nil {
 		return nil, err
 	}
 	var v *pb.Version
@@ -169,7 +179,7 @@ func (r *Reader) FindRequest(key []byte, after int64, client, sequence uint64) (
 func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, error) {
 	changed := false
 	walk := Walk{Spans: []*pb.Span{span}, After: since, UpTo: math.MaxInt64, Budget: budget + min(4*seekWork, math.MaxInt-budget)}
-	if err := cmp.Or(r.Readable(since), r.checkRation()); err != nil {
+	if err := cmp.Or(readable(since, r.view.thresholds().Of(span)), r.checkRation()); err != nil {
 		return false, err
 	}
 	resume, err := r.Each(walk, func(*Cursor) bool {

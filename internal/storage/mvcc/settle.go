@@ -59,5 +59,5 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 // buried reports whether a stored version hides the present key's at ts from every read and every marker.
 // Once true it stays so, since the threshold only rises and no new marker reaches below it.
 func (h *History) buried(ts int64) bool {
-	return h.view.Threshold > ts && h.cover(h.view.Threshold) > ts
+	return h.view.Threshold > ts && h.cover(h.threshold()) > ts
 }

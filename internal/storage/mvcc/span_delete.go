@@ -31,10 +31,18 @@ func spanDeletesFrom(rangeID uint64, changed int64) []byte {
 	return appendRecordKey(nil, rangeID, string(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed))))
 }
 
-func setSpanDelete(batch *pebble.Batch, rangeID uint64, d *pb.SpanDelete) error {
-	changed, first := d.At, d.Parts[0].Spans[0].Start
+// lastChanged returns when a span delete was made or last switched.
+func lastChanged(d *pb.SpanDelete) int64 {
+	changed := d.At
 	for _, part := range d.Parts {
 		changed = slices.Max(append(slices.Clip(part.Switched), changed))
+	}
+	return changed
+}
+
+func setSpanDelete(batch *pebble.Batch, rangeID uint64, d *pb.SpanDelete) error {
+	changed, first := lastChanged(d), d.Parts[0].Spans[0].Start
+	for _, part := range d.Parts {
 		if start := part.Spans[0].Start; bytes.Compare(start, first) < 0 {
 			first = start
 		}
@@ -221,15 +229,38 @@ func (r *Reader) settleSpanDeletes(edits *Edits, budget int) (done bool, err err
 }
 
 // collectSpanDeletes drops the records that no rewind to upTo or later can need. One that an undo could switch
-// back was itself switched later.
-func (r *Reader) collectSpanDeletes(edits *Edits, upTo int64) error {
-	lower, upper := spanDeletesFrom(r.view.Range, 0), spanDeletesFrom(r.view.Range, upTo+1)
+// back was itself switched later. Above held, a pin or a marker keeps those that reach into its spans, so the records
+// after since are judged one by one. It returns the since of the next step, or 0 if it has finished.
+func (r *Reader) collectSpanDeletes(edits *Edits, since, held, upTo int64, budget int) (next int64, err error) {
+	lower, upper := spanDeletesFrom(r.view.Range, 0), spanDeletesFrom(r.view.Range, held+1)
 	it, err := r.clone(lower, upper)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if it.First() {
 		err = edits.batch.DeleteRange(lower, upper, nil)
 	}
-	return errors.Join(err, it.Close())
+	if err = errors.Join(err, it.Close()); err != nil || max(since, held) >= upTo {
+		return 0, err
+	}
+	err = r.eachSpanDelete(max(since, held), upTo+1, func(key []byte, d *pb.SpanDelete) error {
+		changed := lastChanged(d)
+		if budget--; budget < 0 && next != 0 && changed > next {
+			return errEditsFull
+		}
+		if next = changed; slices.ContainsFunc(d.Parts, func(part *pb.SpanDelete_Part) bool { return r.view.holds(part.Spans) }) {
+			return nil
+		}
+		return edits.batch.Delete(key, nil)
+	})
+	if errors.Is(err, errEditsFull) {
+		return next, nil
+	}
+	return 0, err
+}
+
+// holds reports whether a pin or a marker has any key of a set.
+func (v *View) holds(spans []*pb.Span) bool {
+	return slices.ContainsFunc(spans, func(s *pb.Span) bool { return len(v.thresholds().overlapping(s)) > 0 }) ||
+		slices.ContainsFunc(v.Markers, func(m *pb.Marker) bool { return keys.Meet(m.Spans, spans) })
 }

@@ -68,6 +68,7 @@ func TestPropertyTestCatchesMistakes(t *testing.T) {
 	for name, f := range map[string]fault{
 		"a marker is dropped half settled": dropUnsettledMarker,
 		"collection ignores markers":       collectPastMarker,
+		"collection ignores a pin":         collectPastPin,
 		"markers are out of order":         settleNewestFirst,
 		"a split loses markers":            splitLosesMarkers,
 		"a snapshot loses markers":         snapshotLosesMarkers,

@@ -33,6 +33,7 @@ type page struct {
 
 // Run answers a page whose timestamp is set.
 func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
+	r.Confine(request.Spans)
 	if err := r.Readable(request.At); err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func runLedger(t *testing.T, seed uint64, seen map[string]int) error {
 		}
 	}
 	// Once every rewind has left the window, nothing holds history.
-	l.model.threshold = l.now
+	l.setThreshold(l.now, l.now)
 	for _, n := range l.nodes {
 		l.finish(n)
 		if err := errors.Join(l.checkReads(), l.checkCollected(n)); err != nil {

@@ -27,6 +27,9 @@ type world struct {
 	fault   fault
 	// indexing makes the replicas keep an index of changes.
 	indexing bool
+	// With pinning, a pin holds every key at the model's threshold, and the ranges' own is highest.
+	pinning bool
+	highest int64
 }
 
 // fault is a mistake that the world can make on purpose, to show that the checks would catch it.
@@ -43,6 +46,7 @@ const (
 	snapshotLosesMarkers
 	forgetFilter
 	forgetThreshold
+	collectPastPin
 	indexMissesARewind
 	indexSurvivesACrash
 )
@@ -69,7 +73,7 @@ type replica struct {
 }
 
 func newWorld(t *testing.T, seed uint64, f fault) *world {
-	w := &world{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), now: 1, fault: f}
+	w := &world{t: t, Rand: rand.New(rand.NewPCG(seed, 0)), now: 1, fault: f, pinning: seed%3 == 0}
 	w.model.versions = map[string][]version{}
 	// Keys that are prefixes of each other, and that end in the bytes that end a Pebble key.
 	const alphabet = "\x00\x09a\xff"
@@ -147,7 +151,7 @@ func (w *world) background(limit int64) {
 	case roll < 2:
 		w.split()
 	case roll < 5:
-		w.model.threshold = w.time(limit)
+		w.setThreshold(w.time(limit), limit)
 	case roll < 11:
 		w.must(n.engine.Flush())
 	case roll < 13:
@@ -161,6 +165,17 @@ func (w *world) background(limit int64) {
 		w.settle(n, n.replicas[i])
 	default:
 		w.collect(n, n.replicas[i])
+	}
+}
+
+func (w *world) setThreshold(threshold, limit int64) {
+	old := w.model.threshold
+	w.model.threshold = threshold
+	if w.highest = max(w.highest, w.model.threshold); w.pinning {
+		w.highest = max(w.highest, limit)
+		for _, r := range slices.Concat(w.nodes[0].replicas, w.nodes[1].replicas) {
+			r.collectAgain(old)
+		}
 	}
 }
 
@@ -306,9 +321,13 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) 
 }
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
-	reader, err := n.engine.NewReader(mvcc.View{
+	view := mvcc.View{
 		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Threshold: w.model.threshold, Rewound: r.rewound, Index: r.indexView(),
-	})
+	}
+	if w.pinning && w.highest > view.Threshold {
+		view.Threshold, view.Pinned = w.highest, []*pb.Pinned_Part{{Span: r.span, Threshold: w.model.threshold}}
+	}
+	reader, err := n.engine.NewReader(view)
 	w.must(err)
 	f(reader)
 	w.must(reader.Close())
@@ -343,7 +362,11 @@ func (w *world) collect(n *node, r *replica) {
 		markers = nil
 	}
 	if r.collectFrom == nil || w.IntN(10) == 0 {
-		r.collectFrom, r.collectSince, r.collectTo, r.reached = nil, r.collected, w.model.threshold, w.model.threshold
+		r.collectFrom, r.collectSince, r.collectTo, r.reached = nil, r.collected, w.highest, w.highest
+	}
+	if threshold := w.model.threshold; w.fault == collectPastPin {
+		w.model.threshold = w.highest
+		defer func() { w.model.threshold = threshold }()
 	}
 	w.read(n, r, markers, func(reader *mvcc.Reader) {
 		edits, resume, err := reader.Collect(r.collectFrom, r.collectSince, r.collectTo, w.budget())
@@ -366,7 +389,7 @@ func (r *replica) collectAgain(after int64) {
 // finish does all of a node's background work.
 func (w *world) finish(n *node) {
 	for _, r := range n.replicas {
-		for r.pending != nil || len(r.markers) > 0 || r.collected < w.model.threshold {
+		for r.pending != nil || len(r.markers) > 0 || r.collected < w.highest {
 			switch {
 			case r.pending != nil:
 				w.commit(n, r.pending)

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A leader raises its range's thresholds through the log, so that every replica refuses the same reads. Each
+// key's follows the horizon, or the oldest pin over that key. Applied has the highest, which is usually the only one.
+
+// metaRetention is the meta range's own history, in microseconds.
+const metaRetention = int64(time.Minute / time.Microsecond)
+
+func (s *state) thresholds() mvcc.Thresholds {
+	return mvcc.Thresholds{Highest: s.applied.Threshold, Pinned: s.pinned}
+}
+
+func thresholdsOf(c *pb.Command) mvcc.Thresholds {
+	return mvcc.Thresholds{Highest: c.Threshold}
+}
+
+// proposedThresholds returns those at the end of a leader's log.
+func (r *Replica) proposedThresholds() mvcc.Thresholds {
+	for _, p := range slices.Backward(r.lead.inflight) {
+		if p.command.Threshold != 0 {
+			return thresholdsOf(p.command)
+		}
+	}
+	return r.thresholds()
+}
+
+// collectable returns how far the thresholds may rise, pins aside, and how far they should at least rise at once.
+func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
+	limit, retention := r.env.Clock.Now()-metaRetention, metaRetention
+	if policy := r.env.Window.Policy; r.desc.Id != pb.MetaRange {
+		limit, retention, pins = policy.GetHorizon(), policy.GetSettings().GetRetention(), policy.GetPins()
+	}
+	// A lock will write just above its stamp, and a fence will read at its To.
+	hold := func(l *pb.Lock) {
+		if limit = min(limit, l.Stamp); l.Fence != nil {
+			limit = min(limit, l.Fence.To)
+		}
+	}
+	for _, l := range r.locks {
+		hold(l.Lock)
+	}
+	for _, p := range r.lead.inflight {
+		if p.command.Lock != nil {
+			hold(p.command.Lock)
+		}
+	}
+	return limit, retention / 4, pins
+}
+
+// RaiseThreshold logs higher thresholds if enough writes have left the window, or a pin has let go.
+// A range that nobody writes or pins never has any.
+func (r *Replica) RaiseThreshold() {
+	if r.noticeTerm(); r.applied.FirstWrite == 0 && len(r.pinned) == 0 || !r.mayLog() {
+		return
+	}
+	limit, step, pins := r.collectable()
+	due := func(threshold int64) bool {
+		return r.applied.FirstWrite != 0 && threshold >= min(r.applied.FirstWrite+step, r.applied.LastWrite)
+	}
+	old := r.proposedThresholds()
+	if len(old.Pinned) == 0 && !due(limit) {
+		return
+	}
+	next := old.Raise(r.desc.Span, limit, pins)
+	if len(next.Pinned) > 0 {
+		next = old.Raise(r.desc.Span, next.Lowest(), nil)
+	}
+	if _, released := old.Released(next); !released && (next.Highest == old.Highest || !due(next.Highest)) {
+		return
+	}
+	r.env.Clock.Forward(next.Highest)
+	c := &pb.Command{Stamp: r.env.Clock.Stamp(), Threshold: next.Highest}
+	r.log(c, nil, nil)
+}
+
+func (r *Replica) noteWrite(at int64) {
+	a := r.applied
+	if a.LastWrite = max(a.LastWrite, at); a.FirstWrite == 0 || at < a.FirstWrite {
+		a.FirstWrite = at
+	}
+}
+
+func (r *Replica) applyThresholds(c *pb.Command) {
+	next := mvcc.Thresholds{Highest: c.Threshold}
+	if from, released := r.thresholds().Released(next); released {
+		r.collectAgain(from)
+	}
+	a := r.applied
+	a.Threshold, a.FirstWrite = next.Highest, max(a.FirstWrite, next.Highest)
+	if a.LastWrite <= next.Highest {
+		a.FirstWrite = 0
+	}
+	r.setPinned(r.env.Batch, next)
+	r.checkMaintenance()
+}
+
+// setPinned keeps the pinned parts that are within the range.
+func (s *state) setPinned(b *mvcc.Batch, t mvcc.Thresholds) {
+	had := len(s.pinned) > 0
+	if s.pinned = t.Clip(s.desc.Span).Pinned; len(s.pinned) > 0 {
+		b.SetRecord(s.desc.Id, pinnedKey, encode(&pb.Pinned{Parts: s.pinned}))
+	} else if had {
+		b.DeleteRecord(s.desc.Id, pinnedKey)
+	}
+}
