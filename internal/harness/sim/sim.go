@@ -59,6 +59,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 // Run runs the random storm of a seed. One seed in 64 has several storms, each longer and harsher.
 // One in 8 loses a disk in the middle of a change of members, in a cluster that may start with two nodes.
 // One in 16 brings back a disk from before its ranges moved, and one in 16 piles rewinds on each other. One in 32 begins with a lone bad disk.
+// One in 8 has waves of small transactions beside the usual traffic.
 // One in 32 begins with a lone cut link, one in 64 with a wrong MTU, and one in 64 with requests that are minutes late.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
@@ -90,6 +91,12 @@ func Run(opts Options) Result {
 	}
 	if opts.Seed%64 == 14 {
 		return run(w, opts, s, beforeStorm((*cluster).lateRequests))
+	}
+	if opts.Seed%8 == 3 {
+		return run(w, opts, s, func(c *cluster) {
+			defer c.stampede(pick(w, 50*time.Millisecond, 200*time.Millisecond))()
+			c.storm(length, gap)
+		})
 	}
 	if opts.Seed%16 == 1 {
 		return run(w, opts, s, (*cluster).repairAfterRepair)
