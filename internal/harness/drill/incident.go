@@ -223,7 +223,7 @@ func (d *drill) enterInRecord(ctx context.Context, done rewound) error {
 // awaitSettling keeps the incident open while replicas settle the rewind, so that its latency includes
 // that work. It gives up after the length of the calm, or a time that grows with the damage.
 func (d *drill) awaitSettling(ctx context.Context, done rewound) error {
-	limit := max(d.Duration, time.Duration(d.data.Harmed())*10*time.Microsecond)
+	limit := max(d.Duration, time.Duration(d.data.Harmed())*100*time.Microsecond)
 	defer d.Progress(func() string { return "replicas are settling the rewind" })()
 	for start := time.Now(); time.Since(start) < limit; {
 		if d.usage.settled(ctx) {
