@@ -923,6 +923,7 @@ type Command struct {
 	Decision  *Decision              `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
 	Forget    []*LockID              `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Threshold int64                  `protobuf:"varint,10,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Pinned    *Pinned                `protobuf:"bytes,45,opt,name=pinned,proto3" json:"pinned,omitempty"` // with threshold
 	// A new descriptor. With right, a split that leaves this range left_share of its bytes.
 	Range     *Range  `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
 	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
@@ -1035,6 +1036,13 @@ func (x *Command) GetThreshold() int64 {
 		return x.Threshold
 	}
 	return 0
+}
+
+func (x *Command) GetPinned() *Pinned {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
 }
 
 func (x *Command) GetRange() *Range {
@@ -1311,7 +1319,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06ebb.v1\x1a\fcommit.proto\x1a\n" +
+	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
 	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\"\x81\x03\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -1397,7 +1405,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xc3\x04\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xeb\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1409,7 +1417,8 @@ const file_replication_proto_rawDesc = "" +
 	"\bdecision\x18\b \x01(\v2\x10.ebb.v1.DecisionR\bdecision\x12&\n" +
 	"\x06forget\x18\t \x03(\v2\x0e.ebb.v1.LockIDR\x06forget\x12\x1c\n" +
 	"\tthreshold\x18\n" +
-	" \x01(\x03R\tthreshold\x12#\n" +
+	" \x01(\x03R\tthreshold\x12&\n" +
+	"\x06pinned\x18- \x01(\v2\x0e.ebb.v1.PinnedR\x06pinned\x12#\n" +
 	"\x05range\x18\v \x01(\v2\r.ebb.v1.RangeR\x05range\x12#\n" +
 	"\x05right\x18\f \x01(\v2\r.ebb.v1.RangeR\x05right\x12\x1d\n" +
 	"\n" +
@@ -1478,8 +1487,9 @@ var file_replication_proto_goTypes = []any{
 	(*Resolve)(nil),        // 15: ebb.v1.Resolve
 	(*Decision)(nil),       // 16: ebb.v1.Decision
 	(*LockID)(nil),         // 17: ebb.v1.LockID
-	(*Freeze)(nil),         // 18: ebb.v1.Freeze
-	(*Stage)(nil),          // 19: ebb.v1.Stage
+	(*Pinned)(nil),         // 18: ebb.v1.Pinned
+	(*Freeze)(nil),         // 19: ebb.v1.Freeze
+	(*Stage)(nil),          // 20: ebb.v1.Stage
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1496,16 +1506,17 @@ var file_replication_proto_depIdxs = []int32{
 	15, // 11: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
 	16, // 12: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
 	17, // 13: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
-	12, // 14: ebb.v1.Command.range:type_name -> ebb.v1.Range
-	12, // 15: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	18, // 16: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	19, // 17: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	12, // 18: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 14: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
+	12, // 15: ebb.v1.Command.range:type_name -> ebb.v1.Range
+	12, // 16: ebb.v1.Command.right:type_name -> ebb.v1.Range
+	19, // 17: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	20, // 18: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	12, // 19: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1513,6 +1524,7 @@ func file_replication_proto_init() {
 	if File_replication_proto != nil {
 		return
 	}
+	file_cluster_proto_init()
 	file_commit_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
