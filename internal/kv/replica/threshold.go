@@ -19,7 +19,7 @@ func (s *state) thresholds() mvcc.Thresholds {
 }
 
 func thresholdsOf(c *pb.Command) mvcc.Thresholds {
-	return mvcc.Thresholds{Highest: c.Threshold}
+	return mvcc.Thresholds{Highest: c.Threshold, Pinned: c.Pinned.GetParts()}
 }
 
 // proposedThresholds returns those at the end of a leader's log.
@@ -70,7 +70,7 @@ func (r *Replica) RaiseThreshold() {
 		return
 	}
 	next := old.Raise(r.desc.Span, limit, pins)
-	if len(next.Pinned) > 0 {
+	if len(next.Pinned) > 0 && r.env.Window.Policy.Require(pb.Version2, "a threshold for each pin") != nil {
 		next = old.Raise(r.desc.Span, next.Lowest(), nil)
 	}
 	if _, released := old.Released(next); !released && (next.Highest == old.Highest || !due(next.Highest)) {
@@ -78,6 +78,9 @@ func (r *Replica) RaiseThreshold() {
 	}
 	r.env.Clock.Forward(next.Highest)
 	c := &pb.Command{Stamp: r.env.Clock.Stamp(), Threshold: next.Highest}
+	if len(next.Pinned) > 0 {
+		c.Pinned = &pb.Pinned{Parts: next.Pinned}
+	}
 	r.log(c, nil, nil)
 }
 
@@ -89,7 +92,7 @@ func (r *Replica) noteWrite(at int64) {
 }
 
 func (r *Replica) applyThresholds(c *pb.Command) {
-	next := mvcc.Thresholds{Highest: c.Threshold}
+	next := mvcc.Thresholds{Highest: c.Threshold, Pinned: c.Pinned.CloneVT().GetParts()} // it points into its entry
 	if from, released := r.thresholds().Released(next); released {
 		r.collectAgain(from)
 	}

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+func TestPinHoldsOnlyItsOwnKeys(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		pinned := points("b", "d")
+		at := c.write("a", "b", "c", "d")
+		p := c.admin.pin(pinned, at, time.Hour)
+		c.require("the pin", &p.Call, check.OK)
+		c.require("a put", &c.admin.putBytes("a", 16<<10).Call, check.OK)
+		c.require("a put", &c.admin.putBytes("b", 32<<10).Call, check.OK)
+		c.require("a delete", &c.admin.txn(&check.Txn{Then: check.Branch{Clear: everything}}).Call, check.OK)
+		for _, m := range c.machines {
+			c.awaitStore(m, "the other keys to be collected", func(s *pb.StoreState) bool { return s.CollectedBytes > 16<<10 })
+			c.eventually("their history to be refused", func() error { return c.collectedPast(m, "a", at) })
+		}
+		readAll := func() {
+			for replica := 1; replica <= 3; replica++ {
+				for _, r := range []*check.Read{{Query: check.Scan, AsOf: at}, {Query: check.Activity, Since: at, AsOf: c.admin.now()}} {
+					r.Spans, r.Pin = pinned, &p.Pin
+					c.succeed(10*time.Second, "a read under the pin", func() *check.Call {
+						again := *r
+						return &c.admin.read(&again, replica).Call
+					})
+				}
+			}
+		}
+		readAll()
+		c.eventually("a split", func() error { return c.admin.split("c") })
+		c.during(together(c.churn(), c.powerOff(c.machines[0])), 4*time.Second)
+		readAll()
+		c.succeed(10*time.Second, "a rewind to the pin", func() *check.Call { return &c.admin.rewind(rewindOf(pinned, at, "")).Call })
+		c.write("b")
+
+		before := c.storeOf(c.machines[1]).CollectedBytes
+		c.driver.Sleep(2 * c.settings.Retention)
+		c.admin.unpin(p)
+		c.awaitStore(c.machines[1], "the pinned keys to be collected", func(s *pb.StoreState) bool { return s.CollectedBytes > before+32<<10 })
+	})
+}
