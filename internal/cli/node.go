@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/serve/server"
 )
@@ -36,6 +38,9 @@ It logs to standard error, as JSON with --json.`,
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(level)
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
+				if errors.Is(err, node.ErrSuperseded) {
+					os.Exit(exitUsage) // on which the shipped unit does not restart it
+				}
 				os.Exit(exitFailure)
 			}
 			return a.runNode(cmd.Context(), config, lifeline)

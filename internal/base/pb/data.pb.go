@@ -371,7 +371,9 @@ type Member struct {
 	Learner bool   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
 	// The life of the node that the leader knew of when it logged the split or addition that made the replica.
 	// In that life the replica can have forgotten nothing. A learner without one is never promoted.
-	Born          uint64 `protobuf:"fixed64,4,opt,name=born,proto3" json:"born,omitempty"`
+	Born uint64 `protobuf:"fixed64,4,opt,name=born,proto3" json:"born,omitempty"`
+	// The highest life of the node that the leader knew of when it last changed the members. No lower one counts.
+	Life          uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Member) GetLearner() bool {
 func (x *Member) GetBorn() uint64 {
 	if x != nil {
 		return x.Born
+	}
+	return 0
+}
+
+func (x *Member) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -3031,12 +3040,13 @@ const file_data_proto_rawDesc = "" +
 	"rule.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"`\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"t\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x12\n" +
-	"\x04born\x18\x04 \x01(\x06R\x04born\"\xab\x01\n" +
+	"\x04born\x18\x04 \x01(\x06R\x04born\x12\x12\n" +
+	"\x04life\x18\x05 \x01(\x06R\x04life\"\xab\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1e\n" +

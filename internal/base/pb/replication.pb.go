@@ -152,7 +152,7 @@ type Packet struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	// Drawn when the sender's process started.
+	// The sender's life. A later one has a higher id.
 	Boot      uint64          `protobuf:"fixed64,4,opt,name=boot,proto3" json:"boot,omitempty"`
 	Clock     int64           `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Heartbeat *Heartbeat      `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
@@ -325,7 +325,12 @@ type Heartbeat struct {
 	// How long the promise is to last, in nanoseconds. 0 is from a node that knows only 800 ms.
 	Duration int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
 	// The sender is about to stop, so no leadership should be handed to it.
-	Draining      bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The highest life of the peer that the sender has heard of, and whether that life has been heard lately.
+	Highest     uint64 `protobuf:"fixed64,41,opt,name=highest,proto3" json:"highest,omitempty"`
+	HighestRuns bool   `protobuf:"varint,42,opt,name=highest_runs,json=highestRuns,proto3" json:"highest_runs,omitempty"`
+	// Some neighbour has taken the sender's life for the highest.
+	Adopted       bool `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +466,27 @@ func (x *Heartbeat) GetDuration() int64 {
 func (x *Heartbeat) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHighest() uint64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHighestRuns() bool {
+	if x != nil {
+		return x.HighestRuns
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAdopted() bool {
+	if x != nil {
+		return x.Adopted
 	}
 	return false
 }
@@ -1336,7 +1362,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xb5\x03\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x8c\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1355,7 +1381,10 @@ const file_replication_proto_rawDesc = "" +
 	"overloaded\x12\x18\n" +
 	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x1a\n" +
 	"\bduration\x18\x0f \x01(\x03R\bduration\x12\x1a\n" +
-	"\bdraining\x18( \x01(\bR\bdraining\"z\n" +
+	"\bdraining\x18( \x01(\bR\bdraining\x12\x18\n" +
+	"\ahighest\x18) \x01(\x06R\ahighest\x12!\n" +
+	"\fhighest_runs\x18* \x01(\bR\vhighestRuns\x12\x18\n" +
+	"\aadopted\x18+ \x01(\bR\aadopted\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +

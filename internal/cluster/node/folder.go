@@ -86,6 +86,9 @@ func (f *folder) damaged(name, how string) error {
 
 // storeFailed words a failure of the store's files on one line. It advises giving them up only if they are damaged.
 func (f *folder) storeFailed(err error) error {
+	if errors.Is(err, ErrSuperseded) {
+		return err
+	}
 	first, _, _ := strings.Cut(err.Error(), "\n")
 	if store.Damaged(err) {
 		return fmt.Errorf("%s; if files in %s are damaged or lost, %s", first, f.dir, remedy)

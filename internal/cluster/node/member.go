@@ -168,7 +168,8 @@ func (m *member) peer(id uint32) *pb.Node {
 }
 
 func (m *member) send(p *pb.Packet) {
-	if peer := m.peer(p.To); peer != nil {
+	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
+	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
 		m.node.cfg.SendPacket(peer.Address, p)
 	}
 }

@@ -1,5 +1,11 @@
 package node
 
+import "github.com/ebbkv/ebb/internal/kv/store"
+
+// ErrSuperseded is given to Config.Fatal by a node that finds a later copy of itself running.
+// It should not be started again until someone has looked, for it would displace that copy in turn.
+var ErrSuperseded = store.ErrSuperseded
+
 // Reverted tells the node of evidence that its machine has gone back to a snapshot, memory and all.
 func (n *Node) Reverted(evidence string) {
 	if m := n.member.Load(); m != nil && m.store != nil {

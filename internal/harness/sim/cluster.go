@@ -50,6 +50,8 @@ type machine struct {
 	// Syncs of the Raft log take extraSync longer, and none ends before stalledUntil.
 	extraSync, stalledUntil time.Duration
 	life                    *life // nil while it is down
+	// original is a process that runs on at the address, on the disk that this machine's was cloned from.
+	original *life
 }
 
 // life is one process of a machine.
@@ -62,6 +64,8 @@ type life struct {
 	disk     *disk.Disk
 	// failed is set once the node has asked to end because that disk is failing.
 	failed atomic.Bool
+	// cloned is set if the process has run beside another copy of its folder.
+	cloned bool
 }
 
 func newCluster(w *world.World, opts Options, s shape) *cluster {
@@ -143,7 +147,7 @@ func (c *cluster) start(m *machine) {
 		}
 	}
 	fatal := func(err error) {
-		if l.stopsAt(err) {
+		if l.stopsAt(err) || c.stopsAsSuperseded(m, l, err) {
 			return
 		}
 		if m.life == l {
@@ -177,6 +181,7 @@ func (c *cluster) crash(m *machine) {
 // end ends a machine's process, and leaves the machine with another disk. Pebble's goroutines stop only
 // when it is closed, so the process closes itself, cut off from the network and on a disk that nobody will read again.
 func (c *cluster) end(m *machine, left *disk.Disk) {
+	c.endOriginal(m)
 	l := m.life
 	m.life, m.disk = nil, left
 	l.endpoint.Close()

@@ -193,7 +193,7 @@ func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 	for p.proposed < len(p.inflight) {
 		r.mustPropose(r.group.Propose(p.seal()))
 	}
-	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: members, Swap: swap}
+	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: r.group.WithLives(members), Swap: swap}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
 	r.Prolong()

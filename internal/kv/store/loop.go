@@ -118,6 +118,7 @@ func (s *Store) turn(m *mail) {
 		s.measureTraffic()
 	}
 
+	s.keepSuccession()
 	s.seal()
 	s.flushPackets()
 	s.gets.start()

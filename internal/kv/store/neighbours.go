@@ -48,11 +48,16 @@ type stray struct {
 
 func (s *Store) newLeases() *lease.Table {
 	s.neighbours.byNode = map[uint32]*neighbour{}
-	return lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
+	s.boot = s.nextLife(0)
+	leases := lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
 		for r := range s.replicas.all() {
 			r.Group().PeerChanged(p)
 		}
 	})
+	for node, life := range s.log.Lives() {
+		leases.SetRecorded(lease.Life{Node: node, ID: life})
+	}
+	return leases
 }
 
 func (s *Store) neighbour(node uint32) *neighbour {
@@ -117,7 +122,7 @@ func (s *Store) receive(p *pb.Packet, large bool) {
 			n.closing.Resend()
 		}
 	}
-	if !n.Is(p.Boot) {
+	if !s.env.Leases.Heeds(n.Peer, p.Boot) {
 		return
 	}
 	if s.env.Leases.Hear(n.Peer, p); p.Ping {
@@ -127,6 +132,9 @@ func (s *Store) receive(p *pb.Packet, large bool) {
 	for _, m := range p.Messages {
 		if late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
 			continue
+		}
+		if m.Kind == pb.RangeMessage_RECALL && !s.env.Leases.Recorded(lease.Life{Node: p.From, ID: p.Boot}) {
+			continue // the answer is a promise to refuse lower lives, and the question will be repeated
 		}
 		if r := s.replicas.byID[m.Range]; r != nil {
 			r.Group().Receive(n.Peer, m)

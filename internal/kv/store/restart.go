@@ -16,8 +16,7 @@ import (
 // It must not be called while the lease table is at work.
 func (s *Store) newLife(why string) {
 	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
-	// The random numbers have gone back too, and a second revert could draw the same.
-	s.boot = s.rt.Uint64() ^ uint64(s.cfg.Clock.Now())<<1 | 1
+	s.boot = s.nextLife(s.env.Leases.Rival())
 	for _, n := range s.neighbours.addressed {
 		n.packet, n.bytes = nil, 0 // it names the old life
 	}

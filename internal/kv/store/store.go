@@ -159,7 +159,7 @@ func sizesFor(cfg Config) sizes {
 func Open(cfg Config) (*Store, error) {
 	rt := cfg.Runtime
 	s := &Store{
-		cfg: cfg, rt: rt, sizes: sizesFor(cfg), boot: rt.Uint64() | 1, tasks: sched.NewGroup(rt),
+		cfg: cfg, rt: rt, sizes: sizesFor(cfg), tasks: sched.NewGroup(rt),
 		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
 		maintainer: maintainer{queue: worklist{mark: 8}, urgent: worklist{mark: 32}, work: rt.NewSignal()}, batching: proposalBatching{gathering: worklist{mark: 16}},
 	}

@@ -149,6 +149,7 @@ func (g *Group) Stop() {
 func (g *Group) SetRange(desc *pb.Range) {
 	g.desc = desc
 	g.setOthers(desc.Members)
+	g.hearLives(desc)
 }
 
 // ID returns this member's Raft id.

@@ -153,6 +153,9 @@ func (g *Group) send(m *raftpb.Message) {
 		if s := g.election.support; g.supporting() && s.leader == out.To && s.term == out.Term {
 			out.Support = s.epoch
 		}
+		if kind == raftpb.MsgAppResp && len(g.unapplied()) > 0 {
+			out.Descriptors = []*pb.Range{g.describeLives()}
+		}
 	default:
 	}
 	g.post(out)

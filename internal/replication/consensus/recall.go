@@ -24,6 +24,7 @@ import (
 // A sole voter asks every node within reach instead, since its disk may be from before the cluster grew. It first
 // listens for as long as it could not vote anyway, so that nodes which that disk never knew can speak up.
 // Except after birth, the replica never votes in the term in which it is admitted.
+// Whoever answers a life refuses the node's lower ones for good, in case they still run: see lives.go.
 //
 // This is right as long as a range has at most one old disk, until that one has caught up. Nothing else is
 // inferred from silence. Simpler rules give wrong answers: change this one only with test/models/restarts.

@@ -19,6 +19,9 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.owner.Removed(m.Descriptors[0])
 		return
 	}
+	if len(m.Descriptors) > 0 && !g.hearLives(m.Descriptors[0]) {
+		return // it will be repeated
+	}
 	g.owner.Wake()
 	switch {
 	case m.Kind == pb.RangeMessage_RECALL:

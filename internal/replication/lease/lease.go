@@ -65,11 +65,15 @@ type Table struct {
 	owed   int64
 	byNode map[uint32]*Peer
 	peers  []*Peer
+	lives  succession
 }
 
 // NewTable returns the table of a process that started at now and calls itself boot.
 func NewTable(clock *hlc.Clock, boot uint64, now time.Duration, changed func(*Peer)) *Table {
-	return &Table{clock: clock, boot: boot, changed: changed, started: now, now: now, byNode: map[uint32]*Peer{}}
+	return &Table{
+		clock: clock, boot: boot, changed: changed, started: now, now: now, byNode: map[uint32]*Peer{},
+		lives: succession{highest: map[uint32]uint64{}, recorded: map[uint32]uint64{}},
+	}
 }
 
 // Now returns the monotonic time of the last Advance.
@@ -97,7 +101,7 @@ func (t *Table) Peers() []*Peer { return t.peers }
 func (t *Table) Peer(node uint32) *Peer {
 	p := t.byNode[node]
 	if p == nil {
-		p = &Peer{Node: node, adopted: t.now, heard: t.now, needed: t.now}
+		p = &Peer{Node: node, heard: t.now, needed: t.now}
 		t.byNode[node] = p
 		t.peers = append(t.peers, p)
 	}
@@ -195,6 +199,7 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 	h := &pb.Heartbeat{
 		Sent: int64(t.now), EchoBoot: p.echoBoot, Echo: p.echo, Physical: physical, Wanted: wanted,
 	}
+	t.tellRank(p, h)
 	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
 	if t.Ceiling() > physical {
 		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
@@ -209,28 +214,26 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 // Receive takes a heartbeat from one life of a peer, and reports whether to answer at once.
 func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 	t.clock.Lift(h.Physical)
+	if h.Wanted {
+		p.needed = t.now
+	}
+	if !t.rank(p, boot, h) {
+		return false
+	}
 	if boot != p.echoBoot || h.Sent > p.echo {
 		answer = boot != p.echoBoot
 		p.echoBoot, p.echo = boot, h.Sent
-	}
-	if h.Wanted {
-		p.needed = t.now
 	}
 	if h.EchoBoot != t.boot {
 		return answer
 	}
 	if boot != p.boot {
-		// A life that has heard something sent since the last one was adopted is a later life.
-		// Counters cannot tell that, since a disk may come back old.
-		if time.Duration(h.Echo) < p.adopted || time.Duration(h.Echo) == p.adopted && p.boot != 0 {
-			return answer
-		}
 		// Ending the promise to the last life any sooner would throw the clock ahead of the true time.
 		if p.given.bound > t.clock.Now() && p.given.epoch != 0 {
 			return answer
 		}
 		t.lapse(p)
-		p.previous, p.boot, p.adopted, p.given, p.held = p.boot, boot, t.now, promise{}, promise{}
+		p.previous, p.boot, p.given, p.held = p.boot, boot, promise{}, promise{}
 		p.echoes, p.pace = echoes{}, pace{}
 		t.review(p)
 		t.changed(p)

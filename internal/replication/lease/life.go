@@ -2,7 +2,7 @@ package lease
 
 import "time"
 
-// A life is one run of a node, named by a random boot id. A node takes messages only from a peer's newest
+// A life is one run of a node, named by a boot id. A node takes messages only from a peer's highest
 // life, and remembers in memory which one came before it, so that it can vouch for a clean restart.
 
 // Life returns the boot id of this node's present life.
@@ -11,10 +11,10 @@ func (t *Table) Life() uint64 { return t.boot }
 // NewLife makes the table what it would be after a restart of the process. The peers keep their
 // identities, for replicas point to them. What was promised is kept as after any start, by waiting for Quiet.
 func (t *Table) NewLife(boot uint64) {
-	t.boot, t.started = boot, t.now
+	t.boot, t.started, t.lives.standing = boot, t.now, standing{}
 	for _, p := range t.peers {
 		t.owed = max(t.owed, p.given.bound)
-		*p = Peer{Node: p.Node, Shared: p.Shared, adopted: t.now, heard: t.now, needed: t.now}
+		*p = Peer{Node: p.Node, Shared: p.Shared, heard: t.now, needed: t.now}
 	}
 }
 

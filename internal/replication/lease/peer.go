@@ -17,11 +17,10 @@ type Peer struct {
 	// Draining is its last word on whether it is about to stop.
 	Draining bool
 
-	// boot is the peer's newest known life, adopted at this node's monotonic time adopted.
-	boot    uint64
-	adopted time.Duration
-	// previous is the life that was adopted just before boot, or 0.
-	previous uint64
+	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
+	boot, previous uint64
+	// highestRan is when the highest life of the peer was last heard, or 0.
+	highestRan time.Duration
 	// echoBoot and echo identify the last heartbeat received, from whichever life.
 	echoBoot uint64
 	echo     int64
@@ -45,7 +44,7 @@ type promise struct {
 	bound int64
 }
 
-// Is reports whether boot is the peer's newest known life. Messages from any other must be dropped.
+// Is reports whether boot is the life of the peer that this node has adopted.
 func (p *Peer) Is(boot uint64) bool { return boot == p.boot }
 
 // Given returns the epoch of this node's promise to the peer, or 0.

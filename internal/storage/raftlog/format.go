@@ -11,7 +11,7 @@ import (
 //	segment = magic[8] version[4] salt[4] start[8] checksum[4] frame... leftovers
 //	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
 //	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
-//	        | removeRecord range | ceilingRecord timestamp | floorRecord position
+//	        | removeRecord range | ceilingRecord timestamp | floorRecord position | lifeRecord node life
 //	entry   = term size type[1] data
 //
 // A frame's header checksum also covers the segment's random salt and the frame's position. So neither the
@@ -29,6 +29,7 @@ const (
 	removeRecord
 	ceilingRecord
 	floorRecord // the stream is needed only from this position on
+	lifeRecord
 )
 
 var (

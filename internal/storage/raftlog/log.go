@@ -48,6 +48,7 @@ type Log struct {
 	opts    Options
 	groups  map[uint64]*Group // by range id
 	ceiling int64
+	lives   map[uint32]uint64 // by node
 
 	segments []*segment // not reclaimed, oldest first
 	current  *segment   // takes new frames; nil after Open, since a crash may have left anything in the last file
@@ -64,7 +65,7 @@ func Open(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the Raft log: %w", err)
 	}
-	l := &Log{opts: opts, groups: map[uint64]*Group{}}
+	l := &Log{opts: opts, groups: map[uint64]*Group{}, lives: map[uint32]uint64{}}
 	l.writer.folder = dir
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", opts.Dir, err), dir.close())

@@ -33,6 +33,9 @@ func (l *Log) Reclaim(keepBytes int64) error {
 		}
 	}
 	l.SetCeiling(l.ceiling)
+	for node, life := range l.Lives() {
+		l.SetLife(node, life)
+	}
 	l.record(floorRecord, floor)
 	l.open.retires = append(l.open.retires, l.segments[:n]...)
 	l.segments = slices.Delete(l.segments, 0, n)

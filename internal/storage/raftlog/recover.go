@@ -111,6 +111,9 @@ func (r *recovery) record(kind uint64, d *decoder) bool {
 		r.log.forget(d.field())
 	case uint64(ceilingRecord):
 		r.log.ceiling = int64(d.field())
+	case uint64(lifeRecord):
+		node := uint32(d.field())
+		r.log.lives[node] = d.field()
 	case uint64(floorRecord):
 		r.floor = d.field()
 	default:

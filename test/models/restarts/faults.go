@@ -33,7 +33,7 @@ func (m *model) mayLoseData(s *cluster, n uint8) bool {
 	h, old := &s.history[parent].committed, 0
 	for w := range m.nodes {
 		replaced := s.node[w].down && m.members(parent, h.changes(h.n)).voters()&bit(w) == 0
-		if w != n && s.node[w].old && !replaced {
+		if w != n && (s.node[w].old || w == cloned && s.lives.twinned) && !replaced {
 			old++
 		}
 	}
@@ -46,7 +46,7 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 		m.trust(e.begin(), n)
 		e.end(step{kind: doTrust, a: n})
 	}
-	if m.faults != 0 && s.faults == m.faults {
+	if m.faults != 0 && s.faults == m.faults || n == cloned && s.lives.twinned {
 		return
 	}
 	if m.faulty&bit(n) != 0 {
@@ -87,6 +87,7 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	restore := func(disk [2]stored, fromCopy bool, st step) {
 		t := e.begin()
 		m.endLife(t, n)
+		m.forgetLives(t, n, true)
 		t.node[n].replica[parent].stored, t.node[n].replica[child].stored, t.node[n].old = disk[parent], disk[child], true
 		swap := func(records *uint8) {
 			if *records &^= onDisk; fromCopy && *records&onCopy != 0 {

@@ -64,6 +64,12 @@ func TestLongSplits(t *testing.T) {
 	needs(t, "a split, then a move", bounds(move, 1, 3, 1).splitting().only(B).limit(1).standing(B), nil)
 }
 
+func TestLongClones(t *testing.T) {
+	needs(t, "any node", bounds(three, 2, 1, 1).cloning().limit(3), nil)
+	needs(t, "five", bounds(five, 2, 1, 1).cloning().only(B).limit(1).standing(B, E), nil)
+	needs(t, "a move", bounds(move, 2, 3, 1).cloning().only(B).limit(2).standing(B), map[string]rule{"the holder leaves": {acksNameNoLife: true}})
+}
+
 func TestLongOutages(t *testing.T) {
 	needs(t, "a restart during a repair", bounds(move, 2, 3, 1).through(besideTheDead...), map[string]rule{"a change voids the token": {tokenAnyChange: true}})
 	needs(t, "all crash during a move", bounds(move, 1, 3, 1).through(crash(A), crash(B), crash(C), crash(D), start(A), start(B), start(C), start(D)), nil)

@@ -29,8 +29,17 @@ func TestNoWrongAnswer(t *testing.T) {
 	needs(t, "a new voter, then a split", bounds(three, 1, 1, 1).splitting(growToThree...).only(C).limit(1), map[string]rule{"a half never recalls": {alwaysBorn: true}})
 }
 
+func TestNoWrongAnswerBesideAClone(t *testing.T) {
+	needs(t, "three", bounds(three, 2, 1, 1).cloning().only(B).limit(2), map[string]rule{"any life is heeded": {anyLife: true}})
+	needs(t, "a neighbour's faults", bounds(three, 2, 1, 1).cloning().only(C).limit(2), map[string]rule{
+		"a restart forgets the order": {livesInMemory: true},
+	})
+	needs(t, "a new voter", bounds(growToThree, 2, 2, 1).cloning().only().limit(1), map[string]rule{"it is not told": {changesNameNoLife: true}})
+}
+
 func TestBeyondTheRule(t *testing.T) {
 	fails(t, "two old disks", bounds(three, 2, 2, 2).limit(2).old(2), ships)
+	fails(t, "a backup beside a trusted life", bounds(three, 2, 1, 1).cloning().only(B).limit(2), rule{backupBesideTrusted: true})
 	// The voter that leaves may be the only one to know of a term. Ebb never takes a range below three voters.
 	fails(t, "shrinking to two voters", bounds(leaveAndReturn[:2], 2, 2, 1).only(B).limit(2).standing(B), ships)
 }

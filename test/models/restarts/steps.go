@@ -94,6 +94,9 @@ func (m *model) Next(s *cluster, visit func(step, *cluster)) {
 	if m.script != nil {
 		m.scriptSteps(s, e)
 	}
+	if m.clones {
+		m.cloneSteps(s, e)
+	}
 	if q := s.delayed; q.kind != 0 && !s.node[q.to].down {
 		t := e.begin()
 		t.delayed = request{}

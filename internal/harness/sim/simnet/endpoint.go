@@ -32,15 +32,18 @@ func (e *Endpoint) Listen(s Server) { e.server = s }
 
 // Close disconnects the process for good. What it has already sent may still arrive.
 func (e *Endpoint) Close() {
-	if !e.closed {
-		e.closed = true
-		delete(e.network.endpoints, e.address)
+	switch n := e.network; {
+	case n.twins[e.address].Endpoint == e:
+		delete(n.twins, e.address)
+	case !e.closed:
+		delete(n.endpoints, e.address)
 	}
+	e.closed = true
 }
 
 // SendPacket sends a packet, which may arrive any number of times.
 func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
-	if e.closed {
+	if e.closed || e.apartFrom(address) {
 		return
 	}
 	n := e.network
@@ -53,9 +56,9 @@ func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
 		must(copied.UnmarshalVT(data))
 		peer.server.Deliver(copied)
 	}
-	n.carry(address, delay, arrive)
+	n.carry(e.address, address, delay, arrive)
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
-		n.carry(address, delay+n.repeatAfter(), arrive)
+		n.carry(e.address, address, delay+n.repeatAfter(), arrive)
 	}
 }
 
@@ -69,7 +72,7 @@ func (e *Endpoint) hears(peer *Endpoint) bool {
 // Send implements route.Network.
 func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	n := e.network
-	peer := n.endpoints[address]
+	peer := n.reached(e.address, address)
 	if e.closed || peer == nil || peer.server == nil || e.silent[address] && !e.hears(peer) {
 		done(pb.Failure(pb.Errorf(pb.Code_UNREACHABLE, "%s is unreachable", address)))
 		return
@@ -87,10 +90,10 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 		return
 	}
 	arrive := func(receiver *Endpoint) { c.serve(receiver, data) }
-	n.carry(address, delay, arrive)
+	n.carry(e.address, address, delay, arrive)
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
 		delay += n.repeatAfter() + n.lag(req)
-		n.carry(address, delay, arrive)
+		n.carry(e.address, address, delay, arrive)
 	}
 	n.quietAt = max(n.quietAt, n.world.Now()+delay)
 }

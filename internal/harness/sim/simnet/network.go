@@ -45,6 +45,7 @@ type Network struct {
 	world     *world.World
 	wire      *world.Process // carries messages, so they outlive their senders
 	endpoints map[string]*Endpoint
+	twins     map[string]twin
 	cut       map[link]int
 	narrow    map[link]int
 	slow      map[string]time.Duration
@@ -57,7 +58,7 @@ type link struct{ from, to string }
 func New(w *world.World, weather Weather) *Network {
 	return &Network{
 		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
-		endpoints: map[string]*Endpoint{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
+		endpoints: map[string]*Endpoint{}, twins: map[string]twin{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
 	}
 }
 
@@ -117,9 +118,9 @@ func (n *Network) delay(from string) time.Duration {
 
 // carry hands a message to whoever listens at an address after delay, even a later life of the
 // process that it was sent to. A paused process gets it when it resumes.
-func (n *Network) carry(to string, delay time.Duration, arrive func(*Endpoint)) {
+func (n *Network) carry(from, to string, delay time.Duration, arrive func(*Endpoint)) {
 	n.wire.After(delay, func() {
-		e := n.endpoints[to]
+		e := n.reached(from, to)
 		switch {
 		case e == nil || e.server == nil:
 		case e.process.Paused():
