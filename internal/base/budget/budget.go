@@ -45,11 +45,11 @@ const (
 type Config struct {
 	Runtime sched.Runtime
 	Cores   float64
-	// LeastStep is the least that a step costs. It is for a simulation, where work takes no time.
-	LeastStep time.Duration
+	// LeastStep is the least that a step of each class costs. It is for a simulation, where work takes no time.
+	LeastStep [Classes]time.Duration
 }
 
-// Budget is safe for concurrent use. A nil Budget allows everything.
+// Budget is safe for concurrent use. A nil Budget takes debts, and begins work that never waits.
 type Budget struct {
 	Config
 	ctx context.Context
@@ -179,7 +179,7 @@ func (b *Budget) Spend(c Class, cost time.Duration) {
 }
 
 func (b *Budget) spend(c Class, cost time.Duration) {
-	cost = max(cost, b.LeastStep)
+	cost = max(cost, b.LeastStep[c])
 	own := &b.classes[c]
 	if own.spent += cost; c.writes() {
 		b.writes.pay(cost)

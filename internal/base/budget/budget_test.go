@@ -101,9 +101,9 @@ func TestWorkThatHarmsNobodyNeverPauses(t *testing.T) {
 	} {
 		simulate(t, func(n *node) {
 			setting(n)
-			n.work(Scan, Compaction, Collection)
+			n.work(Scan, Compaction, Maintenance)
 			used := n.used()
-			n.want(name, min(used[Scan], used[Compaction], used[Collection]), 0.99, 1.01)
+			n.want(name, min(used[Scan], used[Compaction], used[Maintenance]), 0.99, 1.01)
 		})
 	}
 }
@@ -129,10 +129,10 @@ func TestLatenessOfTheNodesOwnDoesNotStopWork(t *testing.T) {
 func TestRepairHasFirstCall(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(lateAbove(1.2))
-		n.work(Repair, Repair, Scan, Compaction, Settling)
+		n.work(Repair, Repair, Scan, Compaction, Maintenance)
 		used := n.used()
 		n.want("repair", used[Repair], 0.7, 1.2)
-		for _, c := range []Class{Scan, Compaction, Settling} {
+		for _, c := range []Class{Scan, Compaction, Maintenance} {
 			floor := terms[c].floor * cores
 			n.want(c.String(), used[c], 0.8*floor, 1.3*floor)
 		}

@@ -14,9 +14,8 @@ const (
 	Snapshot
 	Flush
 	Compaction
-	// Settling includes rebuilding the index of changes.
-	Settling
-	Collection
+	// Maintenance is settling, collection and rebuilding the index of changes.
+	Maintenance
 	// Write is any other write. It waits only while some class has a debt over 1.
 	Write
 	// Classes is how many there are.
@@ -32,15 +31,14 @@ var terms = [Classes]struct {
 	rank  int
 	floor float64
 }{
-	Repair:     {"repair", 0, 0.25},
-	Scan:       {"scan", 1, 0.05},
-	Batch:      {"batch", 2, 0.02},
-	Snapshot:   {"snapshot", 2, 0.05},
-	Flush:      {"flush", 2, 0.01},
-	Compaction: {"compaction", 2, 0.01},
-	Settling:   {"settling", 3, 0.01},
-	Collection: {"collection", 3, 0.01},
-	Write:      {"write", 3, 0.01},
+	Repair:      {"repair", 0, 0.25},
+	Scan:        {"scan", 1, 0.05},
+	Batch:       {"batch", 2, 0.02},
+	Snapshot:    {"snapshot", 2, 0.05},
+	Flush:       {"flush", 2, 0.01},
+	Compaction:  {"compaction", 2, 0.01},
+	Maintenance: {"maintenance", 3, 0.01},
+	Write:       {"write", 3, 0.01},
 }
 
 func (c Class) String() string { return terms[c].name }

@@ -38,10 +38,13 @@ func (b *Budget) BeginRead(c Class, until time.Duration) *Work {
 	return w
 }
 
-// Step pays for the time since the last, and returns when the next may begin. It is to be called a few times a
-// millisecond, with no mutex held.
+// shortestStep makes the cost of a Step, a few microseconds, small beside the work.
+const shortestStep = 200 * time.Microsecond
+
+// Step pays for the time since the last, and returns when the next may begin. It is to be called at least a few
+// times a millisecond, with no mutex held.
 func (w *Work) Step() {
-	if w == nil {
+	if w == nil || max(w.budget.Runtime.Mono()-w.resumed, w.budget.LeastStep[w.class]) < shortestStep {
 		return
 	}
 	b := w.budget
