@@ -34,6 +34,7 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	if err := r.checkOrder(t); err != nil {
 		return q.fail(err)
 	}
+	q.Timeline.stage = Coordination
 	if t.Attempt == 0 {
 		coordinator.Run(t, home, nil, q.Deadline, answer)
 		return true

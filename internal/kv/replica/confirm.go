@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -65,7 +66,7 @@ func (q *Request) reply(response *pb.Response) (answered bool) {
 		return true
 	}
 	c.response = response
-	q.meet()
+	q.meet(Storage)
 	return true
 }
 
@@ -101,16 +102,14 @@ func (q *Request) endWait(refusal *pb.Error) {
 	if refusal != nil {
 		q.confirmation.refusal = pb.Failure(refusal)
 	}
-	q.meet()
+	q.meet(Confirmation)
 }
 
-func (q *Request) meet() {
-	switch c := &q.confirmation; {
-	case c.parts.Add(1) < 2:
-	case c.refusal != nil:
-		q.Done(c.refusal)
-	default:
-		q.Done(c.response)
+// meet ends one of the two parts. They began together, so all of the time was spent waiting for the later.
+func (q *Request) meet(part Stage) {
+	if c := &q.confirmation; c.parts.Add(1) >= 2 {
+		q.Timeline.stage = part
+		q.Done(cmp.Or(c.refusal, c.response))
 	}
 }
 

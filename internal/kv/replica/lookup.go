@@ -77,7 +77,8 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 
 func (q *Request) await(l *lookup) (answered bool) {
 	q.queued, q.exclusive, q.rest.lookup = l.exclusive, l.exclusive, l
-	return q.wait("a read from its disk")
+	q.why, q.Timeline.stage = "a read from its disk", Storage
+	return false
 }
 
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of

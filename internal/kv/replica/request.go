@@ -23,6 +23,7 @@ type Request struct {
 	// RightID and LeftShare complete a Split.
 	RightID   uint64
 	LeftShare float32
+	Timeline  Timeline
 
 	// spans and writeSpans keep the results of keys and written.
 	spans, writeSpans []*pb.Span
@@ -186,7 +187,7 @@ func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(er
 
 // wait leaves a request unanswered.
 func (q *Request) wait(why string) (answered bool) {
-	q.why = why
+	q.why, q.Timeline.stage = why, Conflict
 	return false
 }
 
@@ -294,6 +295,7 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	r.noteLockEnded(q)
 	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
 	q.exclusive, q.confirmation.by = false, nil
+	q.noteTry(r.now())
 	if r.stopped {
 		return q.fail(r.NotLeader())
 	}

@@ -57,6 +57,7 @@ func batchPace(small float64) float64 {
 // what it has read never waits, since it would lose more races and might hold up others.
 func (s *Store) admit(q *replica.Request) {
 	if q.Wide {
+		q.Timeline.Enter(replica.Coordination, s.now())
 		s.spreadOut(q)
 		return
 	}
@@ -73,6 +74,7 @@ func (s *Store) admit(q *replica.Request) {
 }
 
 func (b *batches) add(q *replica.Request, now time.Duration) {
+	q.Timeline.Enter(replica.Admission, now)
 	t := q.GetTxn()
 	h := heldBatch{q, t.SizeVT() + writeWeight*len(t.Then), now, now + min(longestHold, patience(q.Request)/4)}
 	b.held, b.bytes = append(b.held, h), b.bytes+h.bytes

@@ -91,6 +91,7 @@ func (s *Store) seal() {
 // syncLog makes each fsync cover all that was sealed during the one before.
 func (s *Store) syncLog() {
 	for s.disk.sealed.Wait(s.ctx, sched.Forever) {
+		began := s.rt.Mono()
 		sequence, err := s.log.Sync()
 		if err != nil {
 			s.fail(err)
@@ -98,6 +99,7 @@ func (s *Store) syncLog() {
 		}
 		s.disk.synced.Store(sequence)
 		s.disk.syncs.Add(1)
+		s.timings.sync.Observe((s.rt.Mono() - began).Seconds())
 		s.inbox.arrived.Notify()
 	}
 }

@@ -32,7 +32,7 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		task = func(context.Context) (*pb.Response, error) { return &pb.Response{}, s.receiveChunk(op.SnapshotChunk) }
 	}
 	if task == nil {
-		s.enqueue(&replica.Request{Request: req, Done: done})
+		s.enqueue(s.timed(req, done))
 		return
 	}
 	// Only the loop starts tasks, so that none starts after Close has waited for them all.

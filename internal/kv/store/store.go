@@ -84,6 +84,7 @@ type Store struct {
 	failed atomic.Bool
 	tasks  *sched.Group
 
+	timings     *timings
 	inbox       inbox
 	intake      intake
 	gets, scans *lane
@@ -159,7 +160,7 @@ func sizesFor(cfg Config) sizes {
 func Open(cfg Config) (*Store, error) {
 	rt := cfg.Runtime
 	s := &Store{
-		cfg: cfg, rt: rt, sizes: sizesFor(cfg), tasks: sched.NewGroup(rt),
+		cfg: cfg, rt: rt, sizes: sizesFor(cfg), tasks: sched.NewGroup(rt), timings: newTimings(),
 		ready: worklist{mark: 1}, awake: worklist{mark: 2}, changed: worklist{mark: 4},
 		maintainer: maintainer{queue: worklist{mark: 8}, urgent: worklist{mark: 32}, work: rt.NewSignal()}, batching: proposalBatching{gathering: worklist{mark: 16}},
 	}

@@ -30,6 +30,7 @@ type State struct {
 	HeldBytes   int64
 	Refused     uint64
 	CertExpires time.Time
+	Timings     []prometheus.Collector
 }
 
 // Handler serves the metrics, calling read for each scrape.
@@ -49,6 +50,9 @@ func (read collector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	s, out := read(ctx), sink(metrics)
 	out.process(s)
+	for _, c := range s.Timings {
+		c.Collect(metrics)
+	}
 	if s.Store != nil {
 		out.store(s.Store)
 		if s.Store.Earliest > 0 && s.Now > 0 {

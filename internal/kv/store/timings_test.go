@@ -1,0 +1,58 @@
+package store
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// steppedClock is a runtime whose monotonic clock the test moves.
+type steppedClock struct {
+	sched.Runtime
+	now time.Duration
+}
+
+func (c *steppedClock) Mono() time.Duration { return c.now }
+
+func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
+	clock := &steppedClock{now: time.Hour}
+	s := &Store{rt: clock, timings: newTimings()}
+	serve := func(req *pb.Request, unit time.Duration) {
+		q := s.timed(req, func(*pb.Response) {})
+		for _, stage := range []replica.Stage{replica.Conflict, replica.Conflict, replica.Replication} {
+			clock.now += unit
+			q.Timeline.Enter(stage, clock.now)
+		}
+		clock.now += 5 * unit
+		q.Done(nil)
+	}
+	serve(&pb.Request{Op: &pb.Request_Get{}}, time.Millisecond)
+	serve(&pb.Request{Op: &pb.Request_Txn{}}, time.Second)
+
+	registry, got := prometheus.NewRegistry(), map[string]float64{}
+	registry.MustRegister(s.Timings()...)
+	families, err := registry.Gather()
+	for _, family := range families {
+		for _, m := range family.Metric {
+			if m.Histogram.GetSampleCount() > 0 {
+				got[m.Label[0].GetValue()] = m.Histogram.GetSampleSum()
+			}
+		}
+	}
+	if want := map[string]float64{"get": 0.008, "txn": 8, "queue": 1, "conflict": 2, "replication": 5}; err != nil || !maps.Equal(got, want) {
+		t.Errorf("the seconds recorded are %v (%v), want %v", got, err, want)
+	}
+}
+
+func BenchmarkTimedRequest(b *testing.B) {
+	s, req := &Store{rt: sched.Real, timings: newTimings()}, &pb.Request{Op: &pb.Request_Get{}}
+	for b.Loop() {
+		s.timed(req, func(*pb.Response) {}).Done(nil)
+	}
+}
