@@ -26,7 +26,7 @@ func (a *actor) lookBackUnderPin() {
 		r.Since = p.At
 	}
 	if a.world.OneIn(4) { // which it may not cover
-		r.Spans = a.spans()
+		r.Spans, r.Pin = a.spans(), nil
 	}
 	a.read(r, a.world.Rand.IntN(4))
 }

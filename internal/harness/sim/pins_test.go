@@ -36,6 +36,8 @@ func TestPinHoldsOnlyItsOwnKeys(t *testing.T) {
 		c.eventually("a split", func() error { return c.admin.split("c") })
 		c.during(together(c.churn(), c.powerOff(c.machines[0])), 4*time.Second)
 		readAll()
+		c.onAll(c.machines, c.powerOff)()
+		readAll()
 		c.succeed(10*time.Second, "a rewind to the pin", func() *check.Call { return &c.admin.rewind(rewindOf(pinned, at, "")).Call })
 		c.write("b")
 
