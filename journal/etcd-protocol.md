@@ -81,3 +81,9 @@ with the variants side by side, gave these medians:
 It is a few percent, and 128 stayed. In a profile of `Range`, gRPC's reader and writer took 31%, and the `Range`
 logic with the router 10%. What is left to gain is in gRPC's cost for each stream, which the native protocol avoids by batching.
 `go test -C test/etcd -run xxx -bench Calls` measures it.
+
+## Many keys in one transaction
+
+A transaction's single keys were read 16 at a time, so that their values could not outrun the memory budget: 63 rounds in series for 1,000 keys. Past 16 they are now one
+scan over point spans, whose pages are counted as they come. On a busy machine that took 1,000 keys from 29 ms to 17 (`-bench WideCalls`). Growing the batch while values
+stay small was the other option, and bounds nothing, since the next value may be a mebibyte.

@@ -40,3 +40,40 @@ func BenchmarkCalls(b *testing.B) {
 	measure("Put", func(key string) clientv3.Op { return clientv3.OpPut(key, value) })
 	measure("Range", func(key string) clientv3.Op { return clientv3.OpGet(key) })
 }
+
+// BenchmarkWideCalls times one caller's calls of many keys.
+func BenchmarkWideCalls(b *testing.B) {
+	b.Setenv("GOMAXPROCS", "2")
+	kv, value := start(b).connect(b, clientv3.Config{}), strings.Repeat("x", 256)
+	each := func(from, to int, op func(key string) clientv3.Op) (ops []clientv3.Op) {
+		for i := from; i < to; i++ {
+			ops = append(ops, op(fmt.Sprintf("wide/%05d", i)))
+		}
+		return ops
+	}
+	fill := func() {
+		for from := 0; from < 10_000; from += 1000 {
+			must(kv.Txn(b.Context()).Then(each(from, from+1000, func(key string) clientv3.Op { return clientv3.OpPut(key, value) })...).Commit())
+		}
+	}
+	b.Run("Get1000", func(b *testing.B) {
+		fill()
+		for gets := each(0, 1000, func(key string) clientv3.Op { return clientv3.OpGet(key) }); b.Loop(); {
+			for _, r := range must(kv.Txn(b.Context()).Then(gets...).Commit()).Responses {
+				if kvs := r.GetResponseRange().Kvs; len(kvs) != 1 || string(kvs[0].Value) != value {
+					b.Fatalf("got %v", kvs)
+				}
+			}
+		}
+	})
+	b.Run("Delete10000", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			fill()
+			b.StartTimer()
+			if n := must(kv.Delete(b.Context(), "wide/", clientv3.WithPrefix())).Deleted; n != 10_000 {
+				b.Fatalf("%d keys were deleted", n)
+			}
+		}
+	})
+}

@@ -32,6 +32,7 @@ type query struct {
 	reverse, keysOnly, countOnly, serializable bool
 
 	version *pb.Version // of key, if it has been fetched
+	counted bool        // that version is on the call's memory already
 	// kvs goes past the limit if there are more keys than that. count is of them all.
 	kvs   []*mvccpb.KeyValue
 	count int64
@@ -178,5 +179,8 @@ func (c *call) found(q *query, key, value []byte, at int64) error {
 		value = nil
 	}
 	q.kvs = append(q.kvs, keyValue(key, value, at))
+	if q.counted {
+		return nil
+	}
 	return c.loan.Grow(len(key) + len(value) + kvOverhead)
 }

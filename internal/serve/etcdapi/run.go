@@ -1,8 +1,10 @@
 package etcdapi
 
 import (
+	"bytes"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -127,30 +129,28 @@ func (c *call) readPast(ops []op) error {
 	return nil
 }
 
-// batchKeys bounds the keys read at once, whose values arrive before they can be counted against memory.
+// batchKeys bounds the keys of one Get, whose values arrive before they can be counted against memory. More come in pages.
 const batchKeys = 16
 
 // readPresent answers the other queries as of at, each seeing the writes before it, which were
 // committed at written. If at is 0 there are no writes, and it returns the timestamp that it picked.
 func (c *call) readPresent(ops []op, at, written int64) (_ int64, err error) {
+	if at, err = c.prefetch(ops, at); err != nil {
+		return 0, err
+	}
 	over := &overlay{at: written}
-	for batch := range slices.Chunk(ops, batchKeys) {
-		if at, err = c.prefetch(batch, at); err != nil {
-			return 0, err
-		}
-		for _, o := range batch {
-			if o.query.current() {
-				if at, err = c.read(o.query, at, over); err != nil {
-					return 0, err
-				}
+	for _, o := range ops {
+		if o.query.current() {
+			if at, err = c.read(o.query, at, over); err != nil {
+				return 0, err
 			}
-			over.add(o.write)
 		}
+		over.add(o.write)
 	}
 	return at, nil
 }
 
-// prefetch reads the current single keys of ops in one round.
+// prefetch reads the current single keys of ops together.
 func (c *call) prefetch(ops []op, at int64) (int64, error) {
 	var points []*query
 	var names [][]byte
@@ -162,6 +162,9 @@ func (c *call) prefetch(ops []op, at int64) (int64, error) {
 	if len(points) < 2 {
 		return at, nil
 	}
+	if len(points) > batchKeys {
+		return at, c.prefetchPages(points, at)
+	}
 	got, err := c.router.Get(c.ctx, names, at)
 	if err != nil {
 		return 0, err
@@ -170,4 +173,25 @@ func (c *call) prefetch(ops []op, at int64) (int64, error) {
 		q.version = got.Versions[i]
 	}
 	return got.At, nil
+}
+
+// prefetchPages reads many single keys as one scan, which counts their values against memory as they come.
+func (c *call) prefetchPages(points []*query, at int64) error {
+	all := &query{keysOnly: true}
+	spans := make([]*pb.Span, len(points))
+	for i, q := range points {
+		spans[i], all.keysOnly = q.keys(), all.keysOnly && (q.keysOnly || q.countOnly)
+	}
+	if _, err := c.scan(all, keys.Normalize(spans), at); err != nil {
+		return err
+	}
+	used := make([]bool, len(all.kvs)) // a key that is asked for again takes room in the answer again
+	for _, q := range points {
+		q.version = &pb.Version{}
+		if i, found := slices.BinarySearchFunc(all.kvs, q.key, func(kv *mvccpb.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) }); found {
+			q.version = &pb.Version{Exists: true, Value: all.kvs[i].Value, At: all.kvs[i].ModRevision}
+			q.counted, used[i] = !used[i], true
+		}
+	}
+	return nil
 }
