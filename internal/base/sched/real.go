@@ -4,23 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Real is the runtime of goroutines and the machine's clocks.
 var Real Runtime = machine{}
 
 type machine struct{}
-
-func (machine) Mono() time.Duration {
-	// Go's own monotonic clock stops while the machine sleeps, which would stretch a lease.
-	var ts unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClock, &ts); err != nil {
-		panic("sched: reading the monotonic clock: " + err.Error())
-	}
-	return time.Duration(ts.Nano())
-}
 
 func (machine) Wall() time.Time   { return time.Now() }
 func (machine) Uint64() uint64    { return rand.Uint64() }

@@ -4,34 +4,13 @@ package blocking
 
 import (
 	"os"
-	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/internal/base/kernel"
 )
-
-// The runtime does not export these two, but has undertaken to keep them: see go.dev/issue/67401.
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-// call makes a system call without a processor. Between the two hooks the stack must not grow.
-//
-//go:nosplit
-//go:norace
-//go:uintptrescapes
-func call(trap, a1, a2, a3, a4 uintptr) (errno syscall.Errno) {
-	for errno = syscall.EINTR; errno == syscall.EINTR; {
-		entersyscallblock()
-		_, _, errno = syscall.RawSyscall6(trap, a1, a2, a3, a4, 0, 0)
-		exitsyscall()
-	}
-	return errno
-}
 
 // FS is vfs.Default, but for how it waits for syncs and deletions.
 var FS vfs.FS = system{vfs.Default}
@@ -53,7 +32,7 @@ func (s system) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts 
 // Remove leaves folders, and the wording of every failure, to the ordinary call.
 func (s system) Remove(name string) error {
 	here := unix.AT_FDCWD
-	if path, err := unix.BytePtrFromString(name); err == nil && call(unix.SYS_UNLINKAT, uintptr(here), uintptr(unsafe.Pointer(path)), 0, 0) == 0 {
+	if path, err := unix.BytePtrFromString(name); err == nil && kernel.Slow(unix.SYS_UNLINKAT, uintptr(here), uintptr(unsafe.Pointer(path)), 0, 0) == 0 {
 		return nil
 	}
 	return s.FS.Remove(name)
@@ -72,7 +51,7 @@ func wrap(name string, f vfs.File, err error) (vfs.File, error) {
 }
 
 func (f file) SyncData() error {
-	if errno := call(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
+	if errno := kernel.Slow(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
 		return &os.PathError{Op: "fdatasync", Path: f.name, Err: errno}
 	}
 	return nil
@@ -80,7 +59,7 @@ func (f file) SyncData() error {
 
 // SyncTo starts writing the file's first bytes out, so that the final sync has little left. It makes nothing durable.
 func (f file) SyncTo(length int64) (fullSync bool, err error) {
-	switch errno := call(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); errno {
+	switch errno := kernel.Slow(unix.SYS_SYNC_FILE_RANGE, f.Fd(), 0, uintptr(length), unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); errno {
 	case 0:
 		return false, nil
 	case unix.ENOSYS, unix.EPERM: // an emulated or filtered kernel
