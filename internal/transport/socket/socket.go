@@ -42,7 +42,9 @@ type Options struct {
 }
 
 // New takes a connection over. It must have no deadline.
-func New(conn net.Conn, protocol Protocol, _ Options) Conn { return newPumped(conn, protocol) }
-
-// Poller drives a node's connections.
-type Poller struct{}
+func New(conn net.Conn, protocol Protocol, options Options) Conn {
+	if c := options.Poller.adopt(conn, protocol, options.Urgent); c != nil {
+		return c
+	}
+	return newPumped(conn, protocol)
+}

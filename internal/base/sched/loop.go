@@ -1,0 +1,47 @@
+package sched
+
+import (
+	"context"
+	"time"
+)
+
+// Turn is one step of a loop. It is told how long the loop has been wanted, and returns how long the next may wait.
+type Turn func(late time.Duration) (wait time.Duration)
+
+// Loop runs a state machine's turns one at a time, but not always on the same task. In a node, whichever thread
+// has read mail from a socket runs the turn too, since waking another would cost more than the turn does.
+type Loop interface {
+	// Run makes turns happen, the first at once. It returns when ctx has ended, and the last turn with it.
+	Run(ctx context.Context, turn Turn)
+	// Wake asks for a turn that begins after the call. It never blocks.
+	Wake()
+	// WakeHere is Wake for a task that holds no lock and is about to wait. It may run that turn itself.
+	WakeHere()
+	// Pass, called in a turn, lets what the turn has sent leave before it goes on.
+	Pass()
+	// Align gives the time on a clock that all nodes share, so that they can do their periodic work together.
+	Align(shared time.Duration)
+}
+
+// NewLoop returns a loop whose turns all run on the task that calls Run.
+func NewLoop(rt Runtime) Loop { return taskLoop{rt, rt.NewSignal()} }
+
+type taskLoop struct {
+	rt     Runtime
+	wanted Signal
+}
+
+func (l taskLoop) Run(ctx context.Context, turn Turn) {
+	for late := time.Duration(0); ctx.Err() == nil; {
+		wait := turn(late)
+		due := l.rt.Mono() + wait
+		l.wanted.Wait(ctx, wait)
+		late = max(0, l.rt.Mono()-due)
+	}
+}
+
+func (l taskLoop) Wake()     { l.wanted.Notify() }
+func (l taskLoop) WakeHere() { l.wanted.Notify() }
+func (l taskLoop) Pass()     { l.rt.Pass() }
+
+func (taskLoop) Align(time.Duration) {}

@@ -1,0 +1,152 @@
+package socket
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// stuckAfter is how often a turn is checked on. One that is found twice may have hung, and no longer counts as a worker.
+const stuckAfter = 50 * time.Millisecond
+
+// role is the node's loop, which belongs to whoever runs its turn.
+type role struct {
+	turn sched.Turn // nil unless Run is under way
+	// wanted says that a turn has been asked for, at since. Another is due at deadline.
+	wanted          bool
+	since, deadline time.Duration
+	// gathered is the time of a beat whose requests no turn has taken yet, or 0.
+	gathered time.Duration
+	// holder is running a turn, or is nil. turns counts those begun, and cost is the usual time of one.
+	holder       *worker
+	guest, stuck bool
+	turns        uint64
+	cost         time.Duration
+	ended        *sync.Cond
+}
+
+func (r *role) ready() bool { return r.wanted && r.holder == nil && r.turn != nil }
+
+func (r *role) work() time.Duration {
+	if r.ready() {
+		return r.cost
+	}
+	return 0
+}
+
+func (r *role) workersInTurn() int {
+	if r.holder != nil && !r.guest {
+		return 1
+	}
+	return 0
+}
+
+func (r *role) next() time.Duration {
+	if r.wanted || r.turn == nil {
+		return sched.Forever
+	}
+	return r.deadline
+}
+
+func (r *role) want(since time.Duration) {
+	if !r.wanted || since < r.since {
+		r.wanted, r.since = true, since
+	}
+}
+
+func (r *role) tick(now time.Duration) {
+	if now >= r.deadline {
+		r.want(r.deadline)
+	}
+}
+
+// Run implements [sched.Loop]. The caller's goroutine only checks on the turns.
+func (p *Poller) Run(ctx context.Context, turn sched.Turn) {
+	r := &p.loop
+	p.mu.Lock()
+	r.turn = turn
+	p.mu.Unlock()
+	p.Wake()
+	ticker := time.NewTicker(stuckAfter)
+	defer ticker.Stop()
+	for seen := uint64(0); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+		p.mu.Lock()
+		r.stuck, seen = r.holder != nil && r.turns == seen, r.turns
+		p.staff()
+		p.mu.Unlock()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for r.turn = nil; r.holder != nil; {
+		r.stuck = true
+		p.staff()
+		r.ended.Wait()
+	}
+}
+
+// Wake implements [sched.Loop].
+func (p *Poller) Wake() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.loop.wanted {
+		p.loop.want(p.now())
+		p.staff()
+	}
+}
+
+// guests has the buffers of goroutines that work for a poller only for a moment.
+var guests = sync.Pool{New: func() any { return newWorker(nil) }}
+
+// WakeHere implements [sched.Loop]. If no worker is awake, the caller runs the turn and writes what it has sent.
+func (p *Poller) WakeHere() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.loop.want(p.now()); p.active+p.guests == 0 && p.loop.ready() && !p.closed {
+		w := guests.Get().(*worker)
+		w.Poller, p.loop.guest = p, true
+		p.guests++
+		w.turn()
+		w.serve(&p.urgentWrites)
+		w.serve(&p.clientWrites)
+		p.guests--
+		p.loop.ended.Broadcast()
+		p.setAlarm()
+		w.Poller = nil
+		guests.Put(w)
+	}
+	p.staff()
+}
+
+// Pass implements [sched.Loop]. Other nodes are written at once, unless another worker is awake to do it.
+func (p *Poller) Pass() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.active+p.guests == 1 {
+		p.loop.holder.serve(&p.urgentWrites)
+	}
+}
+
+func (w *worker) turn() {
+	r, began := &w.loop, w.now()
+	if r.gathered != 0 {
+		r.want(r.gathered)
+	}
+	w.staff()
+	turn, late := r.turn, began-r.since
+	r.holder, r.wanted, r.deadline, r.gathered = w, false, sched.Forever, 0
+	r.turns++
+	w.mu.Unlock()
+	wait := turn(late)
+	ended := w.now()
+	w.mu.Lock()
+	learn(&r.cost, ended-began)
+	r.holder, r.guest, r.stuck, r.deadline = nil, false, false, ended+min(wait, time.Hour)
+	r.tick(ended)
+	r.ended.Broadcast()
+}

@@ -1,0 +1,285 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/internal/base/kernel"
+)
+
+// mostWritten is how much a connection is given to the kernel before the others have their turn.
+const mostWritten = 256 << 10
+
+// polled is a connection that a poller drives.
+type polled struct {
+	poller   *Poller
+	fd       int
+	protocol Protocol
+	urgent   bool
+
+	reading, writing job
+	paused, closed   atomic.Bool
+	// ending says that the other end has closed or failed, which no further event will show.
+	ending atomic.Bool
+	// blocked says that the kernel has refused output, which is kept in unsent.
+	blocked atomic.Bool
+	unsent  []byte
+}
+
+// job is one direction of a connection. Only one goroutine works on it at a time, and no request for work is lost.
+type job struct {
+	state atomic.Int32
+	// mu is held during the work, and by the connection itself before Start. It makes Close wait.
+	mu sync.Mutex
+}
+
+const (
+	jobIdle int32 = iota
+	jobQueued
+	jobRunning
+	jobRunningAndWanted
+)
+
+// want reports whether the caller must queue the job or run it.
+func (j *job) want() bool {
+	for {
+		switch state := j.state.Load(); state {
+		case jobQueued, jobRunningAndWanted:
+			return false
+		default: // each of the other two is followed by its wanted form
+			if j.state.CompareAndSwap(state, state+1) {
+				return state == jobIdle
+			}
+		}
+	}
+}
+
+func (j *job) begin() {
+	j.mu.Lock()
+	j.state.Store(jobRunning)
+}
+
+// end reports whether the caller must queue the job again.
+func (j *job) end(more bool) bool {
+	j.mu.Unlock()
+	if !more && j.state.CompareAndSwap(jobRunning, jobIdle) {
+		return false
+	}
+	j.state.Store(jobQueued)
+	return true
+}
+
+// adopt takes a connection's socket from Go's poller. If it cannot, it returns nil and leaves the connection as it was.
+func (p *Poller) adopt(conn net.Conn, protocol Protocol, urgent bool) Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if p == nil || !ok {
+		return nil
+	}
+	raw, err := tcp.SyscallConn()
+	fd := -1
+	if err == nil {
+		_ = raw.Control(func(old uintptr) { fd, _ = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	}
+	if fd < 0 {
+		return nil
+	}
+	_ = tcp.Close()
+	c := &polled{poller: p, fd: fd, protocol: protocol, urgent: urgent}
+	for _, j := range []*job{&c.reading, &c.writing} {
+		j.state.Store(jobQueued) // by Start
+		j.mu.Lock()
+	}
+	return c
+}
+
+func (c *polled) set() int {
+	if c.urgent {
+		return c.poller.urgent
+	}
+	return c.poller.clients
+}
+
+func (c *polled) Start() {
+	defer c.writing.mu.Unlock()
+	defer c.reading.mu.Unlock()
+	p := c.poller
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		c.Close(net.ErrClosed)
+	} else if err := control(c.set(), unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|edgeTriggered); err != nil {
+		c.Close(err)
+	} else {
+		p.conns[int32(c.fd)] = c
+		p.urgentReads.push(c)
+		p.urgentWrites.push(c)
+		p.staff()
+	}
+}
+
+// notice acts on events, with the poller's mutex held. They may be for an earlier connection with the same descriptor.
+func (c *polled) notice(events uint32) {
+	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	if events&ended != 0 {
+		c.ending.Store(true)
+	}
+	if events&(unix.EPOLLIN|ended) != 0 && c.reading.want() {
+		c.queue(&c.poller.urgentReads, &c.poller.clientReads).push(c)
+	}
+	if events&(unix.EPOLLOUT|ended) != 0 && c.blocked.Load() && c.writing.want() {
+		c.poller.urgentWrites.push(c)
+	}
+}
+
+func (c *polled) queue(urgent, clients *queue) *queue {
+	if c.urgent {
+		return urgent
+	}
+	return clients
+}
+
+func (c *polled) join(q *queue) {
+	c.poller.mu.Lock()
+	defer c.poller.mu.Unlock()
+	q.push(c)
+	c.poller.staff()
+}
+
+func (c *polled) Flush() {
+	if c.writing.want() {
+		c.join(c.queue(&c.poller.urgentWrites, &c.poller.clientWrites))
+	}
+}
+
+func (c *polled) FlushNow() {
+	if c.writing.want() {
+		w := guests.Get().(*worker)
+		c.write(&w.out)
+		guests.Put(w)
+	}
+}
+
+func (c *polled) Pause() { c.paused.Store(true) }
+
+func (c *polled) Resume() {
+	if c.paused.Swap(false) && c.reading.want() {
+		c.join(&c.poller.urgentReads)
+	}
+}
+
+func (c *polled) Close(err error) {
+	if c.closed.Swap(true) {
+		return
+	}
+	go func() {
+		c.release()
+		c.protocol.Closed(err)
+	}()
+}
+
+// release waits for the work in progress, and resets the socket. Work that begins later sees that the connection is closed.
+func (c *polled) release() {
+	c.reading.mu.Lock()
+	defer c.reading.mu.Unlock()
+	c.writing.mu.Lock()
+	defer c.writing.mu.Unlock()
+	p := c.poller
+	p.mu.Lock()
+	if p.conns[int32(c.fd)] == c {
+		delete(p.conns, int32(c.fd))
+		// Closing would not be enough while a child process that is starting has the descriptor too.
+		_ = control(c.set(), unix.EPOLL_CTL_DEL, c.fd, 0)
+	}
+	p.mu.Unlock()
+	_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	_ = unix.Close(c.fd)
+}
+
+// read gives the protocol what has arrived, through a worker's buffer, and reports whether there was anything.
+func (c *polled) read(buf *[]byte) (got bool) {
+	if *buf == nil {
+		*buf = make([]byte, mostRead)
+	}
+	c.reading.begin()
+	n, err := c.receive(*buf)
+	if err != nil {
+		c.Close(err)
+	}
+	// A read that does not fill the buffer has emptied the socket, and whatever comes next brings an event.
+	if c.reading.end(n == len(*buf) || n > 0 && c.ending.Load()) {
+		c.join(&c.poller.urgentReads)
+	}
+	return n > 0
+}
+
+func (c *polled) receive(buf []byte) (int, error) {
+	switch {
+	case c.closed.Load():
+		return 0, nil
+	case c.paused.Load():
+		if c.ending.Load() {
+			return 0, pendingError(c.fd)
+		}
+		return 0, nil
+	}
+	switch n, errno := kernel.Read(c.fd, buf); {
+	case errno == unix.EAGAIN:
+		return 0, nil
+	case errno != 0:
+		return 0, errno
+	case n == 0:
+		return 0, io.EOF
+	default:
+		return n, c.protocol.Receive(buf[:n])
+	}
+}
+
+// write gives the kernel the protocol's output, through a worker's buffer.
+func (c *polled) write(buf *[]byte) {
+	c.writing.begin()
+	more, err := c.send(buf)
+	if err != nil {
+		c.Close(err)
+	}
+	if c.writing.end(more) {
+		c.join(&c.poller.urgentWrites)
+	}
+}
+
+func (c *polled) send(buf *[]byte) (more bool, err error) {
+	for written := 0; !c.closed.Load(); {
+		data, fresh := c.unsent, len(c.unsent) == 0
+		if fresh {
+			if written >= mostWritten {
+				return true, nil
+			}
+			if data = c.protocol.Output((*buf)[:0]); cap(data) <= 2*mostWritten {
+				*buf = data
+			}
+			if len(data) == 0 {
+				return false, nil
+			}
+		}
+		n, errno := kernel.Write(c.fd, data)
+		switch {
+		case errno == unix.EAGAIN && c.blocked.Load() && !fresh:
+			return false, nil
+		case errno == unix.EAGAIN:
+			n = 0
+		case errno != 0:
+			return false, errno
+		}
+		// Room may have come, and its event gone unheeded, before blocked was set. So there is one more try after that.
+		if written, c.unsent = written+n, data[n:]; n == len(data) {
+			c.unsent = nil
+		} else if fresh {
+			c.unsent = append([]byte(nil), c.unsent...)
+		}
+		c.blocked.Store(n < len(data))
+	}
+	return false, nil
+}
