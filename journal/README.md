@@ -33,6 +33,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## The cluster
 
 - [membership](membership.md): Founding, joining and leaving. **Partly superseded:** lost disks by [addresses](addresses.md).
+- [clones](clones.md): Ordering a node's lives, so that two copies of it never both count.
 - [addresses](addresses.md): Why an address says nothing final about a node.
 - [directory](directory.md): The directory of ranges is soft state.
 - [placement](placement.md): One cost for placing replicas, and a soft limit on neighbours.

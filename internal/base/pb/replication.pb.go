@@ -661,6 +661,8 @@ type RangeMessage struct {
 	Nonce uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// In WITNESS, the life of the asker that the sender knew just before the present one, or 0.
 	PreviousLife uint64 `protobuf:"fixed64,18,opt,name=previous_life,json=previousLife,proto3" json:"previous_life,omitempty"`
+	// The last turn that the sender heard from that life.
+	PreviousTurn uint64 `protobuf:"varint,40,opt,name=previous_turn,json=previousTurn,proto3" json:"previous_turn,omitempty"`
 	// In RECALL, says that the sender has been waiting to be admitted for a while.
 	Stuck         bool `protobuf:"varint,19,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -812,6 +814,13 @@ func (x *RangeMessage) GetNonce() uint64 {
 func (x *RangeMessage) GetPreviousLife() uint64 {
 	if x != nil {
 		return x.PreviousLife
+	}
+	return 0
+}
+
+func (x *RangeMessage) GetPreviousTurn() uint64 {
+	if x != nil {
+		return x.PreviousTurn
 	}
 	return 0
 }
@@ -1395,7 +1404,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xfc\x04\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xa1\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1415,7 +1424,8 @@ const file_replication_proto_rawDesc = "" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
 	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12#\n" +
-	"\rprevious_life\x18\x12 \x01(\x06R\fpreviousLife\x12\x14\n" +
+	"\rprevious_life\x18\x12 \x01(\x06R\fpreviousLife\x12#\n" +
+	"\rprevious_turn\x18( \x01(\x04R\fpreviousTurn\x12\x14\n" +
 	"\x05stuck\x18\x13 \x01(\bR\x05stuck\"q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +

@@ -158,6 +158,7 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.Support = m.Support
 	r.Nonce = m.Nonce
 	r.PreviousLife = m.PreviousLife
+	r.PreviousTurn = m.PreviousTurn
 	r.Stuck = m.Stuck
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
@@ -789,6 +790,13 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousTurn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTurn))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Stuck {
 		i--
@@ -1626,6 +1634,9 @@ func (m *RangeMessage) SizeVT() (n int) {
 	}
 	if m.Stuck {
 		n += 3
+	}
+	if m.PreviousTurn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTurn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3238,6 +3249,25 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stuck = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTurn", wireType)
+			}
+			m.PreviousTurn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTurn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5934,6 +5964,25 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stuck = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTurn", wireType)
+			}
+			m.PreviousTurn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTurn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

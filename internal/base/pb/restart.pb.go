@@ -27,8 +27,10 @@ const (
 type CleanStop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot id of the life that stopped.
-	Life          uint64            `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Replicas      []*StoppedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Life     uint64            `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Replicas []*StoppedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Its last turn. A holder that has heard a later one knows that the life was reverted before it stopped.
+	Turn          uint64 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *CleanStop) GetReplicas() []*StoppedReplica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *CleanStop) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 // StoppedReplica names the one member that may vouch for a replica, and for the halves that split from it.
@@ -293,10 +302,11 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"S\n" +
+	"data.proto\"g\n" +
 	"\tCleanStop\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
-	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\"\xc4\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\"\xc4\x01\n" +
 	"\x0eStoppedReplica\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x16\n" +

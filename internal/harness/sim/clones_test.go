@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 )
@@ -129,5 +131,48 @@ func TestOriginalOutlivesItsClone(t *testing.T) {
 		if r[1].life != original {
 			c.fail("scenario", "the original has stopped")
 		}
+	})
+}
+
+// A neighbour's answer to the clone would be a promise that its disk could not keep.
+func TestCloneWaitsUntilItIsOnRecord(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		resume := c.stall(r[2])
+		c.ambush = func(from, _ string, message any) {
+			p, _ := message.(*pb.Packet)
+			if from == r[2].address && slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Kind == pb.RangeMessage_WITNESS }) {
+				c.world.Fail(&check.Violation{Rule: "scenario", Detail: "the recall is answered while the log is stalled"})
+			}
+		}
+		c.clone(r[1], &simnet.Sharing{Reaches: func(string) bool { return false }})
+		c.driver.Sleep(2900 * time.Millisecond) // a little longer, and the stalled node would stand aside
+		if c.waiting(r[1]) == nil {
+			c.fail("scenario", "the clone does not wait")
+		}
+		c.ambush = nil
+		resume()
+		c.endOriginal(r[1])
+	})
+}
+
+// A node that joins the range after the clone was admitted has only ever reached the original.
+func TestNewVoterRefusesTheOriginalOfAClone(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		c.drain(r[1]) // so that the clone does not lead
+		reveal := c.cloneUnseen(r[1])
+		added := c.addMachine()
+		mend := c.separate([]string{added.address}, []string{r[1].address})
+		c.start(added)
+		c.eventually("a decommission", func() error { return c.setState(r[2].id, client.Decommissioning) })
+		c.leaving = append(c.leaving, r[2])
+		c.awaitEmptied(r[2].id, r[0])
+		c.separate([]string{added.address}, []string{r[0].address, r[2].address})
+		written := c.write("a")
+		reveal(added)
+		mend()
+		c.neverLacks("a", written, added, r[1])
+		c.endOriginal(r[1])
 	})
 }

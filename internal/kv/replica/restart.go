@@ -47,7 +47,7 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 	if stopped.GetMember() != consensus.ID(me) {
 		return consensus.Token{}
 	}
-	return consensus.Token{Life: t.stop.Life, Holder: stopped.Holder}
+	return consensus.Token{Life: t.stop.Life, Turn: t.stop.Turn, Holder: stopped.Holder}
 }
 
 // Recall makes the replica start over as after a restart of the node, with its token if it has one.

@@ -53,7 +53,7 @@ func (s *Store) takeTokens(stop *pb.CleanStop) error {
 func (s *Store) prepareStop() {
 	// The next life need not wait for bounds that this one never used.
 	s.log.SetCeiling(min(s.log.Ceiling(), max(s.env.Leases.Promised(), s.cfg.Clock.Now())))
-	stop := &pb.CleanStop{Life: s.boot}
+	stop := &pb.CleanStop{Life: s.boot, Turn: s.env.Leases.Turn()}
 	for r := range s.replicas.all() {
 		if entry := r.AtStop(); entry != nil {
 			stop.Replicas = append(stop.Replicas, entry)

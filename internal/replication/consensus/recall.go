@@ -53,8 +53,8 @@ type recall struct {
 
 // Token is what a clean stop left for a replica. The zero value is none.
 type Token struct {
-	// Life is the one that stopped, and Holder the Raft id of the member that may vouch for it.
-	Life, Holder uint64
+	// Life is the one that stopped, in Turn. Holder is the Raft id of the member that may vouch for it.
+	Life, Turn, Holder uint64
 }
 
 // answer is what another node has said of its replica, if it has one.
@@ -64,8 +64,8 @@ type answer struct {
 	last position
 	// descriptors has the applied descriptor, then those still unapplied in the log.
 	descriptors []*pb.Range
-	// previous is the life of this node that the other knew just before the present one.
-	previous uint64
+	// previous is the life of this node that the other knew just before the present one, up to previousTurn.
+	previous, previousTurn uint64
 }
 
 // AnswerRecall answers a RECALL for a node that has no running replica of the range. log is nil if it has none of
@@ -80,8 +80,9 @@ func AnswerRecall(asker *lease.Peer, ask *pb.RangeMessage, log *raftlog.Group, c
 func answerRecall(asker *lease.Peer, ask *pb.RangeMessage, log *raftlog.Group, changes *LoggedChanges, desc *pb.Range, applied uint64) *pb.RangeMessage {
 	m := &pb.RangeMessage{
 		Range: ask.Range, Kind: pb.RangeMessage_WITNESS, From: ask.To, To: ask.From, Nonce: ask.Nonce,
-		PreviousLife: asker.PreviousLife(), Descriptors: []*pb.Range{desc},
+		Descriptors: []*pb.Range{desc},
 	}
+	m.PreviousLife, m.PreviousTurn = asker.PreviousLife()
 	if log != nil {
 		last := lastOf(log)
 		m.Term, m.LogTerm, m.Index = log.HardState().GetTerm(), last.term, last.index
@@ -164,8 +165,12 @@ func (g *Group) knowsWhomToAsk() bool {
 // vouched reports whether the token's holder has vouched for it, and may.
 func (g *Group) vouched() bool {
 	token := g.recall.token
-	if a := g.answerFrom(NodeOf(token.Holder)); a == nil || a.previous != token.Life {
+	a := g.answerFrom(NodeOf(token.Holder))
+	if a == nil || a.previous != token.Life {
 		return false
+	}
+	if a.previousTurn > token.Turn {
+		return false // that life had been reverted with its memory when it stopped
 	}
 	return !slices.ContainsFunc(g.memberships(), func(desc *pb.Range) bool {
 		return !votesAs(desc, token.Holder) || !quorum(desc, g.accounted)
@@ -245,7 +250,7 @@ func (g *Group) hearAnswer(node uint32, m *pb.RangeMessage) {
 	if !g.recalling() || m.Nonce != r.nonce || len(m.Descriptors) == 0 {
 		return
 	}
-	heard := answer{node, m.Term, position{m.LogTerm, m.Index}, m.Descriptors, m.PreviousLife}
+	heard := answer{node, m.Term, position{m.LogTerm, m.Index}, m.Descriptors, m.PreviousLife, m.PreviousTurn}
 	if a := g.answerFrom(node); a != nil {
 		*a = heard
 	} else if !r.admitted {

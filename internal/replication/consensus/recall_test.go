@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-const stoppedLife = 77
+const stoppedLife, stoppedTurn = 77, 500
 
 // restarted is node 1's replica after a start. Its log ends at entry 2 of term 2, and its term is 5.
 type restarted struct {
@@ -35,7 +35,7 @@ func restart(t *testing.T, desc *pb.Range, holder uint32) *restarted {
 	old := leaderless(t, 1, terms{2}, 0, &r.wire)
 	var token Token
 	if holder != 0 {
-		token = Token{Life: stoppedLife, Holder: member(holder)}
+		token = Token{Life: stoppedLife, Turn: stoppedTurn, Holder: member(holder)}
 	}
 	r.Group = New(old.env, idleOwner{}, desc.Members[0], token)
 	if err := r.Start(old.log, desc, 1, 1); err != nil {

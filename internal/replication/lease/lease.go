@@ -234,7 +234,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		}
 		t.lapse(p)
 		p.previous, p.boot, p.given, p.held = p.boot, boot, promise{}, promise{}
-		p.echoes, p.pace = echoes{}, pace{}
+		p.previousTurn, p.echoes, p.pace = p.echoes.heard, echoes{}, pace{}
 		t.review(p)
 		t.changed(p)
 		answer = true

@@ -24,8 +24,9 @@ func (t *Table) Promised() int64 { return t.promised }
 // Life returns the boot id of the peer's newest known life, or 0.
 func (p *Peer) Life() uint64 { return p.boot }
 
-// PreviousLife returns the last life of the peer that this node heard before the present one, or 0.
-func (p *Peer) PreviousLife() uint64 { return p.previous }
+// PreviousLife returns the last life of the peer that this node heard before the present one, or 0,
+// and the last turn that it heard from it.
+func (p *Peer) PreviousLife() (life, turn uint64) { return p.previous, p.previousTurn }
 
 // InTouch reports whether the peer has adopted this node's present life, and has been heard lately.
 // A promise shows that, and so does an echo, which is all that a node gets before it knows the time.

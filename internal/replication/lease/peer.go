@@ -19,6 +19,8 @@ type Peer struct {
 
 	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
 	boot, previous uint64
+	// previousTurn is the last that was heard from that one.
+	previousTurn uint64
 	// highestRan is when the highest life of the peer was last heard, or 0.
 	highestRan time.Duration
 	// echoBoot and echo identify the last heartbeat received, from whichever life.

@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+func TestNoTokenFromALifeThatWasReverted(t *testing.T) {
+	for heard, admitted := range map[uint64]bool{stoppedTurn: true, stoppedTurn + 1: false} {
+		r := restart(t, voters(1, 1, 2, 3), 2)
+		if r.hear(2, &pb.RangeMessage{PreviousLife: stoppedLife, PreviousTurn: heard}); r.Admitted() != admitted {
+			t.Errorf("the holder has heard turn %d, and the replica is admitted: %v", heard, r.Admitted())
+		}
+	}
+}
+
+func TestChangeOfMembersPassesTheHighestLivesOn(t *testing.T) {
+	var wire []*pb.RangeMessage
+	leader, added, original := leaderless(t, 1, nil, 0, &wire), leaderless(t, 2, nil, 0, &wire), leaderless(t, 3, nil, 0, &wire)
+	leader.env.Leases.HearOf(lease.Life{Node: 3, ID: 9})
+	added.SetRange(leader.describeLives())
+	original.SetRange(leader.describeLives())
+	if highest, rival := added.env.Leases.Highest(3), original.env.Leases.Rival(); highest != 9 || rival != 9 {
+		t.Fatalf("the new voter knows of life %d, and the original of life %d", highest, rival)
+	}
+}
+
+// Only the follower has met the highest life of node 3, and the change may take its vote away.
+func TestAcknowledgementOfAChangeCountsOnceItsLivesAreOnDisk(t *testing.T) {
+	var wire []*pb.RangeMessage
+	leader, follower := leaderless(t, 1, nil, 0, &wire), leaderless(t, 2, nil, 0, &wire)
+	clone := lease.Life{Node: 3, ID: 9}
+	follower.env.Leases.HearOf(clone)
+	logChange(t, follower, 6, 2, 1)
+	follower.send(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(1)), Term: new(uint64(6)), Index: new(uint64(2))})
+	ack := wire[0]
+	leader.env.Leases.SetRecorded(lease.Life{Node: 2, ID: 1})
+	if leader.deliver(ack); leader.term == ack.Term || leader.env.Leases.Highest(3) != clone.ID {
+		t.Fatalf("the leader is in term %d, and knows of life %d", leader.term, leader.env.Leases.Highest(3))
+	}
+	leader.env.Leases.SetRecorded(clone)
+	if leader.deliver(ack); leader.term != ack.Term {
+		t.Fatal("the acknowledgement is still ignored")
+	}
+}
