@@ -42,6 +42,8 @@ type Config struct {
 
 	Network    route.Network
 	SendPacket func(address string, p *pb.Packet)
+	// Loop, if set, runs the store's turns on the threads that serve the network.
+	Loop sched.Loop
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// Fatal is told why the node cannot go on. It should end the process.

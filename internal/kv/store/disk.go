@@ -83,7 +83,7 @@ func (s *Store) seal() {
 	if sequence != d.lastSeal {
 		d.sealed.Notify()
 	} else if d.unsealed > 0 && sequence <= d.synced.Load() {
-		s.inbox.arrived.Notify()
+		s.loop.Wake()
 	}
 	d.lastSeal, d.unsealed = sequence, 0
 }
@@ -100,7 +100,7 @@ func (s *Store) syncLog() {
 		s.disk.synced.Store(sequence)
 		s.disk.syncs.Add(1)
 		s.timings.sync.Observe((s.rt.Mono() - began).Seconds())
-		s.inbox.arrived.Notify()
+		s.loop.WakeHere()
 	}
 }
 

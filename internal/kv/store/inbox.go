@@ -34,7 +34,6 @@ func (m *mail) empty() {
 }
 
 type inbox struct {
-	arrived sched.Signal
 	refused atomic.Uint64
 	busy    atomic.Bool
 	// busyTurns belongs to the loop.
@@ -100,7 +99,7 @@ func (s *Store) enqueue(q *replica.Request) {
 	case full:
 		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many requests waiting", s.cfg.Node)))
 	case first:
-		in.arrived.Notify()
+		s.loop.Wake()
 	}
 }
 
@@ -129,7 +128,7 @@ func (s *Store) Deliver(p *pb.Packet) {
 		in.packets = append(in.packets, s.admitEntries(p))
 	}
 	in.mu.Unlock()
-	in.arrived.Notify()
+	s.loop.Wake()
 }
 
 // later queues f for the loop's next turn, and reports whether there will be one.
@@ -145,7 +144,7 @@ func (s *Store) later(f func()) bool {
 
 // soon is later, and starts that turn.
 func (s *Store) soon(f func()) bool {
-	defer s.inbox.arrived.Notify()
+	defer s.loop.Wake()
 	return s.later(f)
 }
 

@@ -26,14 +26,15 @@ func (s *Store) run() {
 	var m mail
 	s.passCeiling()
 	s.inbox.setState(true, false)
-	for s.ctx.Err() == nil {
+	s.loop.Run(s.ctx, func(time.Duration) time.Duration {
+		if s.ctx.Err() != nil {
+			return sched.Forever
+		}
 		s.inbox.swap(&m)
 		s.noteBacklog(&m)
 		s.turn(&m)
-		if len(s.ready.replicas) == 0 {
-			s.inbox.arrived.Wait(s.ctx, s.untilDue())
-		}
-	}
+		return s.untilDue()
+	})
 
 	s.inbox.setState(false, true)
 	s.inbox.swap(&m)
@@ -74,6 +75,9 @@ func (s *Store) passCeiling() {
 }
 
 func (s *Store) untilDue() time.Duration {
+	if len(s.ready.replicas) > 0 {
+		return 0
+	}
 	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue())
 	if len(s.awake.replicas) > 0 {
 		due = min(due, s.timers.tick)
@@ -114,6 +118,7 @@ func (s *Store) turn(m *mail) {
 		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
 		s.timers.heartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
 		s.heartbeat()
+		s.loop.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
 		s.adjustBatchInterval()
 		s.measureTraffic()
 	}
@@ -124,9 +129,7 @@ func (s *Store) turn(m *mail) {
 	s.gets.start()
 	s.scans.start()
 	s.plans.start()
-	// The turn's packets, answers and sync are queued behind the loop, on its processor. Another would take
-	// them over only if it were idle, and background work sees to it that none is.
-	s.rt.Pass()
+	s.loop.Pass()
 	s.commit()
 }
 

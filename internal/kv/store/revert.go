@@ -5,7 +5,7 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 // Reverted tells the store of evidence that its machine has gone back to a snapshot. It never blocks.
 func (s *Store) Reverted(evidence string) {
 	s.neighbours.reverted.Store(&evidence)
-	s.inbox.arrived.Notify()
+	s.loop.Wake()
 }
 
 // noticeRevert begins a new life if there is such evidence, from Reverted or in any of the packets.

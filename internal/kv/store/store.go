@@ -3,6 +3,7 @@
 // One loop owns every replica, so the protocol needs no locks. In each turn it takes all that has
 // arrived, steps the replicas concerned, and ends with one write to the log, one packet to each
 // neighbour and one batch to the engine. The busier the node, the more each of those carries.
+// A turn runs on whichever thread brought its mail: see sched.Loop.
 // Whatever can block runs on other tasks and reports back through the inbox:
 //
 //	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
@@ -55,6 +56,8 @@ type Config struct {
 	LastStop *pb.CleanStop
 	// Others is consensus.Env's. It must not block.
 	Others func() (known []uint32, stranger uint32)
+	// Loop, if set, runs the turns. Otherwise they have a task of their own.
+	Loop sched.Loop
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
 	// Usage, if set, measures the process.
@@ -73,6 +76,7 @@ type Config struct {
 type Store struct {
 	cfg    Config
 	rt     sched.Runtime
+	loop   sched.Loop
 	sizes  sizes
 	engine *mvcc.Engine
 	log    *raftlog.Log
@@ -165,7 +169,10 @@ func Open(cfg Config) (*Store, error) {
 		maintainer: maintainer{queue: worklist{mark: 8}, urgent: worklist{mark: 32}, work: rt.NewSignal()}, batching: proposalBatching{gathering: worklist{mark: 16}},
 	}
 	s.ctx, s.cancel = rt.WithCancel(context.Background())
-	s.inbox.arrived, s.disk.sealed = rt.NewSignal(), rt.NewSignal()
+	s.disk.sealed = rt.NewSignal()
+	if s.loop = cfg.Loop; s.loop == nil {
+		s.loop = sched.NewLoop(rt)
+	}
 	s.intake.large, s.intake.postponed = sched.NewMutex(rt), worklist{mark: 64}
 	s.statusSnapshot.Store(&statusSnapshot{})
 	s.batches.room = max(int(cfg.Memory/128), 1<<20)
