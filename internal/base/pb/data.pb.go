@@ -1916,7 +1916,11 @@ type PlanQuery struct {
 	// Lists only the keys that are negative or adds_only.
 	DoubtfulOnly bool `protobuf:"varint,9,opt,name=doubtful_only,json=doubtfulOnly,proto3" json:"doubtful_only,omitempty"`
 	// If set, the answer is the writes of some transactions instead.
-	Writes        *WritesQuery `protobuf:"bytes,10,opt,name=writes,proto3" json:"writes,omitempty"`
+	Writes *WritesQuery `protobuf:"bytes,10,opt,name=writes,proto3" json:"writes,omitempty"`
+	// If set, only the keys that were written at these timestamps matter. They are sorted.
+	Times []int64 `protobuf:"varint,11,rep,packed,name=times,proto3" json:"times,omitempty"`
+	// The summary is what the exceptions add to the one that there would be without them. Its counts wrap around below zero.
+	Correction    bool `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2019,6 +2023,20 @@ func (x *PlanQuery) GetWrites() *WritesQuery {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *PlanQuery) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *PlanQuery) GetCorrection() bool {
+	if x != nil {
+		return x.Correction
+	}
+	return false
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -2211,7 +2229,11 @@ type ChainsQuery struct {
 	// The rewind switches nothing in the spans, and wants only to know which transactions wrote there.
 	Tally bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
 	// It has so many writes of the first key already. A page that ends within a key gives the number in its count.
-	Skip          uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
+	// With tally, it wants the keys too.
+	Locate bool `protobuf:"varint,7,opt,name=locate,proto3" json:"locate,omitempty"`
+	// It also wants the summary that the rewind would have without exceptions.
+	Summary       bool `protobuf:"varint,8,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2288,6 +2310,100 @@ func (x *ChainsQuery) GetSkip() uint64 {
 	return 0
 }
 
+func (x *ChainsQuery) GetLocate() bool {
+	if x != nil {
+		return x.Locate
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetSummary() bool {
+	if x != nil {
+		return x.Summary
+	}
+	return false
+}
+
+// Census is the writes of a page that count towards a rewind's transactions.
+type Census struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []byte                 `protobuf:"bytes,1,opt,name=writes,proto3" json:"writes,omitempty"` // packed; see package chain
+	// Of each write that is a transaction by itself, only a fingerprint.
+	Alone []uint32 `protobuf:"fixed32,2,rep,packed,name=alone,proto3" json:"alone,omitempty"`
+	// How many of those the rewind sets out to switch, and how many of these are to return.
+	Concerned uint64 `protobuf:"varint,3,opt,name=concerned,proto3" json:"concerned,omitempty"`
+	Returning uint64 `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
+	// When the last write was made that it sets out to take back.
+	LastChosen    int64 `protobuf:"varint,5,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_data_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Census) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Census) GetAlone() []uint32 {
+	if x != nil {
+		return x.Alone
+	}
+	return nil
+}
+
+func (x *Census) GetConcerned() uint64 {
+	if x != nil {
+		return x.Concerned
+	}
+	return 0
+}
+
+func (x *Census) GetReturning() uint64 {
+	if x != nil {
+		return x.Returning
+	}
+	return 0
+}
+
+func (x *Census) GetLastChosen() int64 {
+	if x != nil {
+		return x.LastChosen
+	}
+	return 0
+}
+
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag.
 type ActivityQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2299,7 +2415,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2427,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2440,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2360,13 +2476,14 @@ type PageResult struct {
 	FirstWrite int64 `protobuf:"varint,22,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
 	// For a VacantQuery, a key in each span that is not vacant.
 	Occupied      [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
+	Census        *Census  `protobuf:"bytes,24,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2495,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2508,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2485,6 +2602,13 @@ func (x *PageResult) GetOccupied() [][]byte {
 	return nil
 }
 
+func (x *PageResult) GetCensus() *Census {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2509,7 +2633,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2645,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2658,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2628,7 +2752,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2764,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2777,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -2722,7 +2846,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2858,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2871,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -2781,7 +2905,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2917,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2930,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -2862,7 +2986,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2998,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3011,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -2961,7 +3085,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3097,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3110,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3179,7 +3303,7 @@ const file_data_proto_rawDesc = "" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\"9\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\bR\asummary\"\xdb\x02\n" +
+	"\asummary\x18\x02 \x01(\bR\asummary\"\x91\x03\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -3193,7 +3317,11 @@ const file_data_proto_rawDesc = "" +
 	"\tcommitted\x18\b \x01(\bR\tcommitted\x12#\n" +
 	"\rdoubtful_only\x18\t \x01(\bR\fdoubtfulOnly\x12+\n" +
 	"\x06writes\x18\n" +
-	" \x01(\v2\x13.ebb.v1.WritesQueryR\x06writes\"\x87\x01\n" +
+	" \x01(\v2\x13.ebb.v1.WritesQueryR\x06writes\x12\x14\n" +
+	"\x05times\x18\v \x03(\x03R\x05times\x12\x1e\n" +
+	"\n" +
+	"correction\x18\f \x01(\bR\n" +
+	"correction\"\x87\x01\n" +
 	"\vWritesQuery\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
@@ -3204,17 +3332,26 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\x95\x01\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\xc7\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05known\x18\x04 \x03(\fR\x05known\x12\x14\n" +
 	"\x05tally\x18\x05 \x01(\bR\x05tally\x12\x12\n" +
-	"\x04skip\x18\x06 \x01(\x04R\x04skip\"9\n" +
+	"\x04skip\x18\x06 \x01(\x04R\x04skip\x12\x16\n" +
+	"\x06locate\x18\a \x01(\bR\x06locate\x12\x18\n" +
+	"\asummary\x18\b \x01(\bR\asummary\"\x93\x01\n" +
+	"\x06Census\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
+	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
+	"\tconcerned\x18\x03 \x01(\x04R\tconcerned\x12\x1c\n" +
+	"\treturning\x18\x04 \x01(\x04R\treturning\x12\x1f\n" +
+	"\vlast_chosen\x18\x05 \x01(\x03R\n" +
+	"lastChosen\"9\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\x03R\x05width\"\xa0\x03\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\"\xc8\x03\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3230,7 +3367,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06writes\x18\x15 \x03(\v2\x13.ebb.v1.ListedWriteR\x06writes\x12\x1f\n" +
 	"\vfirst_write\x18\x16 \x01(\x03R\n" +
 	"firstWrite\x12\x1a\n" +
-	"\boccupied\x18\x17 \x03(\fR\boccupied\"\xd1\x02\n" +
+	"\boccupied\x18\x17 \x03(\fR\boccupied\x12&\n" +
+	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -3325,7 +3463,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -3356,17 +3494,18 @@ var file_data_proto_goTypes = []any{
 	(*ChosenQuery)(nil),       // 26: ebb.v1.ChosenQuery
 	(*VacantQuery)(nil),       // 27: ebb.v1.VacantQuery
 	(*ChainsQuery)(nil),       // 28: ebb.v1.ChainsQuery
-	(*ActivityQuery)(nil),     // 29: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 30: ebb.v1.PageResult
-	(*Change)(nil),            // 31: ebb.v1.Change
-	(*ListedWrite)(nil),       // 32: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 33: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 34: ebb.v1.Summary
-	(*TagSummary)(nil),        // 35: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 36: ebb.v1.Bucket
-	(*Rule)(nil),              // 37: ebb.v1.Rule
-	(*Exceptions)(nil),        // 38: ebb.v1.Exceptions
-	(*Filter)(nil),            // 39: ebb.v1.Filter
+	(*Census)(nil),            // 29: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 30: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 31: ebb.v1.PageResult
+	(*Change)(nil),            // 32: ebb.v1.Change
+	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 34: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 35: ebb.v1.Summary
+	(*TagSummary)(nil),        // 36: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 37: ebb.v1.Bucket
+	(*Rule)(nil),              // 38: ebb.v1.Rule
+	(*Exceptions)(nil),        // 39: ebb.v1.Exceptions
+	(*Filter)(nil),            // 40: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3391,35 +3530,36 @@ var file_data_proto_depIdxs = []int32{
 	22, // 19: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
 	23, // 20: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
 	24, // 21: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	29, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	30, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
 	26, // 23: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
 	27, // 24: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	28, // 25: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	37, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	38, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	38, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	39, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
 	25, // 28: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	39, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	37, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	40, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	38, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
 	10, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	31, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	34, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	36, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	32, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	10, // 36: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	10, // 37: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	10, // 38: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	10, // 39: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	10, // 40: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	10, // 41: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	35, // 42: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	31, // 43: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	33, // 44: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	33, // 45: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	32, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	35, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	37, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	33, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	29, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	10, // 37: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	10, // 38: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	10, // 39: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	10, // 40: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	10, // 41: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	10, // 42: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	36, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	32, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	34, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	34, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3445,7 +3585,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1639,8 +1639,10 @@ type WideResult struct {
 	// If set, the keys from here on have not been tried.
 	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
 	// How many ranges had nothing to say, and how many of those gave a timestamp.
-	Quiet         uint32 `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	Stamped       uint32 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	Quiet   uint32 `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Stamped uint32 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// The sum of the pages that only hold totals and answer for their whole range. They count as quiet.
+	Sum           *PageResult `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1703,13 @@ func (x *WideResult) GetStamped() uint32 {
 		return x.Stamped
 	}
 	return 0
+}
+
+func (x *WideResult) GetSum() *PageResult {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
 }
 
 // Part is one range's answer or refusal, for the request's keys within bounds.
@@ -1882,13 +1891,14 @@ const file_service_proto_rawDesc = "" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
-	"\x06result\"\xdf\x01\n" +
+	"\x06result\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
 	"\x05parts\x18\x01 \x03(\v2\x17.ebb.v1.WideResult.PartR\x05parts\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\rR\x05quiet\x12\x18\n" +
-	"\astamped\x18\x04 \x01(\rR\astamped\x1aZ\n" +
+	"\astamped\x18\x04 \x01(\rR\astamped\x12$\n" +
+	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
 	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse2\x93\x01\n" +
@@ -2075,19 +2085,20 @@ var file_service_proto_depIdxs = []int32{
 	79, // 76: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
 	80, // 77: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
 	6,  // 78: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	81, // 79: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	4,  // 80: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	0,  // 81: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 82: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	82, // 83: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 84: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 85: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 86: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	84, // [84:87] is the sub-list for method output_type
-	81, // [81:84] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	59, // 79: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	81, // 80: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	4,  // 81: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	0,  // 82: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
+	3,  // 83: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
+	82, // 84: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
+	2,  // 85: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
+	4,  // 86: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
+	2,  // 87: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
+	85, // [85:88] is the sub-list for method output_type
+	82, // [82:85] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
