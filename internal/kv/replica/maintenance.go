@@ -5,7 +5,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// maintenance is a replica's progress with settling, rebuilding its index and collection. None changes an answer, so each
+// maintenance is a replica's progress with settling, collection, rebuilding its index and finding dead spans. None changes an answer, so each
 // replica does them in its own time, and starts again after a restart.
 type maintenance struct {
 	// epoch changes when the replica's data is split or replaced, which voids a step under way.
@@ -18,7 +18,8 @@ type maintenance struct {
 	// stored says that versions have been settled since collection last looked beneath the marker.
 	stored bool
 
-	rebuild *mvcc.Rebuild
+	rebuild  *mvcc.Rebuild
+	surveyor mvcc.Surveyor
 
 	// A pass of collection takes the keys written in (since, upTo]. Once it has ended, Applied.Collected will be reached.
 	since, upTo, reached int64
@@ -67,9 +68,28 @@ func (r *Replica) collectAgain(after int64) {
 	r.maintenance.reached = min(r.maintenance.reached, after)
 }
 
-// NeedsMaintenance reports whether the replica has markers that it may settle, a gap in its index, or history to collect.
+// A survey is worth as many deletions as this share of a chunk of the index has bytes, which is about 4,000.
+// The first reader after a change of leader may have to step over that many.
+const chunkBytesPerDeletion = 8
+
+func (r *Replica) maySurvey() bool {
+	return r.indexed() && r.maintenance.surveyor.Due(max(r.env.ChunkBytes/chunkBytesPerDeletion, 1))
+}
+
+// noteDeletion has the dead spans found that a user's deletions leave.
+func (r *Replica) noteDeletion(key []byte) {
+	if !r.indexed() {
+		return
+	}
+	due := r.maySurvey()
+	if r.maintenance.surveyor.Note(key); !due && r.maySurvey() {
+		r.checkMaintenance()
+	}
+}
+
+// NeedsMaintenance reports whether the replica has markers that it may settle, history to collect, a gap in its index, or deletions to survey.
 func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.mayCollect())
+	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.mayCollect() || r.maySurvey())
 }
 
 // Markers returns the number of unsettled markers.
@@ -87,8 +107,9 @@ type MaintenanceStep struct {
 	at maintenance
 	// threshold is the one that the step's reader has.
 	threshold int64
-	// The step's work is to settle, or the rebuild if that is set, or else to collect.
+	// The step's work is to settle, or the survey or the rebuild if one is set, or else to collect.
 	settles bool
+	survey  *mvcc.Survey
 	rebuild *mvcc.Rebuild
 	reader  *mvcc.Reader
 	edits   *mvcc.Edits
@@ -105,6 +126,8 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 		if step.settles = true; t.marker != r.markers[0] {
 			t.marker, t.settleFrom = r.markers[0], nil
 		}
+	case r.maySurvey():
+		step.survey = new(t.surveyor.Begin())
 	case !r.mayCollect():
 		if t.rebuild == nil {
 			t.rebuild = r.changes.NewRebuild()
@@ -124,6 +147,8 @@ func (c *MaintenanceStep) Run(budget int) (err error) {
 	switch {
 	case c.settles:
 		c.edits, c.resume, err = c.reader.Settle(c.at.settleFrom, budget)
+	case c.survey != nil:
+		err = c.reader.Survey(c.survey, budget)
 	case c.rebuild != nil:
 		c.edits, err = c.reader.Rebuild(c.rebuild, budget, c.r.env.ChunkBytes)
 	default:
@@ -141,6 +166,10 @@ func (c *MaintenanceStep) End() {
 	if t.epoch != c.at.epoch {
 		return
 	}
+	if c.survey != nil {
+		t.surveyor.End(*c.survey)
+		return
+	}
 	if c.settles && c.edits.Added > 0 && r.env.Settling == SettleNone {
 		if t.lackedRoom = c.threshold; t.stored { // what those versions hide makes room for the next
 			t.stored = false
@@ -154,6 +183,7 @@ func (c *MaintenanceStep) End() {
 	r.env.Collected += c.edits.Freed
 	if c.settles {
 		r.env.Settled += c.edits.Added
+		t.surveyor.Add(c.edits.Deletions)
 		t.stored = t.stored || c.edits.Added > 0
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)

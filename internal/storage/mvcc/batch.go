@@ -13,7 +13,8 @@ import (
 type Batch struct {
 	engine    *Engine
 	batch     *pebble.Batch
-	dead      []deadSpan
+	dead      []garbageSpan
+	replaced  []*pb.Span // of users' keys, in which no dead span may stay
 	scratch   []byte
 	committed int64 // bytes
 	err       error // reported by Commit
@@ -75,11 +76,18 @@ func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
 	lower, upper = indexBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 	b.clearVersions(s.bounds(span))
+	b.replace(s, span)
+}
+
+func (b *Batch) replace(s Space, span *pb.Span) {
+	if s == User {
+		b.replaced = append(b.replaced, span)
+	}
 }
 
 func (b *Batch) clearVersions(lower, upper []byte) {
 	b.check(b.batch.DeleteRange(lower, upper, nil))
-	b.dead = append(b.dead, deadSpan{lower: lower, upper: upper, cleared: true})
+	b.dead = append(b.dead, garbageSpan{lower: lower, upper: upper, cleared: true})
 }
 
 // Apply adds the changes of a step of settling or collection.
@@ -89,12 +97,12 @@ func (b *Batch) Apply(edits *Edits) {
 	}
 	b.check(b.batch.Apply(&edits.batch, nil))
 	if edits.Freed > 0 {
-		b.dead = append(b.dead, deadSpan{lower: edits.lower, upper: edits.upper, bytes: edits.Freed})
+		b.dead = append(b.dead, garbageSpan{lower: edits.lower, upper: edits.upper, bytes: edits.Freed})
 	}
 }
 
 // Empty reports whether Commit has nothing to do.
-func (b *Batch) Empty() bool { return b.batch.Empty() && b.err == nil }
+func (b *Batch) Empty() bool { return b.batch.Empty() && len(b.replaced) == 0 && b.err == nil }
 
 // Written returns the size of all the changes that the batch has been given, committed or not.
 func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
@@ -103,15 +111,15 @@ func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
 // the next flush.
 func (b *Batch) Commit() error {
 	err := b.err
-	if err == nil && !b.batch.Empty() {
+	if err == nil && !b.Empty() {
 		size := uint64(b.batch.Len())
-		err = b.batch.Commit(pebble.NoSync)
+		err = b.engine.dead.commit(b.batch, b.replaced)
 		b.committed += int64(size)
 		b.engine.commits.Add(1)
 		b.engine.upkeep.committed(size, b.dead)
 	}
 	b.batch.Reset()
-	b.dead, b.err = b.dead[:0], nil
+	b.dead, b.replaced, b.err = b.dead[:0], nil, nil
 	return err
 }
 
@@ -119,6 +127,8 @@ func (b *Batch) Commit() error {
 type Edits struct {
 	// Added and Freed are the sizes of the versions written and deleted.
 	Added, Freed uint64
+	// Deletions are those among the versions written.
+	Deletions Deletions
 
 	batch        pebble.Batch
 	lower, upper []byte // the replica's bounds

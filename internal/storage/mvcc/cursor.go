@@ -21,11 +21,15 @@ type Walk struct {
 	After, UpTo int64
 	SeesLater   bool
 	Reverse     bool
+	// Live leaves out the keys that do not exist as of UpTo. After must be 0.
+	Live bool
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
 	Budget int
 	// storedOnly leaves out the versions that markers make.
 	storedOnly bool
+	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out.
+	onlyLiveCount bool
 }
 
 // Cursor is a Walk in progress, and the History of the key that it is on.
@@ -38,6 +42,15 @@ type Cursor struct {
 	inSpan bool
 	upper  []byte // of the present span
 	newest Version
+	// The present span is walked in pieces, between dead spans. This one ends at far, and rest is what follows, if anything.
+	far        []byte
+	rest       *pb.Span
+	restIsDead bool
+	finder     deadFinder
+	// top is the timestamp of the present key's first version in the iterator, or 0 if that has not been reached.
+	top int64
+	// spared is the work that does not count.
+	spared int
 	// resume is set when the pass has ended early.
 	resume []byte
 	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
@@ -96,17 +109,21 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	}
 	c.init(it, &r.view)
 	c.longestChain = r.longestChain
+	if w.Live && r.view.Space == User {
+		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
+	}
 	c.beginIndex()
 	for c.next() {
 		if !visit(c) {
 			c.stop()
 		}
 	}
+	c.endFinding()
 	if c.timeFilteredIter != nil {
 		c.fail(c.timeFilteredIter.Close())
 	}
 	c.fail(it.Close())
-	r.ration -= c.work
+	r.ration -= c.work - c.spared
 	return c.resume, c.err
 }
 
@@ -121,13 +138,14 @@ func (c *Cursor) next() bool {
 			c.yieldAt = c.work + yieldWork
 			c.yield()
 		}
-		spent := c.work >= c.walk.Budget
-		if !c.inSpan && (len(c.spans) == 0 || spent) {
+		before, spent := c.work, c.work-c.spared >= c.walk.Budget
+		if !c.inSpan && (len(c.spans) == 0 && c.rest == nil || spent) {
 			c.stopBetweenSpans()
 			return false
 		}
 		prefix, at := c.position(c.it, c.advance())
 		if c.inSpan = prefix != nil; !c.inSpan {
+			c.endPiece()
 			continue
 		}
 		c.enter(prefix, at)
@@ -141,11 +159,21 @@ func (c *Cursor) next() bool {
 		} else {
 			c.newest = c.AsOf(c.walk.UpTo)
 		}
-		if c.newest.At > c.walk.After {
+		hit := c.newest.At > c.walk.After
+		if hit {
 			c.misses = max(c.misses-hitWeight, 0)
+		} else {
+			c.misses++
+		}
+		if c.walk.Live {
+			hit = c.live()
+		}
+		if hit {
 			return c.err == nil
 		}
-		c.misses++
+		if c.walk.onlyLiveCount {
+			c.spared += c.work - before
+		}
 	}
 	return false
 }
@@ -160,13 +188,26 @@ func (c *Cursor) stop() {
 }
 
 func (c *Cursor) stopBetweenSpans() {
-	switch {
-	case len(c.spans) == 0:
+	switch span := c.nextSpan(); {
+	case span == nil:
 	case c.walk.Reverse:
-		c.resume = c.spans[len(c.spans)-1].End
+		c.resume = span.End
 	default:
-		c.resume = c.spans[0].Start
+		c.resume = span.Start
 	}
+}
+
+// nextSpan takes the next of those not yet begun, or returns nil.
+func (c *Cursor) nextSpan() (span *pb.Span) {
+	switch last := len(c.spans) - 1; {
+	case c.rest != nil || last < 0:
+		return c.rest
+	case c.walk.Reverse:
+		span, c.spans = c.spans[last], c.spans[:last]
+	default:
+		span, c.spans = c.spans[0], c.spans[1:]
+	}
+	return span
 }
 
 // advance moves the iterator to the next key of the present span, or to the first of the next span.
@@ -198,13 +239,11 @@ func (c *Cursor) advance() bool {
 }
 
 func (c *Cursor) beginSpan() bool {
-	var span *pb.Span
-	if last := len(c.spans) - 1; c.walk.Reverse {
-		span, c.spans = c.spans[last], c.spans[:last]
-	} else {
-		span, c.spans = c.spans[0], c.spans[1:]
+	span := c.cutAtDead(keys.Intersect(c.nextSpan(), c.bounds))
+	if span == nil {
+		return false
 	}
-	lower, upper := c.view.Space.bounds(keys.Intersect(span, c.bounds))
+	lower, upper := c.view.Space.bounds(span)
 	if c.upper, c.scouting, c.misses = upper, false, 0; c.changed != nil {
 		if !c.nextChanged(nameOf(lower)) {
 			return false
@@ -236,7 +275,7 @@ func (c *Cursor) switchSieve() bool {
 func (c *Cursor) enter(prefix []byte, at int64) {
 	c.prefix = append(c.prefix[:0], prefix...)
 	c.at, c.clear, c.decodedAt, c.detached = at, math.MaxInt64, 0, false
-	c.serial++
+	c.serial, c.top = c.serial+1, at
 	if at > c.walk.UpTo {
 		c.newer++
 	}
@@ -248,7 +287,7 @@ func (c *Cursor) enter(prefix []byte, at int64) {
 // climb steps back through a key's versions from the oldest, keeping a copy of the last one at or
 // below UpTo. That spares a short history two seeks. A long one is left to them.
 func (c *Cursor) climb(at int64) {
-	c.at, c.clear = 0, -1
+	c.at, c.clear, c.top = 0, -1, 0
 	for range maxSteps {
 		if at <= c.walk.UpTo {
 			if c.at = at; !c.decode() {
@@ -259,11 +298,12 @@ func (c *Cursor) climb(at int64) {
 			c.decoded.Value, c.decoded.Switched = c.held[:n:n], c.held[n:]
 		}
 		c.work++
-		var prefix []byte
-		if prefix, at = c.position(c.it, c.it.Prev()); !bytes.Equal(prefix, c.prefix) {
-			c.clear, c.detached = c.walk.UpTo, true
+		prefix, newer := c.position(c.it, c.it.Prev())
+		if !bytes.Equal(prefix, c.prefix) {
+			c.clear, c.detached, c.top = c.walk.UpTo, true, at
 			return
 		}
+		at = newer
 	}
 }
 

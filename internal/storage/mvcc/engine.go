@@ -35,6 +35,7 @@ type Engine struct {
 	upkeep  *upkeep
 	tables  atomic.Uint64 // names the tables of incoming snapshots
 
+	dead            deadIndex
 	sharedIterators sharedIterators
 	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible
 	flushMu         sync.Mutex
@@ -55,7 +56,7 @@ func Open(o Options) (*Engine, error) {
 	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, markDamage(err))
 	}
-	if err := errors.Join(e.checkFormat(), e.checkBlobs(), o.FS.RemoveAll(e.incomingDir())); err != nil {
+	if err := errors.Join(e.checkFormat(), e.checkBlobs(), e.dead.open(e.db, o), o.FS.RemoveAll(e.incomingDir())); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close()))
 	}
 	e.upkeep.start(e.db, e.pebble.MemTableSize)
@@ -119,7 +120,7 @@ func (e *Engine) flush(frequent bool) error {
 
 func (e *Engine) compactAll() error {
 	_, end := User.bounds(nil)
-	return e.db.Compact(context.Background(), formatKey, end, false)
+	return e.db.Compact(context.Background(), appendPrefix(nil, regionOwn, nil), end, false)
 }
 
 // StopWaiting makes flushes fail on a full disk, where they would otherwise wait for room.
@@ -129,6 +130,7 @@ func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
 // After StopWaiting, it does without a flush that there is no room for, as a crash would.
 func (e *Engine) Close() error {
 	e.upkeep.stop()
+	e.commits.Add(1) // for the dead spans that readers have stored
 	err := e.Flush()
 	if errors.Is(err, errStuck) {
 		err = nil

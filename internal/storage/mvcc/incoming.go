@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type Incoming struct {
 	last    []byte // the last key added
 	scratch Stored
 	records []Record
+	finder  deadFinder
 	// The versions are in small until they outgrow it, and from then on in the tables at paths.
 	small pebble.Batch
 	paths []string
@@ -49,7 +51,9 @@ type Incoming struct {
 // NewIncoming prepares to receive what an Outgoing of the same range and span sends.
 func (e *Engine) NewIncoming(rangeID uint64, s Space, span *pb.Span) (*Incoming, error) {
 	in := &Incoming{engine: e, rangeID: rangeID, space: s, span: span}
-	in.lower, in.upper = s.bounds(span)
+	if in.lower, in.upper = s.bounds(span); s == User {
+		in.finder.least = e.dead.least
+	}
 	if compare(in.lower, in.upper) >= 0 {
 		return nil, pb.Errorf(pb.Code_INVALID, "snapshot of the empty span %s", keys.Format(span))
 	}
@@ -74,11 +78,16 @@ func (in *Incoming) Add(data []byte) error {
 
 func (in *Incoming) add(key, value []byte) error {
 	id, name, isRecord := splitRecordKey(key)
-	_, _, isVersion := splitVersion(key)
+	prefix, at, isVersion := splitVersion(key)
 	isRecord = isRecord && id == in.rangeID
 	isVersion = isVersion && compare(in.lower, key) <= 0 && compare(key, in.upper) < 0 && in.scratch.decode(value)
 	if !isRecord && !isVersion || compare(in.last, key) >= 0 {
 		return pb.Errorf(pb.Code_INVALID, "snapshot of range %d has a malformed or misplaced entry %.64q", in.rangeID, key)
+	}
+	if newest := isVersion && !bytes.Equal(in.last[:split(in.last)], prefix); newest && in.scratch.Exists {
+		in.finder.end()
+	} else if newest {
+		in.finder.deleted(nameOf(prefix), at)
 	}
 	in.last = append(in.last[:0], key...)
 	if isRecord {
@@ -159,10 +168,13 @@ func (in *Incoming) Abort() {
 }
 
 // Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
+// From now on, no reader may be made for the snapshot's span.
 func (in *Incoming) Prepare() (ingests bool, err error) {
 	if in.err == nil && len(in.paths) > 0 && !in.prepared {
-		// Tables bypass the memtable, so earlier batches must reach the disk first.
-		if in.prepared, in.err = true, in.writeRecordTable(); in.err == nil {
+		// Tables bypass the memtable, so earlier batches must reach the disk first, and so must the end of the dead spans.
+		b := in.engine.NewBatch()
+		b.replace(in.space, in.span)
+		if in.prepared, in.err = true, cmp.Or(b.Commit(), in.writeRecordTable()); in.err == nil {
 			in.err = in.engine.Flush()
 		}
 		if outOfSpace(in.err) {
@@ -190,6 +202,9 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
 		err = ErrNoRoomForSnapshot
 	}
+	if in.finder.end(); err == nil {
+		err = in.engine.dead.learn(in.finder.found, in.engine.dead.visible.Load())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("apply snapshot of range %d: %w", in.rangeID, err)
 	}
@@ -206,6 +221,7 @@ func (in *Incoming) commitBatch(lower, upper []byte) error {
 	if e.mayHold(lower, upper) {
 		b.clearVersions(lower, upper)
 	}
+	b.replace(in.space, in.span)
 	for _, r := range in.records {
 		b.SetRecord(in.rangeID, r.Key, r.Value)
 	}

@@ -28,7 +28,7 @@ const (
 // The last byte is the suffix's length, so names need no escaping. Keys sort by prefix and then
 // by suffix, which puts a key's newest version first.
 const (
-	regionOwn = iota // what is this node's alone: the format's stamp, and the index of changes
+	regionOwn = iota // what is this node's alone: the format's stamp, the dead spans and the index of changes
 	regionRecords
 	regionMeta
 	regionUser

@@ -39,6 +39,10 @@ type Reader struct {
 	sharedIterator  *sharedIterator
 	it              *pebble.Iterator
 	key             History // for point reads, on it
+	// dead is the spans that are dead in the reader's state, or nil. That has every batch up to seen.
+	deadIndex *deadIndex
+	dead      *deadSet
+	seen      *written
 	// threshold is that of the spans that the reader is confined to.
 	threshold int64
 	// ration is the work left; see Ration.
@@ -60,6 +64,9 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield, memory: e.options.Memory}
+	if r.deadIndex = &e.dead; view.Space == User {
+		r.dead, r.seen = m.dead, m.seen
+	}
 	r.key.init(nil, &r.view)
 	r.key.point, r.threshold = true, view.Threshold
 	return r, nil
@@ -84,6 +91,7 @@ func (r *Reader) clone(lower, upper []byte) (*pebble.Iterator, error) {
 
 // Close releases the reader. It does not repeat an error that a read has returned.
 func (r *Reader) Close() error {
+	r.seen = nil // it keeps every later batch's keys in memory
 	switch {
 	case r.sharedIterator != nil:
 		return r.sharedIterators.leave(r.sharedIterator)
@@ -108,7 +116,7 @@ func (r *Reader) checkRation() error {
 	if r.ration > 0 {
 		return nil
 	}
-	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range, counting deleted keys: use fewer or narrower ones")
+	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range: use fewer or narrower ones")
 }
 
 // Confine promises that passes and visits stay within some spans, so that those of a pin can be read as far back as it holds.
@@ -195,10 +203,9 @@ func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, err
 // LiveKeys returns the keys in span that exist now. It fails with LIMIT if there are more than limit.
 func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
 	var live [][]byte
-	_, err := r.Each(Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Budget: r.ration}, func(c *Cursor) bool {
-		if c.Load(c.Newest()).Exists {
-			live = append(live, bytes.Clone(c.Key()))
-		}
+	walk := Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Live: true, Budget: r.ration, onlyLiveCount: true}
+	_, err := r.Each(walk, func(c *Cursor) bool {
+		live = append(live, bytes.Clone(c.Key()))
 		return len(live) <= limit
 	})
 	if err = cmp.Or(err, r.checkRation()); err != nil {

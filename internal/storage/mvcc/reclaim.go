@@ -23,14 +23,14 @@ const (
 	joinBytes = 64 << 20
 )
 
-// deadSpan is a span of Pebble keys in which data has been deleted, but may still be on disk.
-type deadSpan struct {
+// garbageSpan is a span of Pebble keys in which data has been deleted, but may still be on disk.
+type garbageSpan struct {
 	lower, upper []byte
 	bytes        uint64
 	cleared      bool // everything in it was deleted, however much that was
 }
 
-func (d *deadSpan) absorb(other deadSpan) {
+func (d *garbageSpan) absorb(other garbageSpan) {
 	d.bytes += other.bytes
 	d.cleared = d.cleared || other.cleared
 	if compare(d.upper, other.upper) < 0 {
@@ -38,18 +38,18 @@ func (d *deadSpan) absorb(other deadSpan) {
 	}
 }
 
-// deadSpans is the spans that have not been compacted since their deletions.
-type deadSpans struct {
+// garbageSpans is the spans that have not been compacted since their deletions.
+type garbageSpans struct {
 	mu      sync.Mutex
-	byLower map[string]deadSpan
+	byLower map[string]garbageSpan
 	changed bool // since they were last taken
 }
 
-func (s *deadSpans) add(spans []deadSpan, changed bool) {
+func (s *garbageSpans) add(spans []garbageSpan, changed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byLower == nil {
-		s.byLower = map[string]deadSpan{}
+		s.byLower = map[string]garbageSpan{}
 	}
 	for _, d := range spans {
 		if old, ok := s.byLower[string(d.lower)]; ok {
@@ -60,20 +60,20 @@ func (s *deadSpans) add(spans []deadSpan, changed bool) {
 	s.changed = s.changed || changed
 }
 
-func (s *deadSpans) pending() bool {
+func (s *garbageSpans) pending() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.changed
 }
 
 // take removes and returns the spans in order, if they are worth another look.
-func (s *deadSpans) take() []deadSpan {
+func (s *garbageSpans) take() []garbageSpan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.changed {
 		return nil
 	}
-	spans := slices.SortedFunc(maps.Values(s.byLower), func(a, b deadSpan) int { return compare(a.lower, b.lower) })
+	spans := slices.SortedFunc(maps.Values(s.byLower), func(a, b garbageSpan) int { return compare(a.lower, b.lower) })
 	s.byLower, s.changed = nil, false
 	return spans
 }
@@ -111,7 +111,7 @@ func (u *upkeep) recoverDead() error {
 	for _, table := range slices.Concat(levels...) {
 		lower, upper, p := table.Smallest.UserKey, table.Largest.UserKey, table.Properties
 		if bytes := p.RawPointTombstoneKeySize + p.RawPointTombstoneValueSize + table.TableStats.RangeDeletionsBytesEstimate; bytes > 0 && compare(lower, upper) < 0 {
-			u.dead.add([]deadSpan{{lower: slices.Clone(lower), upper: slices.Clone(upper), bytes: bytes}}, true)
+			u.dead.add([]garbageSpan{{lower: slices.Clone(lower), upper: slices.Clone(upper), bytes: bytes}}, true)
 		}
 	}
 	return err
@@ -143,8 +143,8 @@ func (u *upkeep) reclaim(ctx context.Context) error {
 
 // join merges the first span with those that follow it closely on disk. It returns the result,
 // its size on disk and the number of spans in it.
-func (u *upkeep) join(spans []deadSpan) (joined deadSpan, size uint64, count int, err error) {
-	joined = deadSpan{lower: spans[0].lower, upper: spans[0].upper}
+func (u *upkeep) join(spans []garbageSpan) (joined garbageSpan, size uint64, count int, err error) {
+	joined = garbageSpan{lower: spans[0].lower, upper: spans[0].upper}
 	for _, d := range spans {
 		var own, total uint64
 		if own, err = u.db.EstimateDiskUsage(d.lower, d.upper); err != nil {

@@ -40,7 +40,9 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 			version := c.Load(v)
 			version.Switched = switched
 			c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), v.At, version))
-			edits.Added += Size(c.Key(), *version)
+			if edits.Added += Size(c.Key(), *version); !version.Exists {
+				edits.Deletions.Note(c.Key())
+			}
 		}
 		return true
 	})

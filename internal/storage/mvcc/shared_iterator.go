@@ -18,6 +18,9 @@ type sharedIterator struct {
 	it      *pebble.Iterator
 	commits uint64 // at least these are in it
 	readers int
+	// dead and seen are as in Reader.
+	dead *deadSet
+	seen *written
 }
 
 // now returns a sharedIterator with every batch committed so far. The caller must take or leave it.
@@ -25,12 +28,19 @@ func (e *Engine) now() (*sharedIterator, error) {
 	ms := &e.sharedIterators
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	if commits := e.commits.Load(); ms.latest == nil || ms.latest.commits != commits {
-		it, err := e.db.NewIter(nil)
-		if err != nil {
+	// Spans that were published both before and after an iterator was made are dead in it.
+	for commits := e.commits.Load(); ms.latest == nil || ms.latest.commits != commits || ms.latest.dead != e.dead.published.Load(); {
+		m := &sharedIterator{commits: commits, dead: e.dead.published.Load(), seen: e.dead.visible.Load()}
+		var err error
+		if m.it, err = e.db.NewIter(nil); err == nil && m.dead == e.dead.published.Load() {
+			ms.latest = m
+			break
+		} else if err == nil {
+			err = m.it.Close()
+		}
+		if ms.latest = nil; err != nil {
 			return nil, err
 		}
-		ms.latest = &sharedIterator{it: it, commits: commits}
 	}
 	ms.latest.readers++
 	return ms.latest, nil

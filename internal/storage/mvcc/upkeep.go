@@ -57,7 +57,7 @@ type upkeep struct {
 	floor             atomic.Uint64
 	short, reclaiming atomic.Bool
 
-	dead    deadSpans
+	dead    garbageSpans
 	respite respite
 }
 
@@ -125,7 +125,7 @@ func (u *upkeep) notify() {
 }
 
 // committed notes a batch, and has the pressure measured a few times for each memtable.
-func (u *upkeep) committed(bytes uint64, dead []deadSpan) {
+func (u *upkeep) committed(bytes uint64, dead []garbageSpan) {
 	if u.options.ManualFlush {
 		return
 	}

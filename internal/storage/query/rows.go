@@ -15,11 +15,7 @@ const longScan = 32 << 10
 func (p *page) rows(q *pb.RowsQuery) error {
 	result := p.result
 	keysOnly, countOnly := q.GetKeysOnly(), q.GetCountOnly()
-	return p.each(mvcc.Walk{Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
-		v := c.Load(c.Newest())
-		if !v.Exists {
-			return true
-		}
+	return p.each(mvcc.Walk{Live: true, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
 		if p.full() {
 			return false
 		}
@@ -27,6 +23,7 @@ func (p *page) rows(q *pb.RowsQuery) error {
 		if countOnly {
 			return true
 		}
+		v := c.Load(c.Newest())
 		value := v.Value
 		if keysOnly {
 			value = nil
