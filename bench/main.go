@@ -77,7 +77,7 @@ func collectSeldom() {
 }
 
 func usage() {
-	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but elections and deep run.")
+	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but the long ones run.")
 	for _, s := range scenarios {
 		fmt.Fprintf(os.Stderr, "  %-12s %s\n", s.name, s.about)
 	}
