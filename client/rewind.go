@@ -61,9 +61,10 @@ type Rewind struct {
 	User, Reason string
 	Requested    Timestamp
 	// At is the commit timestamp, or 0 until there is one.
-	At     Timestamp
-	Phase  Phase
-	Ranges int
+	At    Timestamp
+	Phase Phase
+	// Ranges is how many the spans lie in, and Fenced how many of those the rewind stopped in order to commit.
+	Ranges, Fenced int
 	// WaitingForRange and Detail say what holds the rewind up, or why it failed.
 	WaitingForRange uint64
 	Detail          string
@@ -106,7 +107,7 @@ func rewindOf(j *pb.Job) Rewind {
 		Filter: filterOf(j.Rule.GetFilter()), Leave: each(j.Leave, spanOf), Dependents: Dependents(j.Rule.GetDependents()),
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
-		Phase: Phase(j.Phase), Ranges: int(j.Ranges), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
+		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {

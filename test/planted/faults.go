@@ -163,7 +163,7 @@ var faults = []fault{
 
 	// Rewinds.
 	{name: "skipping one range in a rewind", edits: []edit{
-		{"cluster/rewind/rounds.go", "lock := &pb.Lock{Id: id,", "if rg.Id == 3 { return nil }\n$0"},
+		{"cluster/rewind/fence.go", "lock := &pb.Lock{Id: id,", "if len(part) > 1 { part = part[1:] }\n$0"},
 	}},
 	{name: "a split leaves markers with the left half", edits: []edit{
 		{"kv/replica/rewind.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},

@@ -12,10 +12,10 @@ func init() {
 		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{
 			{"kv/route/replay.go", "case req.Clock < now-tryLife,", "case req.Clock < now-tryLife && req.GetTxn() == nil,"},
 			{"kv/replica/once.go", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
-			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
+			{"kv/replica/recent_rewinds.go", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind lands behind it", edits: []edit{
-			{"kv/replica/once.go", "if t != nil && t.Sent < r.applied.Rewound {", "if false {"},
+			{"kv/replica/recent_rewinds.go", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
 			{"kv/replica/participant.go", "r.checkSinceRewind(asked.Txn)", "nil"},
@@ -27,7 +27,7 @@ func init() {
 			{"cluster/rewind/ticket.go", "tx.Delete(ticket.Key)", "_ = ticket"},
 		}},
 		{name: "a request to change a user writes back a record that it read earlier", edits: []edit{
-			{"cluster/meta/users.go", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.peek(userPrefix + name)\n\tif err != nil {"},
+			{"cluster/meta/users.go", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.Peek(userPrefix + name)\n\tif err != nil {"},
 		}},
 		{name: "a request to change a setting writes back the others as it read them", edits: []edit{
 			{"cluster/meta/window.go", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.window()", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.peekWindow()"},

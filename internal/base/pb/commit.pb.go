@@ -486,9 +486,7 @@ type Spare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Where the rewind's plan has found something to change, up to Prepare.since.
-	Concerned []*Span `protobuf:"bytes,2,rep,name=concerned,proto3" json:"concerned,omitempty"`
-	// When the plan first read, or 0 for a rewind that has none.
-	Planned       int64 `protobuf:"varint,3,opt,name=planned,proto3" json:"planned,omitempty"`
+	Concerned     []*Span `protobuf:"bytes,2,rep,name=concerned,proto3" json:"concerned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,13 +533,6 @@ func (x *Spare) GetConcerned() []*Span {
 		return x.Concerned
 	}
 	return nil
-}
-
-func (x *Spare) GetPlanned() int64 {
-	if x != nil {
-		return x.Planned
-	}
-	return 0
 }
 
 type PrepareResult struct {
@@ -1445,11 +1436,10 @@ const file_commit_proto_rawDesc = "" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
 	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12#\n" +
-	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"]\n" +
+	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"C\n" +
 	"\x05Spare\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
-	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\x12\x18\n" +
-	"\aplanned\x18\x03 \x01(\x03R\aplanned\"\xb7\x01\n" +
+	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\"\xb7\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +

@@ -161,7 +161,6 @@ func (m *Spare) CloneVT() *Spare {
 	}
 	r := new(Spare)
 	r.At = m.At
-	r.Planned = m.Planned
 	if rhs := m.Concerned; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -933,11 +932,6 @@ func (m *Spare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Planned != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Planned))
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.Concerned) > 0 {
 		for iNdEx := len(m.Concerned) - 1; iNdEx >= 0; iNdEx-- {
@@ -1992,9 +1986,6 @@ func (m *Spare) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Planned != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Planned))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3488,25 +3479,6 @@ func (m *Spare) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Planned", wireType)
-			}
-			m.Planned = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Planned |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6792,25 +6764,6 @@ func (m *Spare) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Planned", wireType)
-			}
-			m.Planned = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Planned |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

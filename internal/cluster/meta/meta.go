@@ -6,6 +6,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -45,7 +46,7 @@ type Entry struct {
 
 // Get returns the current record under key.
 func (db *DB) Get(ctx context.Context, key string) (Entry, error) {
-	return db.begin(ctx).peek(key)
+	return db.begin(ctx).Peek(key)
 }
 
 // List returns the records whose keys start with prefix, in key order, as of one current timestamp.
@@ -68,6 +69,16 @@ func (db *DB) Update(ctx context.Context, f func(tx *Tx) error) error {
 			return pb.Errorf(pb.Code_UNAVAILABLE, "the cluster's records kept changing; nothing was written")
 		}
 	}
+}
+
+// Increment adds one to a record that holds a decimal number, and returns the sum. It loses no race.
+func (db *DB) Increment(ctx context.Context, key string) (uint64, error) {
+	txn := &pb.Txn{Then: []*pb.Write{{Kind: pb.Write_ADD, Key: []byte(key), Amount: 1}}}
+	resp, err := db.router.Meta(ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
+	if sums := resp.GetTxn().GetSums(); len(sums) == 1 {
+		return uint64(sums[0]), nil
+	}
+	return 0, cmp.Or(err, error(pb.Errorf(pb.Code_INTERNAL, "an add to the record %q gave no sum", key)))
 }
 
 // Option narrows a listing.
@@ -102,8 +113,8 @@ func newListing(prefix string, opts []Option) listing {
 	return l
 }
 
-// peek reads a record from the snapshot without making the commit depend on it.
-func (tx *Tx) peek(key string) (Entry, error) {
+// Peek reads a record from the snapshot without making the commit depend on it.
+func (tx *Tx) Peek(key string) (Entry, error) {
 	get := &pb.Get{Keys: [][]byte{[]byte(key)}, At: tx.at}
 	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
 	if err != nil {

@@ -32,7 +32,7 @@ func (tx *Tx) Get(key string) (Entry, error) {
 	if w := tx.writes[key]; w != nil {
 		return tx.written(w), nil
 	}
-	e, err := tx.peek(key)
+	e, err := tx.Peek(key)
 	if err == nil {
 		tx.dependOn(e)
 	}
@@ -65,6 +65,12 @@ func (tx *Tx) List(prefix string) ([]Entry, error) {
 // Put stores value under key when the transaction commits.
 func (tx *Tx) Put(key string, value []byte) {
 	tx.writes[key] = &pb.Write{Key: []byte(key), Value: value}
+}
+
+// Replace is Put, and makes the commit depend on a record that Peek has returned.
+func (tx *Tx) Replace(old Entry, value []byte) {
+	tx.dependOn(old)
+	tx.Put(old.Key, value)
 }
 
 // Delete removes the record under key when the transaction commits.

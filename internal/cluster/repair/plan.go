@@ -18,9 +18,11 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -150,11 +152,27 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	})
 }
 
-// Finish follows Advance, and reads the last writes before a fence. Each part has the timestamp of its own range's
-// fence, since a read at a later one would wait for the rewind.
+// Concerned returns a set that holds every key in which the rewind could switch a write that the plan has read.
+func (p *Plan) Concerned() []*pb.Span {
+	spans := make([]*pb.Span, len(p.parts))
+	for i, part := range p.parts {
+		spans[i] = part.span
+	}
+	return keys.Normalize(spans)
+}
+
+// Finish follows Advance, and reads the last writes before a fence, in the ranges that may have had any that matter.
+// Each part has the timestamp of its own range's fence, since a read at a later one would wait for the rewind.
 func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
+	var spans []*pb.Span
+	for _, r := range fenced {
+		spans = append(spans, r.Spans...)
+	}
 	since := p.read[0].At
-	p.read = fenced
+	p.read = slices.Clip(fenced)
+	if rest := keys.Subtract(p.Spans, keys.Normalize(spans)); len(rest) > 0 {
+		p.read = append(p.read, Reading{rest, since})
+	}
 	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
 		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since}, p.take)
 	})

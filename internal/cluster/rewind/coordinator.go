@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -41,7 +42,10 @@ type coordinator struct {
 	// interrupt ends the planning under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 
-	ranges   int // as of the last round that reached them all
+	// division is set during an attempt.
+	division *route.Division
+
+	ranges   int // when they were last all looked up
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
 }
@@ -110,9 +114,6 @@ func (c *coordinator) arm() bool {
 	r := c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
 		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To}}}
 	})
-	if whole {
-		c.ranges = r.ranges
-	}
 	if r.err != nil {
 		c.setback(r.trouble)
 	}
@@ -121,6 +122,12 @@ func (c *coordinator) arm() bool {
 
 // attempt fences the spans and commits, or else leaves them as they were.
 func (c *coordinator) attempt() {
+	var err error
+	if c.division, err = c.divide(nil); err != nil {
+		c.setback(trouble{err: err})
+		return
+	}
+	defer func() { c.division = nil }()
 	attempt := c.job.Attempt
 	if !c.advance(attempt, pb.Job_ARMING, func(job *pb.Job) { job.Phase, job.Ranges = pb.Job_FENCING, uint64(c.ranges) }) {
 		return
@@ -128,12 +135,12 @@ func (c *coordinator) attempt() {
 	began := c.rt.Mono()
 	r := c.fence(attempt)
 	if r.err == nil {
-		r.err = c.decide(r.fenced)
+		r.err = c.decide(r.written)
 	}
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
 		held := c.rt.Mono() - began
-		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.ranges, "cause", r.detail())
+		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "cause", r.detail())
 		c.unfence(attempt)
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
@@ -142,15 +149,14 @@ func (c *coordinator) attempt() {
 		}
 		return
 	}
-	at := c.cfg.Clock.Stamp() // above every fence's stamp
 	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
-		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, at, uint64(r.ranges), 0, ""
-		job.Account = c.account()
+		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
+		job.Account, job.Fenced = c.account(), uint64(r.Stamped)
 	})
 	if committed {
 		c.dropPlan()
 		c.finish()
-		c.log.Info("rewind committed", "at", at, "ranges", r.ranges, "attempt", attempt, "took", c.rt.Mono()-began)
+		c.log.Info("rewind committed", "at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began)
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/meta/metatest"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -142,7 +143,7 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		} else if !sameID(r.fence.Id, lock.Id) {
 			return nil, pb.Errorf(pb.Code_CONFLICT, "fenced by another rewind")
 		}
-		return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: r.fence.Stamp}}}, nil
+		return &pb.Response{At: r.fence.Stamp, Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: r.fence.Stamp}}}, nil
 	}
 	return &pb.Response{}, nil
 }
@@ -260,6 +261,26 @@ func (n *node) Each(ctx context.Context, spans []*pb.Span, width int, f func(con
 		}
 	})
 	return failure
+}
+
+func (n *node) Divide(_ context.Context, spans []*pb.Span) (*route.Division, error) {
+	d := &route.Division{Spans: spans}
+	for _, r := range n.c.ranges {
+		if keys.Meet(spans, []*pb.Span{r.Span}) {
+			d.Ranges++
+		}
+	}
+	return d, nil
+}
+
+func (n *node) Ask(ctx context.Context, d *route.Division, q route.Question) error {
+	return n.Each(ctx, d.Spans, d.Ranges, func(ctx context.Context, rg *pb.Range, part []*pb.Span) error {
+		resp, err := n.Do(ctx, q.Request(part))
+		if pb.Is(err, pb.Code_WRONG_RANGE) {
+			return err
+		}
+		return q.Take(route.Answer{Spans: part, Range: rg, Response: resp, Err: err, Ranges: 1, Stamped: int(min(resp.GetAt(), 1))})
+	})
 }
 
 // call sends a request to node i from a client that gives up after ten seconds.

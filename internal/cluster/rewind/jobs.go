@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -44,7 +45,7 @@ const (
 // Config is what Jobs needs from its node.
 type Config struct {
 	Runtime sched.Runtime
-	Router  repair.Router
+	Router  Router
 	Meta    *meta.DB
 	Clock   *hlc.Clock
 	Node    uint32
@@ -65,12 +66,15 @@ type Jobs struct {
 	cancel context.CancelFunc
 	tasks  *sched.Group
 
-	plans    *repair.Env
-	previews *previews
+	plans      *repair.Env
+	previews   *previews
+	maxRunning int
+	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
+	crowded, swept atomic.Int64
 
 	mu      sync.Mutex
-	running map[uint64]bool // the jobs that have a coordinator here
-	waiters []sched.Signal  // notified whenever this node ends a job
+	running map[uint64]bool           // the jobs that have a coordinator here
+	waiters map[uint64][]sched.Signal // notified when this node ends the job
 }
 
 // New returns a node's Jobs. It runs nothing until it is asked to start or adopt a job.
@@ -78,7 +82,7 @@ func New(cfg Config) *Jobs {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	j := &Jobs{cfg: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}}
+	j := &Jobs{cfg: cfg, maxRunning: maxRunning, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}, waiters: map[uint64][]sched.Signal{}}
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits}
@@ -132,22 +136,24 @@ func (j *Jobs) coordinates(id uint64) bool {
 }
 
 // watch returns a signal that is notified when this node ends a job, and a function that stops that.
-func (j *Jobs) watch() (sched.Signal, func()) {
+func (j *Jobs) watch(id uint64) (sched.Signal, func()) {
 	signal := j.rt.NewSignal()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.waiters = append(j.waiters, signal)
+	j.waiters[id] = append(j.waiters[id], signal)
 	return signal, func() {
 		j.mu.Lock()
 		defer j.mu.Unlock()
-		j.waiters = slices.DeleteFunc(j.waiters, func(s sched.Signal) bool { return s == signal })
+		if j.waiters[id] = slices.DeleteFunc(j.waiters[id], func(s sched.Signal) bool { return s == signal }); len(j.waiters[id]) == 0 {
+			delete(j.waiters, id)
+		}
 	}
 }
 
-func (j *Jobs) wake() {
+func (j *Jobs) wake(id uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for _, signal := range j.waiters {
+	for _, signal := range j.waiters[id] {
 		signal.Notify()
 	}
 }

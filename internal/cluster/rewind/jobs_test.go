@@ -3,12 +3,14 @@ package rewind
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 var errDown = pb.Errorf(pb.Code_UNAVAILABLE, "no majority")
@@ -55,7 +57,10 @@ func TestRefusals(t *testing.T) {
 			c.check(pb.Is(err, code), "got %v, want %v", err, code)
 		}
 		c.ranges[0].refusal = errDown
-		for i := range uint64(maxRunning) {
+		const limit = 100
+		c.nodes[0].jobs.maxRunning = limit
+		c.nodes[0].jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Pins: c.pins()} }
+		for i := range uint64(limit) {
 			c.check(c.start(1, span(0, 1)) == i+1, "a refused job took an id")
 		}
 		_, err := c.try(0, &pb.StartRewind{Spans: span(0, 1), To: c.epoch})
@@ -262,4 +267,19 @@ func (c *cluster) strike() {
 		r.refusal = errDown
 		c.main.After(lasts, func() { r.refusal = nil })
 	}
+}
+
+func TestStartsAtOnceDoNotRaceForAnID(t *testing.T) {
+	simulate(t, 1, 90, func(c *cluster) {
+		for _, n := range c.nodes {
+			n.jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}} }
+		}
+		began, ids := c.world.Now(), make([]uint64, len(c.ranges))
+		sched.Parallel(c.main, len(ids), len(ids), func(i int) { ids[i] = c.start(i%len(c.nodes), span(i, i+1)) })
+		c.check(c.world.Now()-began < 30*time.Millisecond, "the starts took %v", c.world.Now()-began)
+		for i, id := range slices.Sorted(slices.Values(ids)) {
+			c.check(id == uint64(i+1), "the ids are %v", ids)
+			c.wantEnd(id, pb.Job_DONE)
+		}
+	})
 }

@@ -111,11 +111,11 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	return nil
 }
 
-// decide is the last round, inside the fence. It reads each range at another timestamp, which makes one moment only if
-// every fence still stands. The commit proves that, and a failure could not. So none is final here: if it is real, the
-// next attempt meets it before its fence.
+// decide is the last round, inside the fences of the ranges that have been written since the one before.
+// It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
+// and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
 func (c *coordinator) decide(fenced []repair.Reading) error {
-	if c.plan == nil {
+	if c.plan == nil || len(fenced) == 0 {
 		return nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())

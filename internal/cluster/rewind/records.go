@@ -154,7 +154,7 @@ func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (job *
 		return nil, err
 	}
 	if changed && ended(job) {
-		j.wake()
+		j.wake(id)
 	}
 	return job, nil
 }

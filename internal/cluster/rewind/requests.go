@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -18,7 +16,7 @@ import (
 
 const (
 	// maxRunning bounds the jobs that have not ended, since each pins history and writes to the meta range.
-	maxRunning = 100
+	maxRunning = 1000
 	maxListed  = 200
 	// A wait looks at the record after each tenth of the time that it has lasted, within these bounds.
 	shortestPoll = 5 * time.Millisecond
@@ -72,6 +70,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	matching := sched.NewGroup(j.rt) // beside the reads of the records, so that it adds no round trip
 	matching.Go(func() { matched, unmatched = j.match(ctx, plan) })
 	defer matching.Wait()
+	number := numbering{Jobs: j}
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		token, err := tx.Get(tokenKey)
 		if err != nil {
@@ -85,13 +84,16 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		if job, err = j.record(ctx, tx, plan); err != nil {
-			return err
-		}
-		if matching.Wait(); len(req.Token) > 0 {
+		job, err = j.record(ctx, tx, plan, func() (uint64, error) {
+			if matching.Wait(); unmatched != nil {
+				return 0, unmatched
+			}
+			return number.next(ctx, tx)
+		})
+		if err == nil && len(req.Token) > 0 {
 			tx.Put(tokenKey, encodeID(job.Id))
 		}
-		return unmatched
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -174,41 +176,6 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
 }
 
-// record stores a new job. Its pin has no expiry: the job is never without an owner for long, and drops it as it ends.
-func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job) (*pb.Job, error) {
-	if !j.cfg.Clock.Await(ctx, plan.To) {
-		return nil, pb.Errorf(pb.Code_FUTURE, "cannot rewind to %s, which is in the future; the cluster's time is %s",
-			hlc.Format(plan.To), hlc.Format(j.cfg.Clock.Now()))
-	}
-	// Read outside the transaction, which would otherwise lose a race to every beat.
-	beats, err := j.cfg.Meta.List(ctx, beatPrefix)
-	if err != nil {
-		return nil, err
-	}
-	if len(beats) >= maxRunning {
-		return nil, pb.Errorf(pb.Code_LIMIT, "%d rewinds are running, which is the limit; wait for some or cancel them", len(beats))
-	}
-	last, err := tx.Get(lastIDKey)
-	if err != nil {
-		return nil, err
-	}
-	job := &pb.Job{
-		Id: decodeID(last.Value) + 1, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, MaxDiscards: plan.MaxDiscards,
-		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
-		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
-	}
-	if err := putSpans(tx, job, plan.Spans); err != nil {
-		return nil, err
-	}
-	tx.Put(lastIDKey, encodeID(job.Id))
-	putJob(tx, job)
-	pinned := plan.Spans
-	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
-		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
-	}
-	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User})
-}
-
 func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {
 	var patience time.Duration
 	if req.GetWait() {
@@ -229,7 +196,7 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 
 // await returns a job's record once it has ended, or when patience runs out.
 func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*pb.Job, error) {
-	signal, stop := j.watch()
+	signal, stop := j.watch(id)
 	defer stop()
 	for began := j.rt.Mono(); ; {
 		job, err := j.read(ctx, id)
@@ -237,7 +204,11 @@ func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*p
 		if err != nil || ended(job) || waited >= patience || j.ctx.Err() != nil {
 			return job, err
 		}
-		signal.Wait(ctx, min(max(waited/10, shortestPoll), longestPoll, patience-waited))
+		poll := longestPoll
+		if !j.coordinates(id) { // or it will be told
+			poll = min(max(waited/10, shortestPoll), poll)
+		}
+		signal.Wait(ctx, min(poll, patience-waited))
 		if ctx.Err() != nil {
 			return job, nil
 		}

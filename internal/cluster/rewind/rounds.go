@@ -10,21 +10,27 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
-	// width is how many ranges are asked at once. Traffic waits for the slowest, so it should be all of them.
-	width = 4096
 	// A round gives its ranges basePatience plus patiencePerRange for each of them to answer. Every second
 	// attempt that runs out of time adds as much again, up to maxStretch times, so a slow cluster gets there.
 	basePatience     = time.Second
-	patiencePerRange = 250 * time.Microsecond
+	patiencePerRange = 25 * time.Microsecond
 	maxStretch       = 4
 	// decisionTime is how much longer than its round a fence lasts before its range may abort the attempt.
 	decisionTime = 500 * time.Millisecond
-	// sweepTimeout bounds a whole sweep, finding the ranges included.
-	sweepTimeout = 30 * time.Second
+	// lookupTimeout bounds finding the ranges.
+	lookupTimeout = 30 * time.Second
 )
+
+// Router reaches the ranges. *route.Router is one.
+type Router interface {
+	repair.Router
+	Divide(ctx context.Context, spans []*pb.Span) (*route.Division, error)
+	Ask(ctx context.Context, d *route.Division, q route.Question) error
+}
 
 func (c *coordinator) patience() time.Duration {
 	return (basePatience + time.Duration(c.ranges)*patiencePerRange) * time.Duration(min(1+c.timeouts/2, maxStretch))
@@ -51,69 +57,30 @@ func (t trouble) detail() string {
 
 // round gathers the answers to one request from each range of some spans.
 type round struct {
+	route.Tally
 	mu sync.Mutex
 	trouble
-	ranges int
 	missed []*pb.Span
-	// fenced has the part and the stamp of each fence.
-	fenced []repair.Reading
 }
 
-// note records one range's answer, unless that only asks for the part to be divided.
-func (r *round) note(rg *pb.Range, part []*pb.Span, err error) {
-	if pb.Is(err, pb.Code_WRONG_RANGE) {
-		return
+// take records an answer.
+func (r *round) take(a route.Answer) error {
+	if _ = r.Take(a); a.Err == nil { // Take has no error
+		return nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ranges++
-	if err == nil {
-		return
-	}
-	r.missed = append(r.missed, part...)
+	r.missed = append(r.missed, a.Spans...)
 	// Of several, name the same one each time.
-	if t := (trouble{err: err, rangeID: rg.GetId()}); r.err == nil || !r.final() && (t.final() || t.rangeID < r.rangeID) {
+	if t := (trouble{err: a.Err, rangeID: a.Range.GetId()}); r.err == nil || !r.final() && (t.final() || t.rangeID < r.rangeID) {
 		r.trouble = t
 	}
-}
-
-// fence locks the spans in every range, and moves the clock to their stamps. It gives up at the first refusal.
-func (c *coordinator) fence(attempt uint64) *round {
-	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
-	defer cancel()
-	id, deadline := pb.FenceID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
-	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
-	if c.plan != nil { // its last round comes before the decision
-		deadline += c.patience().Microseconds()
-	}
-	c.cfg.Clock.Forward(fence.To)
-	r := new(round)
-	err := c.cfg.Router.Each(ctx, c.spans, width, func(ctx context.Context, rg *pb.Range, part []*pb.Span) error {
-		lock := &pb.Lock{Id: id, Deadline: deadline, Age: int64(fence.Job), Spans: part, Fence: fence}
-		resp, err := c.cfg.Router.Do(ctx, &pb.Request{Pinned: true, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: true}}})
-		if stamp := resp.GetPrepare().GetStamp(); stamp > 0 {
-			c.cfg.Clock.Forward(stamp)
-			r.mu.Lock()
-			r.fenced = append(r.fenced, repair.Reading{Spans: part, At: stamp})
-			r.mu.Unlock()
-		} else if err == nil {
-			err = pb.Errorf(pb.Code_INTERNAL, "the range answered without logging a fence")
-		}
-		r.note(rg, part, err)
-		return err
-	})
-	if r.err == nil {
-		r.err = err
-	}
-	if r.err != nil && ctx.Err() != nil {
-		c.timeouts++
-	}
-	return r
+	return nil
 }
 
 // unfence lifts the fences of an attempt that will never commit. A range that does not hear asks when its fence is overdue.
 func (c *coordinator) unfence(attempt uint64) {
-	c.ask(c.spans, c.resolve(attempt, &pb.Outcome{}))
+	c.ask(nil, c.resolve(attempt, &pb.Outcome{}))
 }
 
 func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Span) *pb.Request {
@@ -125,31 +92,38 @@ func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Sp
 
 // sweep asks the ranges that the last sweep missed, or all of them if it missed none.
 func (c *coordinator) sweep(missed *[]*pb.Span, request func(part []*pb.Span) *pb.Request) *round {
-	spans := *missed
-	if len(spans) == 0 {
-		spans = c.spans
-	}
-	r := c.ask(spans, request)
+	r := c.ask(*missed, request)
 	*missed = keys.Normalize(r.missed)
 	return r
 }
 
-// ask sends a request to every range of spans. One that does not answer holds up no other.
+// ask sends a request to every range of some spans, or of all the job's if none are given. One that does not answer holds up no other.
 func (c *coordinator) ask(spans []*pb.Span, request func(part []*pb.Span) *pb.Request) *round {
-	ctx, cancel := c.rt.WithTimeout(c.ctx, sweepTimeout)
-	defer cancel()
 	r := new(round)
-	err := c.cfg.Router.Each(ctx, spans, width, func(ctx context.Context, rg *pb.Range, part []*pb.Span) error {
-		ctx, cancel := c.rt.WithTimeout(ctx, c.patience())
+	d, err := c.divide(spans)
+	if err == nil {
+		ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 		defer cancel()
-		_, err := c.cfg.Router.Do(ctx, request(part))
-		if r.note(rg, part, err); pb.Is(err, pb.Code_WRONG_RANGE) {
-			return err
-		}
-		return nil
-	})
+		err = c.cfg.Router.Ask(ctx, d, route.Question{Request: request, Take: r.take})
+	}
 	if err != nil {
 		r.trouble, r.missed = trouble{err: err}, spans
 	}
 	return r
+}
+
+// divide finds the ranges of some spans, or of all the job's. Those are found once for as long as traffic waits.
+func (c *coordinator) divide(spans []*pb.Span) (d *route.Division, err error) {
+	if len(spans) == 0 && c.division != nil {
+		return c.division, nil
+	}
+	ctx, cancel := c.rt.WithTimeout(c.ctx, lookupTimeout)
+	defer cancel()
+	if len(spans) > 0 {
+		return c.cfg.Router.Divide(ctx, spans)
+	}
+	if d, err = c.cfg.Router.Divide(ctx, c.spans); err == nil {
+		c.ranges = d.Ranges
+	}
+	return d, err
 }

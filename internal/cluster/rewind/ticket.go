@@ -28,10 +28,13 @@ const (
 var errNoTicket = pb.Errorf(pb.Code_CONFLICT, "the rewind has no ticket")
 
 // issueTicket stores a new ticket, and answers with it.
-func (j *Jobs) issueTicket(ctx context.Context) (*pb.Response, error) {
-	tickets, err := j.cfg.Meta.List(ctx, ticketPrefix)
-	if err != nil {
-		return nil, err
+func (j *Jobs) issueTicket(ctx context.Context) (_ *pb.Response, err error) {
+	var tickets []meta.Entry
+	// A listing steps over every ticket of the last minute, so it is not for every start.
+	if due, now := j.swept.Load(), j.rt.Mono(); now >= time.Duration(due) && j.swept.CompareAndSwap(due, int64(now+ticketLife/2)) {
+		if tickets, err = j.cfg.Meta.List(ctx, ticketPrefix); err != nil {
+			return nil, err
+		}
 	}
 	ticket := j.rt.Uint64() | 1
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {

@@ -30,15 +30,19 @@ func (c *cluster) damage() *rewind {
 	return rewindOf(everything, to, "bad")
 }
 
-// beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive. A coordinator's
-// own ranges are fenced without the network, so f is given a key of the second bad transaction in one that is not.
-func (c *cluster) beforeFence(r *rewind, f func(unfenced string)) {
+func (c *cluster) delayFences(d time.Duration) {
 	c.network.Lag = func(req *pb.Request) time.Duration {
 		if isFence(req) {
-			return 400 * time.Millisecond
+			return d
 		}
 		return 0
 	}
+}
+
+// beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive. A coordinator's
+// own ranges are fenced without the network, so f is given a key of the second bad transaction in one that is not.
+func (c *cluster) beforeFence(r *rewind, f func(unfenced string)) {
+	c.delayFences(400 * time.Millisecond)
 	c.admin.startRewind(r)
 	var unfenced string
 	c.await(time.Second, func(req *pb.Request) bool {
@@ -141,6 +145,9 @@ func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
 				c.driver.Sleep(300 * time.Millisecond)
 				r := c.damage()
 				r.Dependents = pick(c.world, eager.Keep, eager.Undo)
+				if name == "the last round" { // it reads only ranges that have been written since the round before
+					c.delayFences(200 * time.Millisecond)
+				}
 				for range 2 {
 					c.killAtRewindStep(r, steps)
 					c.finishRepair(r)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -20,6 +21,22 @@ type hold struct {
 	age     int64
 	since   int64 // the clock when it was granted
 	expires time.Duration
+	// rewind says that the range has been spared a fence. It then stops only the transactions that filter chooses.
+	rewind bool
+	filter *pb.Filter
+}
+
+// stops reports whether a hold that is not a claim keeps a request waiting.
+func (h *hold) stops(q *Request, now int64) bool {
+	t := q.txn()
+	return (!h.rewind || t != nil && h.filter.Matches(t.Tag, t.User, now)) && keys.Meet(h.spans, q.written())
+}
+
+func (h *hold) describe() string {
+	if h.rewind {
+		return "a rewind"
+	}
+	return "a read across ranges"
 }
 
 func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {

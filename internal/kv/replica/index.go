@@ -21,6 +21,8 @@ type changes struct {
 	// unsealable is the size that the tail was left with, and sealed when.
 	unsealable int
 	sealed     time.Duration
+	// erased is when a span was last deleted, which the index does not list.
+	erased int64
 }
 
 // cutIndexRecord separates the index's record, if there is one, from those of the range's state.

@@ -59,15 +59,6 @@ func (r *Replica) checkOrder(t *pb.Txn) error {
 	return nil
 }
 
-// checkSinceRewind refuses a try that was sent before the range's latest rewind. Its sender may be the very
-// program whose damage was repaired, and have been stopped since. One that is still there sends it again.
-func (r *Replica) checkSinceRewind(t *pb.Txn) error {
-	if t != nil && t.Sent < r.applied.Rewound {
-		return pb.Errorf(pb.Code_STALE, "the write was sent before a rewind of range %d", r.desc.Id)
-	}
-	return nil
-}
-
 // noteLogged outdates the searches of a request's other retries. No first try is logged once they have begun.
 func (r *Replica) noteLogged(t *pb.Txn) {
 	if t.Attempt > 0 {

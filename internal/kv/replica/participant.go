@@ -8,9 +8,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// prepare locks this range's part of a transaction or a rewind.
+// prepare locks this range's part of a transaction.
 func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool) {
 	asked := p.Lock
+	if asked.Fence != nil {
+		return r.fence(q, p, safe)
+	}
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
@@ -32,23 +35,17 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		return r.conclude(q, safe, func(at int64) *pb.Response { return r.prepared(q, &pb.Lock{Stamp: at, Failed: true}) })
 	}
 
-	var err error
-	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Fence: asked.Fence, Failed: !succeeded}
-	if l.Stamp = r.env.Clock.Stamp(); l.Fence != nil {
-		err = r.checkFence(l)
-	} else {
-		t := asked.Txn
-		err = r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise)
-		l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}
-		l.Txn.Otherwise, l.OtherwiseError = v.otherwise.writes, v.otherwise.err
-		if succeeded {
-			l.Txn.Then, l.ThenError = v.then.writes, v.then.err
-		}
-		l.Shared = keys.Subtract(l.Spans, q.written())
-	}
-	if err != nil {
+	t := asked.Txn
+	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Failed: !succeeded}
+	if err := r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise); err != nil {
 		return q.fail(err)
 	}
+	l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}
+	l.Txn.Otherwise, l.OtherwiseError = v.otherwise.writes, v.otherwise.err
+	if succeeded {
+		l.Txn.Then, l.ThenError = v.then.writes, v.then.err
+	}
+	l.Shared = keys.Subtract(l.Spans, q.written())
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, r.prepared(q, l))
 	return true
 }
@@ -82,6 +79,7 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 }
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
+	r.dropHolds(func(h hold) bool { return h.rewind && h.id == idOf(res.Id) })
 	if r.lock(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
 		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})

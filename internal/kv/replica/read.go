@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxMarkers is how many unsettled markers a range may have before rewinds wait.
-	maxMarkers = 16
 	// maxGetBytes bounds the answer to one Get.
 	maxGetBytes = 48 << 20
 )
@@ -99,7 +97,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if err := r.checkThreshold(p.Arm, r.proposedThresholds(), p.Spans); err != nil {
 		return q.fail(err)
 	}
-	if len(r.markers) >= maxMarkers {
+	if r.tooManyMarkers(p.Spans) {
 		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
 	}
 	r.env.Host.Rewinding()

@@ -51,8 +51,9 @@ type Env struct {
 	// Reads, Writes, Refused, Collected (bytes) and Settled (bytes) are counters.
 	Reads, Writes, Refused, Collected, Settled uint64
 
-	epochs uint64
-	heat   heat
+	epochs  uint64
+	heat    heat
+	rewinds recentRewinds
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 }

@@ -17,6 +17,23 @@ import (
 //
 // The pieces of an attempt that is abandoned go with its abort or, if that never comes, once they have expired.
 
+const (
+	// A rewind waits while maxStacked unsettled markers meet its keys, since a read goes through each of those,
+	// or while its range has maxMarkers, since a read passes by each.
+	maxStacked = 16
+	maxMarkers = 256
+)
+
+func (s *state) tooManyMarkers(spans []*pb.Span) bool {
+	stacked := 0
+	for _, m := range s.markers {
+		if keys.Meet(m.Spans, spans) {
+			stacked++
+		}
+	}
+	return stacked >= maxStacked || len(s.markers) >= maxMarkers
+}
+
 // stage logs a piece of a rewind's exceptions.
 func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	if r.marks(s) { // a late copy
@@ -54,6 +71,9 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	r.indexRewind(at)
 	if r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()
+	}
+	if r.lead != nil && f.Rule != nil {
+		r.env.rewinds.note(f.Job, at, l.Spans, nil, r.env.Clock.Now())
 	}
 	r.env.Host.Rewinding()
 	r.checkMaintenance()

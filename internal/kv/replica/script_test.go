@@ -165,6 +165,20 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 	case "repair-fence": // SPAN attempt= expires=
 		fence := &pb.Fence{Job: 1, Attempt: uint64(l.Int("attempt", 1)), To: 1_999_999, Expires: l.Int("expires", 0), Rule: &pb.Rule{Filter: &pb.Filter{Untagged: true}}}
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{Id: pb.FenceID(1, fence.Attempt), Spans: spans(), Deadline: deadline(), Fence: fence}}}
+	case "spare": // SPAN since= at= only= undoes= --discards, and a span that the plan found concerned, for job 1
+		rule := &pb.Rule{Undoes: l.Int("undoes", 0)}
+		if tag := l.Option("only"); tag != "" {
+			rule.Filter = &pb.Filter{Tags: []string{tag}}
+		}
+		if l.Flag("discards") {
+			rule.Dependents = pb.Rule_UNDO
+		}
+		lock := &pb.Lock{Id: pb.FenceID(1, 1), Spans: spans(), Deadline: deadline(), Fence: &pb.Fence{Job: 1, Attempt: 1, To: 1_999_999, Rule: rule}}
+		spare := &pb.Spare{At: l.Int("at", now)}
+		if l.More() {
+			spare.Concerned = spans()
+		}
+		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Since: l.Int("since", 1_999_999), Spare: spare}}
 	case "repair-resolve": // SPAN attempt= at=; without at= it aborts
 		req.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: pb.FenceID(1, uint64(l.Int("attempt", 1))), Spans: spans(), Outcome: &pb.Outcome{At: l.Int("at", 0)}}}
 	case "probe": // SPAN arm=

@@ -52,6 +52,7 @@ func (r *Replica) write(s writeSet) {
 	for _, w := range s.writes {
 		if keys.DeletesSpan(w) {
 			r.env.Batch.NoteSpanDelete(r.desc.Id, keys.OfWrite(w), s.at, s.by)
+			r.changes.erased = max(r.changes.erased, s.at)
 			continue
 		}
 		stored := s.stored(w)

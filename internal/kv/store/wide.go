@@ -86,7 +86,7 @@ func (s *Store) spreadOut(q *replica.Request) {
 func (w *spread) step() {
 	limit, room := wideStep, wideBytes
 	if w.cfg.Simulated {
-		limit, room = 3, 300
+		limit, room = 3, 1
 	}
 	for started := 0; ; started++ {
 		w.mu.Lock()

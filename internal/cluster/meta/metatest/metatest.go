@@ -7,6 +7,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -117,6 +118,11 @@ func (r *Range) txn(t *pb.Txn) *pb.TxnResult {
 	}
 	for _, w := range t.Then {
 		v := &pb.Version{At: r.last, Exists: w.Kind == pb.Write_PUT, Value: w.Value}
+		if w.Kind == pb.Write_ADD {
+			old := r.version(string(w.Key), r.last)
+			n, _ := keys.Number(old.Exists, old.Value)
+			v.Exists, v.Value, result.Sums = true, strconv.AppendInt(nil, n+w.Amount, 10), append(result.Sums, n+w.Amount)
+		}
 		r.history[string(w.Key)] = append(r.history[string(w.Key)], v)
 	}
 	result.Succeeded = true

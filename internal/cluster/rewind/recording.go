@@ -1,0 +1,87 @@
+package rewind
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+// record stores a new job. Its pin has no expiry: the job is never without an owner for long, and drops it as it ends.
+func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number func() (uint64, error)) (*pb.Job, error) {
+	if !j.cfg.Clock.Await(ctx, plan.To) {
+		return nil, pb.Errorf(pb.Code_FUTURE, "cannot rewind to %s, which is in the future; the cluster's time is %s",
+			hlc.Format(plan.To), hlc.Format(j.cfg.Clock.Now()))
+	}
+	if n := j.countRunning(); n >= j.maxRunning {
+		return nil, pb.Errorf(pb.Code_LIMIT, "%d rewinds are running, which is the limit; wait for some or cancel them", n)
+	}
+	id, err := number()
+	if err != nil {
+		return nil, err
+	}
+	job := &pb.Job{
+		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, MaxDiscards: plan.MaxDiscards,
+		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
+		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
+	}
+	if err := putSpans(tx, job, plan.Spans); err != nil {
+		return nil, err
+	}
+	putJob(tx, job)
+	pinned := plan.Spans
+	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
+		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
+	}
+	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User})
+}
+
+// countRunning counts the jobs of this node, or those of the cluster as of about a second ago if they are more.
+func (j *Jobs) countRunning() (n int) {
+	for _, pin := range j.cfg.Policy().GetPins() {
+		if strings.HasPrefix(pin.Name, meta.RewindPinPrefix) {
+			n++
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return max(n, len(j.running))
+}
+
+// crowdedFor is how long after losing a race a node reserves ids.
+const crowdedFor = time.Second
+
+// numbering gives one start its id. Alone, a start takes the next in the transaction that records its job, so no id is
+// skipped. Of many at once only one could commit that way, so they reserve theirs first, with an add, which never loses a race.
+// An id is then skipped if its start fails afterwards.
+type numbering struct {
+	*Jobs
+	// tried is the id that the transaction took when it last ran.
+	tried, reserved uint64
+}
+
+func (n *numbering) next(ctx context.Context, tx *meta.Tx) (uint64, error) {
+	mayAdd := n.cfg.Policy().ClusterVersion() >= pb.Version2
+	if n.reserved == 0 && (!mayAdd || n.rt.Mono() >= time.Duration(n.crowded.Load())) {
+		last, err := tx.Peek(lastIDKey)
+		if id := decodeID(last.Value) + 1; err != nil || !mayAdd || n.tried == 0 || n.tried == id {
+			n.tried = id
+			tx.Replace(last, encodeID(id))
+			return id, err
+		}
+		n.crowded.Store(int64(n.rt.Mono() + crowdedFor))
+	}
+	if n.reserved == 0 {
+		id, err := n.cfg.Meta.Increment(ctx, lastIDKey)
+		if err != nil { // the job has surely not been recorded
+			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "the rewind could not be given an id: %v", err)
+		}
+		n.reserved = id
+	}
+	return n.reserved, nil
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A try that was sent before a rewind of its keys is refused. Its sender may be the very program whose damage was
+// repaired, and have been stopped since. One that is still there sends it again.
+//
+// A leader refuses whatever was sent before its term, so only the node's memory need list the rewinds. Knowing their
+// keys matters: if any rewind in a range refused every try, a few hundred a second would let none through.
+
+// maxRecentRewinds is a few seconds of the most rewinds that a cluster can make.
+const maxRecentRewinds = 2048
+
+// recentRewinds are those of the ranges that a node leads, in the order in which it heard of them.
+type recentRewinds struct {
+	list []recentRewind
+	// forgotten is at or above every rewind that has left the list.
+	forgotten int64
+}
+
+type recentRewind struct {
+	job uint64
+	at  int64
+	// heard is at or above at, and never falls along the list.
+	heard int64
+	// hull and sketch outline its keys on this node. filter, if set, says which writes it takes back.
+	hull *pb.Span
+	sketch
+	filter *pb.Filter
+}
+
+// note adds one range's part of a rewind. The parts of a wide one come in a run, and share an entry.
+func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, filter *pb.Filter, now int64) {
+	hull, outline := keys.Hull(spans), sketchOf(spans)
+	if n := len(rs.list); n > 0 && rs.list[n-1].job == job && rs.list[n-1].at == at && (rs.list[n-1].filter == nil) == (filter == nil) {
+		last := &rs.list[n-1]
+		if last.sketch = (sketch{mask: last.mask | outline.mask}); bytes.Compare(hull.Start, last.hull.Start) < 0 {
+			last.hull.Start = bytes.Clone(hull.Start)
+		}
+		if !keys.Encloses(last.hull, hull) {
+			last.hull.End = append(last.hull.End[:0], hull.End...)
+		}
+		return
+	}
+	for len(rs.list) > 0 && (len(rs.list) >= maxRecentRewinds || rs.list[0].heard < now-memory) {
+		rs.forgotten, rs.list[0], rs.list = rs.list[0].heard, recentRewind{}, rs.list[1:]
+	}
+	rs.list = append(rs.list, recentRewind{job, at, max(at, now), hull.CloneVT(), outline, filter.CloneVT()})
+}
+
+// after reports whether a rewind of a try's keys may have come after it was sent.
+func (rs *recentRewinds) after(t *pb.Txn) bool {
+	var spans []*pb.Span
+	var outline sketch
+	for _, r := range slices.Backward(rs.list) {
+		if r.heard <= t.Sent {
+			return false
+		}
+		if spans == nil {
+			spans = keys.OfTxn(t)
+			outline = sketchOf(spans)
+		}
+		if r.at > t.Sent && r.mayMeet(outline) && r.filter.Matches(t.Tag, t.User, 0) && keys.Meet([]*pb.Span{r.hull}, spans) {
+			return true
+		}
+	}
+	return t.Sent < rs.forgotten
+}
+
+// checkSinceRewind refuses a try that may have been sent before a rewind of its keys.
+func (r *Replica) checkSinceRewind(t *pb.Txn) error {
+	if t.Sent < r.lead.began || r.desc.Id != pb.MetaRange && r.env.rewinds.after(t) {
+		return pb.Errorf(pb.Code_STALE, "the write was sent before a rewind or an election in range %d", r.desc.Id)
+	}
+	return nil
+}
