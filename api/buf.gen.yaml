@@ -3,9 +3,6 @@ plugins:
   - local: protoc-gen-go
     out: ../internal/base/pb
     opt: paths=source_relative
-  - local: protoc-gen-go-grpc
-    out: ../internal/base/pb
-    opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: ../internal/base/pb
     opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone

@@ -96,7 +96,6 @@ func Open(opts Options) (*Client, error) {
 	if opts.Timeout < 0 {
 		return nil, errorf(ErrInvalid, "the timeout is negative")
 	}
-	// gRPC would refuse to send it, and that would look like an unreachable node until the deadline.
 	if strings.ContainsFunc(opts.Token, func(r rune) bool { return r < ' ' || r > '~' }) {
 		return nil, errorf(ErrInvalid, "that is not a token: a token is one line of ASCII, without the line break")
 	}

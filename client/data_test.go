@@ -19,10 +19,10 @@ import (
 
 func TestClientLinksNoStorageOrConsensus(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", ".").Output()
-	if err != nil || !bytes.Contains(out, []byte("google.golang.org/grpc")) {
+	if err != nil || !bytes.Contains(out, []byte("google.golang.org/protobuf")) {
 		t.Fatalf("go list: %v\n%s", err, out)
 	}
-	for _, banned := range []string{"cockroachdb/pebble", "go.etcd.io/raft"} {
+	for _, banned := range []string{"cockroachdb/pebble", "go.etcd.io/raft", "google.golang.org/grpc"} {
 		if bytes.Contains(out, []byte(banned)) {
 			t.Errorf("the client links %s", banned)
 		}

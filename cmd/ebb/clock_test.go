@@ -20,7 +20,7 @@ func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {
 	before := s.now()
 
 	// The nodes share this machine's wall clock, so it is cluster time that goes wrong: as a node would, the test tells one that it is an hour later.
-	pool, told := transport.NewPool(transport.Config{}), make(chan *pb.Response, 1)
+	pool, told := transport.NewPool(transport.Config{Node: true}), make(chan *pb.Response, 1)
 	defer pool.Close()
 	later := &pb.ReadClock{Physical: time.Now().Add(time.Hour).UnixMicro()}
 	pool.Send(cluster.Endpoints()[0], &pb.Request{TimeoutMs: 10_000, Op: &pb.Request_ReadClock{ReadClock: later}}, func(r *pb.Response) { told <- r })

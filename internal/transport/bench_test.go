@@ -17,10 +17,10 @@ import (
 
 const serverVariable = "EBB_BENCHMARK_SERVER"
 
-// TestBenchmarkServer is BenchmarkPipe's other process. Like a node, it answers from a loop of its own.
+// TestBenchmarkServer is BenchmarkGet's other process. Like a node, it answers from a loop of its own.
 func TestBenchmarkServer(t *testing.T) {
 	if os.Getenv(serverVariable) == "" {
-		t.Skip("only BenchmarkPipe runs this")
+		t.Skip("only BenchmarkGet runs this")
 	}
 	type job struct {
 		id   uint64
@@ -28,7 +28,7 @@ func TestBenchmarkServer(t *testing.T) {
 	}
 	var mu sync.Mutex
 	var queue []job
-	wake := newSignal()
+	wake := make(chan struct{}, 1)
 	go func() {
 		value := make([]byte, 256)
 		for jobs := []job(nil); ; <-wake {
@@ -44,14 +44,17 @@ func TestBenchmarkServer(t *testing.T) {
 		mu.Lock()
 		queue = append(queue, job{req.Id, done})
 		mu.Unlock()
-		wake.notify()
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
 	}})
 	fmt.Println(address)
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
-// BenchmarkPipe measures the CPU that each end spends on a get, with the server in a process of two threads.
-func BenchmarkPipe(b *testing.B) {
+// BenchmarkGet measures the CPU that each end spends on a get, with the server in a process of two threads.
+func BenchmarkGet(b *testing.B) {
 	for _, load := range []struct{ callers, pools int }{{1, 1}, {16, 1}, {64, 64}, {256, 4}, {1024, 4}} {
 		b.Run(fmt.Sprintf("callers=%d/pools=%d", load.callers, load.pools), func(b *testing.B) {
 			address, stop := startServerProcess(b)

@@ -1,23 +1,15 @@
 package transport
 
 import (
-	"bytes"
-	"math/bits"
-	"sync"
+	"slices"
 
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-// codec is protobuf without reflection for Ebb's own messages. Other services on the same
-// server get gRPC's ordinary codec.
-type codec struct{}
-
+// message is any of the protocol's messages.
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -25,116 +17,96 @@ type message interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
-func (codec) Name() string { return proto.Name }
-
-func (codec) Marshal(v any) (mem.BufferSlice, error) {
-	switch m := v.(type) {
-	case mem.Buffer: // already encoded
-		return mem.BufferSlice{m}, nil
-	case message:
-		size := m.SizeVT()
-		if packet, ok := m.(*pb.Packet); ok && size > largeMessage {
-			return pieces(packet.ProtoReflect()), nil
-		}
-		buf := buffers.Get(size)
-		encode(m, *buf)
-		return mem.BufferSlice{mem.NewBuffer(buf, buffers)}, nil
-	}
-	return encoding.GetCodecV2(proto.Name).Marshal(v)
-}
-
-func (codec) Unmarshal(data mem.BufferSlice, v any) error {
-	switch m := v.(type) {
-	case *incoming:
-		return decode(data, m.decode)
-	case *pb.Packet:
-		return decode(data, func(data []byte) error { return unmarshal(m, data) })
-	case inPlace:
-		return m.decode(data)
-	case message:
-		return decode(data, m.UnmarshalVT)
-	}
-	return encoding.GetCodecV2(proto.Name).Unmarshal(data, v)
-}
-
-// inPlace receives a page of rows, which point into the one copy that is made of the response.
-type inPlace struct{ resp *pb.Response }
-
-func (in inPlace) decode(data mem.BufferSlice) error {
-	var buf []byte
-	if size := data.Len(); size > rows.BufferBytes/2 && size <= rows.BufferBytes {
-		buf = rows.Buffer()[:size]
-		data.CopyTo(buf)
-	} else {
-		buf = data.Materialize()
-	}
-	err := in.resp.UnmarshalVTUnsafe(buf)
-	if page := in.resp.GetPage(); page != nil {
-		page.Resume = bytes.Clone(page.Resume) // it outlives the rows, which may be recycled
-	}
-	return err
-}
-
-// unmarshal reads what decode has passed on. A large message points into those bytes.
-func unmarshal(m message, data []byte) error {
-	if len(data) > largeMessage {
-		return m.UnmarshalVTUnsafe(data)
-	}
-	return m.UnmarshalVT(data)
-}
-
-// decode passes data to f in one piece, which is only lent unless it is over largeMessage.
-func decode(data mem.BufferSlice, f func([]byte) error) error {
-	if data.Len() > largeMessage {
-		return f(data.Materialize())
-	}
-	buf := data.MaterializeToBuffer(buffers)
-	defer buf.Free()
-	return f(buf.ReadOnlyData())
-}
-
-// encode fills buf, whose length is m's size.
-func encode(m message, buf []byte) {
-	if n, err := m.MarshalToSizedBufferVT(buf); err != nil || n != len(buf) {
+// appendMessage appends a message whose size is known.
+func appendMessage(buf []byte, m message, size int) []byte {
+	buf = slices.Grow(buf, size)
+	end := len(buf) + size
+	if n, err := m.MarshalToSizedBufferVT(buf[len(buf):end]); err != nil || n != size {
 		panic("transport: a message changed while it was being sent")
 	}
+	return buf[:end]
 }
 
-// appendRequest adds req to an encoded pb.Requests. The id follows the request's own fields,
-// where it overrides them, so req is left as it was.
-func appendRequest(batch []byte, req *pb.Request, size int, id uint64) []byte {
-	const requestsField, idField = 1, 1
-	batch = protowire.AppendTag(batch, requestsField, protowire.BytesType)
-	batch = protowire.AppendVarint(batch, uint64(size+protowire.SizeTag(idField)+protowire.SizeVarint(id)))
-	end := len(batch) + size
-	encode(req, batch[len(batch):end])
-	return protowire.AppendVarint(protowire.AppendTag(batch[:end], idField, protowire.VarintType), id)
+func marshal(m message) []byte { return appendMessage(nil, m, m.SizeVT()) }
+
+// unmarshal decodes a message. One that had to be offered has a buffer of its own, and points into it.
+func unmarshal(m message, data []byte) error {
+	decode := m.UnmarshalVT
+	if len(data) > maxUnasked {
+		decode = m.UnmarshalVTUnsafe
+	}
+	if err := decode(data); err != nil {
+		return breach("%v", err)
+	}
+	return nil
 }
 
-// bufferPool recycles buffers by powers of two. Unlike gRPC's pool it does not clear them, since
-// every user overwrites the whole length, and it has no gap between 32 KiB and 1 MiB. Buffers
-// over 2 MiB are not kept, for rounding those up wastes more than reuse saves.
-type bufferPool [22]sync.Pool
+// The numbers of the fields that are encoded by hand. A field that follows a message's own overrides or extends them.
+const (
+	requestID      = 1
+	responsePage   = 12
+	pageRows       = 5
+	packetMessages = 8
+	messageEntries = 10
+	entryData      = 4
+)
 
-var buffers = new(bufferPool)
+// idBytes is the most that appendID adds.
+const idBytes = 11
 
-// minBuffer is above the size at which gRPC stops giving buffers back.
-const minBuffer = 2 << 10
-
-func (p *bufferPool) Get(length int) *[]byte {
-	class := bits.Len(uint(max(length, minBuffer) - 1))
-	if class >= len(p) {
-		return new(make([]byte, length))
-	}
-	if buf, ok := p[class].Get().(*[]byte); ok {
-		*buf = (*buf)[:length]
-		return buf
-	}
-	return new(make([]byte, length, 1<<class))
+// appendID gives an encoded request its id, so the request itself is left as it was.
+func appendID(request []byte, id uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(request, requestID, protowire.VarintType), id)
 }
 
-func (p *bufferPool) Put(buf *[]byte) {
-	if class := bits.Len(uint(cap(*buf))) - 1; class >= 0 && class < len(p) {
-		p[class].Put(buf)
+// pieces is an encoded message that refers to its longest fields and has not copied them.
+type pieces [][]byte
+
+func (p pieces) size() (size int) {
+	for _, piece := range p {
+		size += len(piece)
 	}
+	return size
+}
+
+// with adds a field of bytes, or one that is a message.
+func (p pieces) with(field protowire.Number, value ...[]byte) pieces {
+	head := protowire.AppendTag(nil, field, protowire.BytesType)
+	return append(append(p, protowire.AppendVarint(head, uint64(pieces(value).size()))), value...)
+}
+
+// pagePieces encodes a response that has a page of rows. It takes the rows out of the response.
+func pagePieces(resp *pb.Response) pieces {
+	page := resp.GetPage()
+	rows := page.Rows
+	page.Rows = nil
+	return pieces{marshal(resp)}.with(responsePage, pieces{}.with(pageRows, rows)...)
+}
+
+// packetPieces encodes a packet. Its entries' data must never change.
+func packetPieces(packet *pb.Packet) pieces {
+	whole := pieces{marshal(packet.With(nil))}
+	for _, m := range packet.Messages {
+		body := pieces{marshalWithout(m, messageEntries)}
+		for _, e := range m.Entries {
+			if len(e.Data) < chunkBytes {
+				body = body.with(messageEntries, marshal(e))
+			} else {
+				body = body.with(messageEntries, pieces{marshalWithout(e, entryData)}.with(entryData, e.Data)...)
+			}
+		}
+		whole = whole.with(packetMessages, body...)
+	}
+	return whole
+}
+
+// marshalWithout encodes all of a message but one field.
+func marshalWithout(m protoreflect.ProtoMessage, omitted protowire.Number) []byte {
+	rest := m.ProtoReflect().New()
+	for field, value := range m.ProtoReflect().Range {
+		if field.Number() != omitted {
+			rest.Set(field, value)
+		}
+	}
+	return marshal(rest.Interface().(message))
 }

@@ -1,99 +1,70 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"math"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 const (
-	// Fixed windows turn off gRPC's bandwidth estimate, which costs a ping for nearly every small message.
-	streamWindow = 2 << 20
-	connWindow   = 8 << 20
-	ioBuffer     = 32 << 10
-
 	// The kernel repeats a lost SYN only after a second, then two, then four. Starting afresh
 	// this often finds a healed network sooner.
 	synEvery       = 300 * time.Millisecond
 	connectTimeout = 3 * time.Second
 )
 
-// TokenHeader is the request metadata that carries a user's token. etcd's clients use the same.
-const TokenHeader = "token"
+var errClosed = errors.New("the client is closed")
 
-// nodeHeader tells a node's streams from a client's where there are no certificates to do it.
-const nodeHeader = "ebb-node"
-
-// link is a connection with one stream on it, which the node has accepted.
-type link struct {
-	stream grpc.ClientStream
-	ctx    context.Context // carries the token; its end closes the connection
-	cancel context.CancelCauseFunc
-	// reads counts arrivals of bytes, so that a long message on a slow network is not taken for silence.
-	reads atomic.Uint64
-	setup time.Duration // how long the node took to accept the stream
+// dialled is a connection that has not been greeted.
+type dialled struct {
+	*net.TCPConn
+	secure *Secure // nil in plain text
 }
 
-// connect dials an address, opens a stream, and waits for the node's greeting.
-func (p *Pool) connect(address, method string) (*link, *pb.Error) {
-	l := new(link)
-	l.ctx, l.cancel = context.WithCancelCause(withVersions(p.ctx))
-	if p.config.TLS != nil && p.config.Token != "" {
-		l.ctx = metadata.AppendToOutgoingContext(l.ctx, TokenHeader, p.config.Token)
+// connect dials an address. Once the node has welcomed it, it tells welcomed how long that took, and starts c.
+// If it returns a refusal, it has discarded c.
+func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(setup time.Duration)) *pb.Error {
+	ctx, cancel := context.WithTimeoutCause(p.ctx, connectTimeout, errSilent)
+	defer cancel()
+	err := p.open(ctx, c, address, greeting, welcomed)
+	if err == nil {
+		stop := context.AfterFunc(p.ctx, func() { c.close(errClosed) })
+		context.AfterFunc(c.ctx, func() { stop() })
+		return nil
 	}
-	if p.config.Node {
-		l.ctx = metadata.AppendToOutgoingContext(l.ctx, nodeHeader, "1")
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
-	timeout := time.AfterFunc(connectTimeout, func() { l.cancel(errSilent) })
-	defer timeout.Stop()
-	if err := p.open(l, address, method); err != nil {
-		l.cancel(err)
-		return nil, p.refusal(address, context.Cause(l.ctx))
-	}
-	return l, nil
+	c.discard(err)
+	return p.refusal(address, err)
 }
 
-func (p *Pool) open(l *link, address, method string) error {
-	conn, err := p.dial(l, address)
+func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.Greeting, welcomed func(time.Duration)) error {
+	d, err := p.dial(ctx, address)
 	if err != nil {
 		return err
 	}
-	// gRPC gets this one connection. Replacing it is left to the link's owner.
-	var used atomic.Bool
-	client, err := l.newClient(address, func(context.Context, string) (net.Conn, error) {
-		if used.Swap(true) {
-			return nil, net.ErrClosed
-		}
-		return conn, nil
-	})
-	if err != nil {
-		return err
+	var stream io.ReadWriter = d.TCPConn
+	if d.secure != nil {
+		stream, greeting.Token = d.secure, p.config.Token
+		c.reads.Add(1) // the node has shown that it is there
 	}
-	began := now()
-	if l.stream, err = client.NewStream(l.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method); err != nil {
-		return err
+	began, stop := now(), context.AfterFunc(ctx, func() { _ = d.Close() })
+	if err := greet(stream, greeting); !stop() || err != nil {
+		_ = d.Close()
+		return cmp.Or(err, ctx.Err())
 	}
-	if err = l.stream.RecvMsg(new(pb.Responses)); err != nil {
-		return err
-	}
-	l.setup = now() - began
-	return meetNode(l.stream)
+	welcomed(now() - began)
+	c.start(d.TCPConn, d.secure, socket.Options{Poller: p.config.Poller, Urgent: p.config.Node})
+	return nil
 }
 
 // refusal explains why nothing could be sent to an address.
@@ -103,72 +74,42 @@ func (p *Pool) refusal(address string, err error) *pb.Error {
 	if plain {
 		err = errors.New("it does not use TLS")
 	}
-	s := status.Convert(err)
-	// To a node, a stranger at a peer's address is only an absent peer.
-	if !p.config.Node && (untrusted || plain || s.Code() == codes.Unauthenticated) {
-		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %s", address, s.Message())
-	}
-	if !p.config.Node && errors.Is(err, errOtherBuild) {
+	switch {
+	case p.config.Node: // to a node, a stranger at a peer's address is only an absent peer
+	case untrusted || plain || pb.Is(err, pb.Code_UNAUTHENTICATED):
+		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %v", address, err)
+	case errors.Is(err, errOtherBuild):
 		return pb.Errorf(pb.Code_INVALID, "%s: %v", address, err)
 	}
-	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %s", address, s.Message())
+	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %v", address, err)
 }
 
-// newClient returns a gRPC client that lives as long as the link. The dialer does the TLS.
-func (l *link) newClient(address string, dialer func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
-	client, err := grpc.NewClient("passthrough:///"+NodeName,
-		grpc.WithContextDialer(dialer),
-		grpc.WithAuthority(address),
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: redialAfter, Multiplier: 2, MaxDelay: synEvery},
-			MinConnectTimeout: connectTimeout,
-		}),
-		grpc.WithIdleTimeout(idleAfter),
-		grpc.WithDisableRetry(),
-		grpc.WithDisableServiceConfig(),
-		grpc.WithStaticStreamWindowSize(streamWindow),
-		grpc.WithStaticConnWindowSize(connWindow),
-		grpc.WithReadBufferSize(ioBuffer),
-		grpc.WithWriteBufferSize(4*ioBuffer), // pooled, and held only while writing
-		experimental.WithBufferPool(buffers),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)
-	if err == nil {
-		context.AfterFunc(l.ctx, func() { _ = client.Close() })
-	}
-	return client, err
-}
-
-// secondClient returns a link's other connection, which is for long messages and is made on first use.
-func (p *Pool) secondClient(l *link, address string) func() (*grpc.ClientConn, error) {
-	return sync.OnceValues(func() (*grpc.ClientConn, error) {
-		return l.newClient(address, func(context.Context, string) (net.Conn, error) { return p.dial(l, address) })
-	})
-}
-
-// dial makes a connection that counts towards the link's reads and ends with it.
-func (p *Pool) dial(l *link, address string) (net.Conn, error) {
-	conn, err := p.dialPlain(l, address)
+// dial makes a connection, with TLS if the pool has it.
+func (p *Pool) dial(ctx context.Context, address string) (dialled, error) {
+	d, err := p.dialTCP(ctx, address)
 	if err != nil || p.config.TLS == nil {
-		return conn, err
+		return d, err
 	}
-	if !p.config.Node {
-		return p.secure(l.ctx, conn)
+	attempts, patience := 1, synEvery
+	if p.config.Node {
+		attempts++
 	}
-	patience := synEvery
 	if _, narrow := p.narrow.Load(address); narrow {
 		patience = 0
 	}
-	secure, winner, err := firstOf(l.ctx, 2, patience, func(ctx context.Context, attempt int) (net.Conn, error) {
+	secure, winner, err := firstOf(ctx, attempts, patience, func(ctx context.Context, attempt int) (dialled, error) {
 		if attempt == 0 {
-			return p.secure(ctx, conn)
+			return p.secure(ctx, d, false)
 		}
-		secure, err := p.secureInLockstep(ctx, l, address)
+		d, err := p.dialTCP(ctx, address)
+		if err == nil {
+			_, _ = io.WriteString(d, LockstepPreface) // the handshake reports a broken connection
+			d, err = p.secure(ctx, d, true)
+		}
 		if err != nil {
 			<-ctx.Done() // the ordinary handshake gives the better reason
 		}
-		return secure, err
+		return d, err
 	})
 	if err == nil && winner > 0 {
 		p.narrow.Store(address, true)
@@ -178,61 +119,37 @@ func (p *Pool) dial(l *link, address string) (net.Conn, error) {
 	return secure, err
 }
 
-func (p *Pool) dialPlain(l *link, address string) (net.Conn, error) {
+func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	if p.config.Source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
 	}
-	raw, _, err := firstOf(l.ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
+	d, _, err := firstOf(ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (dialled, error) {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		tcp, _ := conn.(*net.TCPConn)
+		return dialled{TCPConn: tcp}, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	conn := &linkConn{Conn: raw, reads: &l.reads}
-	if p.config.Node {
-		conn.Conn = quiet(raw)
-	}
-	conn.release = context.AfterFunc(l.ctx, func() {
-		// Drop what is unsent, so that it cannot arrive long after its calls have failed.
-		_ = raw.(*net.TCPConn).SetLinger(0)
-		_ = raw.Close()
-	})
-	return conn, nil
+	return d, err
 }
 
-// secure does the TLS handshake. If that fails it closes conn.
-func (p *Pool) secure(ctx context.Context, conn net.Conn) (net.Conn, error) {
+// secure does the TLS handshake. If that fails it closes the connection.
+func (p *Pool) secure(ctx context.Context, d dialled, lockstep bool) (_ dialled, err error) {
 	config := p.config.TLS.Clone()
-	config.NextProtos = []string{"h2"}
-	if config.ServerName == "" {
-		config.ServerName = NodeName
+	// With a cache the node would send tickets after the handshake, out of step.
+	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = nil, nil, true
+	config.ServerName = cmp.Or(config.ServerName, NodeName)
+	if d.secure, err = shakeHands(ctx, d.TCPConn, lockstep, tls.Client, config); err != nil {
+		_ = d.Close()
 	}
-	secure := tls.Client(conn, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	return secure, nil
-}
-
-func (p *Pool) secureInLockstep(ctx context.Context, l *link, address string) (net.Conn, error) {
-	conn, err := p.dialPlain(l, address)
-	if err != nil {
-		return nil, err
-	}
-	steps := &Lockstep{Conn: conn}
-	defer steps.End()
-	_, _ = io.WriteString(conn, LockstepPreface) // the handshake reports a broken connection
-	return p.secure(ctx, steps)
+	return d, err
 }
 
 // firstOf starts up to limit attempts, one after each pause, and returns the outcome and number of whichever ends first.
-func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(context.Context, int) (net.Conn, error)) (net.Conn, int, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(context.Context, int) (dialled, error)) (dialled, int, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
-		conn   net.Conn
+		conn   dialled
 		number int
 		err    error
 	}
@@ -256,27 +173,8 @@ func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(c
 		case o := <-first:
 			return o.conn, o.number, o.err
 		case <-ctx.Done():
-			return nil, 0, errSilent
+			return dialled{}, 0, errSilent
 		case <-next:
 		}
 	}
-}
-
-type linkConn struct {
-	net.Conn
-	reads   *atomic.Uint64
-	release func() bool
-}
-
-func (c *linkConn) Read(buf []byte) (int, error) {
-	n, err := c.Conn.Read(buf)
-	if n > 0 {
-		c.reads.Add(1)
-	}
-	return n, err
-}
-
-func (c *linkConn) Close() error {
-	c.release()
-	return c.Conn.Close()
 }

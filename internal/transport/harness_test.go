@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,16 +12,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
-
-type acceptedListener struct{ net.Listener }
-
-func (l acceptedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Accepted(conn), nil
-}
 
 func listen(t testing.TB) net.Listener {
 	t.Helper()
@@ -32,13 +24,40 @@ func listen(t testing.TB) net.Listener {
 }
 
 // serve starts a service with the given memory that treats every caller alike.
-func serve(t testing.TB, memory int64, caller Caller) (*Service, string) {
+func serve(t testing.TB, memory int64, caller Caller) (*Memory, string) {
 	t.Helper()
-	service := NewService(memory, func(context.Context) (Caller, error) { return caller, nil })
-	server, l := service.NewServer(), listen(t)
-	go server.Serve(acceptedListener{l}) //nolint:errcheck // it ends with the test
-	t.Cleanup(server.Stop)
+	service, address := startService(t, memory, caller)
+	return service.Memory, address
+}
+
+func startService(t testing.TB, memory int64, caller Caller) (*Service, string) {
+	t.Helper()
+	accept := func(*tls.ConnectionState, *pb.Greeting) (Caller, error) { return caller, nil }
+	service, l := NewService(ServiceConfig{Memory: NewMemory(memory), Accept: accept}), listen(t)
+	t.Cleanup(service.Close)
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			go func() {
+				_, _ = io.ReadFull(conn, make([]byte, len(Preface)))
+				service.Serve(conn.(*net.TCPConn), nil, func() {})
+			}()
+		}
+	}()
 	return service, l.Addr().String()
+}
+
+// greeted returns a client's connection on which a test writes the frames itself.
+func greeted(t *testing.T, address string) net.Conn {
+	t.Helper()
+	conn, err := net.Dial("tcp", address)
+	if err == nil {
+		t.Cleanup(func() { conn.Close() })
+		err = greet(conn, new(pb.Greeting))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return conn
 }
 
 func newPool(t testing.TB) *Pool {
@@ -82,17 +101,17 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-// wire is a network that can be slow, or lose for good the connections that meet a cut.
-type wire struct {
+// route is a network that can be slow, or lose for good the connections that meet a cut.
+type route struct {
 	address          string
 	cut, keepsFarEnd atomic.Bool
 	bytesPerSec      int
 	dials            atomic.Int64
 }
 
-func newWire(t *testing.T, to string, bytesPerSec int) *wire {
+func newRoute(t *testing.T, to string, bytesPerSec int) *route {
 	l := listen(t)
-	w := &wire{address: l.Addr().String(), bytesPerSec: bytesPerSec}
+	w := &route{address: l.Addr().String(), bytesPerSec: bytesPerSec}
 	go func() {
 		for {
 			near, err := l.Accept()
@@ -121,7 +140,7 @@ func newWire(t *testing.T, to string, bytesPerSec int) *wire {
 	return w
 }
 
-func (w *wire) carry(from, to net.Conn, lost *atomic.Bool, end func()) {
+func (w *route) carry(from, to net.Conn, lost *atomic.Bool, end func()) {
 	defer end()
 	buf := make([]byte, 8<<10)
 	for {

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +16,7 @@ func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 	const waiting = 5
 	arrived, release := make(chan byte, waiting+1), make(chan struct{})
 	service, address := serve(t, 4<<20, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		if key := req.GetGet().Keys[0]; len(key) > largeRequest {
+		if key := req.GetGet().Keys[0]; len(key) > maxUnasked {
 			arrived <- key[0]
 			<-release
 		}
@@ -21,11 +24,11 @@ func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 	}})
 	pool, answers := newPool(t), make(chan *pb.Response, waiting+1)
 	answered(t, pool, address, get([]byte("k")))
-	large := func(n byte) *pb.Request { return get(bytes.Repeat([]byte{n}, largeRequest+1)) }
+	large := func(n byte) *pb.Request { return get(bytes.Repeat([]byte{n}, maxUnasked+1)) }
 	for n := range byte(waiting + 1) {
 		pool.Send(address, large(n), func(resp *pb.Response) { answers <- resp })
 		eventually(t, "one is served and the others wait unsent", func() bool {
-			return len(arrived) == 1 && service.clientGate.buffered.used.Load() == int64(n)*idleStream
+			return len(arrived) == 1 && service.clientGate.waiting.used.Load() == int64(n)*offerBytes
 		})
 	}
 	if resp := do(pool, address, get([]byte("k"))); resp.Error != nil {
@@ -48,20 +51,96 @@ func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 }
 
 func TestLargePacketIsEncodedWithoutACopy(t *testing.T) {
-	data := bytes.Repeat([]byte("entry"), largeMessage/4)
+	data := bytes.Repeat([]byte("entry"), maxUnasked/4)
 	sent := &pb.Packet{From: 1, To: 2, Heartbeat: &pb.Heartbeat{Swamped: true}, Messages: []*pb.RangeMessage{
 		{Range: 3, Context: []byte("c")},
 		{},
 		{Range: 4, Entries: []*pb.LogEntry{{Index: 5, Data: []byte("small")}, {Index: 6, Data: data}, {Index: 7}}},
 	}}
-	encoded, err := codec{}.Marshal(sent)
-	got := new(pb.Packet)
-	if err != nil || (codec{}).Unmarshal(encoded, got) != nil || !proto.Equal(got, sent) {
+	encoded, got := packetPieces(sent), new(pb.Packet)
+	if err := got.UnmarshalVT(slices.Concat(encoded...)); err != nil || !proto.Equal(got, sent) {
 		t.Fatalf("the packet changed on its way (%v)", err)
 	}
 	for _, piece := range encoded {
-		if piece.Len() >= len(data) && &piece.ReadOnlyData()[0] != &data[0] {
+		if len(piece) >= len(data) && &piece[0] != &data[0] {
 			t.Error("the entry was copied")
+		}
+	}
+}
+
+// The route's buffers would take the whole of each long message, were it not for the window.
+func TestShortMessagesPassLongOnes(t *testing.T) {
+	t.Parallel()
+	const size, rate = 4 << 20, 2 << 20
+	_, address := serve(t, plenty, Caller{Handle: echo})
+	w, pool := newRoute(t, address, rate), newPool(t)
+	answered(t, pool, w.address, get([]byte("k")))
+	var long atomic.Pointer[pb.Response]
+	pool.Send(w.address, get(make([]byte, size)), long.Store)
+	var took []time.Duration
+	for long.Load() == nil {
+		began := time.Now()
+		do(pool, w.address, get([]byte("k")))
+		took = append(took, time.Since(began))
+	}
+	if resp := long.Load(); len(resp.GetGet().GetVersions()) == 0 || len(resp.GetGet().Versions[0].Value) != size {
+		t.Fatalf("the long call ended with %v", resp.Error)
+	}
+	if slices.Sort(took); len(took) < 30 {
+		t.Errorf("beside a long call there was time for only these: %v", took)
+	}
+}
+
+func TestCallsThatTimeOutAreNotCarriedOn(t *testing.T) {
+	t.Parallel()
+	memory, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		if key := req.GetGet().Keys[0]; string(key) == "long answer" {
+			done(valueResponse(req.Id, make([]byte, 16<<20)))
+		} else {
+			echo(req, done)
+		}
+	}})
+	w, pool := newRoute(t, address, 1<<19), newPool(t)
+	answered(t, pool, w.address, get([]byte("k")))
+	for _, key := range [][]byte{make([]byte, maxUnasked/2), make([]byte, 16<<20), []byte("long answer")} {
+		req := get(key)
+		req.TimeoutMs = 200
+		wantCode(t, do(pool, w.address, req), pb.Code_INTERRUPTED)
+	}
+	// Those would take a minute, and this is behind them both ways.
+	req := get(make([]byte, maxFrame))
+	req.TimeoutMs = 15_000
+	if resp := do(pool, w.address, req); resp.Error != nil || w.dials.Load() != 1 {
+		t.Errorf("the next long call ended with %v, after %d dials", resp.Error, w.dials.Load())
+	}
+	eventually(t, "all memory is given back", func() bool { return memory.Held() == 0 })
+}
+
+func TestWindowFollowsTheNetwork(t *testing.T) {
+	var w window
+	// carry sends for a while over a link, and returns the share of its rate that is used, and the queue at the end.
+	carry := func(perSecond int, roundTrip time.Duration) (share float64, queue time.Duration) {
+		const length = 20 * time.Second
+		type chunk struct{ sent, credited time.Duration }
+		var flying []chunk
+		var at, free time.Duration
+		carried, each := 0, chunkBytes*time.Second/time.Duration(perSecond)
+		for ; at < length || len(flying) > 0; flying = flying[1:] {
+			for at < length && w.take(chunkBytes) {
+				free, queue = max(free, at)+each, max(free, at)-at
+				flying = append(flying, chunk{at, free + roundTrip})
+			}
+			at, carried = flying[0].credited, carried+chunkBytes
+			w.credit(at-flying[0].sent, chunkBytes)
+		}
+		return float64(carried) / float64(perSecond) / at.Seconds(), queue
+	}
+	for _, link := range []struct {
+		perSecond int
+		roundTrip time.Duration
+	}{{1 << 30, 100 * time.Microsecond}, {1 << 20, time.Millisecond}, {100 << 20, 100 * time.Millisecond}, {10 << 20, 30 * time.Millisecond}} {
+		if share, queue := carry(link.perSecond, link.roundTrip); share < 0.7 || queue > 3*queueTarget {
+			t.Errorf("%+v: %.0f%% of the rate, with a queue of %v", link, 100*share, queue)
 		}
 	}
 }

@@ -20,20 +20,13 @@ const LockstepPreface = "EBL"
 // lockstepPiece fits, with all headers, in the 576 bytes that every IP host must accept.
 const lockstepPiece = 480
 
-// Lockstep is a connection that carries bytes in acknowledged pieces until End is called. The two ends must take turns.
-type Lockstep struct {
+// lockstep is a connection that carries bytes in acknowledged pieces. The two ends must take turns.
+type lockstep struct {
 	net.Conn
-	ended  bool
 	unread []byte
 }
 
-// End makes the connection an ordinary one. Each end calls it when its handshake is over.
-func (c *Lockstep) End() { c.ended = true }
-
-func (c *Lockstep) Write(data []byte) (n int, err error) {
-	if c.ended {
-		return c.Conn.Write(data)
-	}
+func (c *lockstep) Write(data []byte) (n int, err error) {
 	for piece := range slices.Chunk(data, lockstepPiece) {
 		if _, err := c.Conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(piece))), piece...)); err != nil {
 			return n, err
@@ -46,11 +39,8 @@ func (c *Lockstep) Write(data []byte) (n int, err error) {
 	return n, nil
 }
 
-func (c *Lockstep) Read(buf []byte) (int, error) {
+func (c *lockstep) Read(buf []byte) (int, error) {
 	if len(c.unread) == 0 {
-		if c.ended {
-			return c.Conn.Read(buf)
-		}
 		if err := c.readPiece(); err != nil {
 			return 0, err
 		}
@@ -60,7 +50,7 @@ func (c *Lockstep) Read(buf []byte) (int, error) {
 	return n, nil
 }
 
-func (c *Lockstep) readPiece() error {
+func (c *lockstep) readPiece() error {
 	var head [2]byte
 	if _, err := io.ReadFull(c.Conn, head[:]); err != nil {
 		return err

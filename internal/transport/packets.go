@@ -7,137 +7,123 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-const (
-	// Past these, packets for one neighbour are dropped. An empty queue takes a packet of any size.
-	maxPackets     = 4096
-	maxPacketBytes = 32 << 20
-
-	// ackEvery is how often a node tells a neighbour that its bytes still arrive: it answers the
-	// first that come this long after its last answer.
-	ackEvery = 400 * time.Millisecond
-	// ackWithin is how long the neighbour waits for that answer before it replaces the connection.
-	ackWithin = 500 * time.Millisecond
-	// maxGap is the most that the time between two packets counts towards ackWithin, so that
-	// a pause of this process is not held against the neighbour.
-	maxGap = 150 * time.Millisecond
-)
-
-// SendPacket queues a packet for an address. It never blocks. Packets are dropped when the queue is
+// SendPacket queues a packet for an address, and keeps it. It never blocks. Packets are dropped when the queue is
 // full or the address is unreachable, and keep their order except when a connection is replaced.
-// A range's messages may fall behind the rest of their packet: see detours.
+// A range's messages may fall behind the rest of their packet: see link.sendLong.
 func (p *Pool) SendPacket(address string, packet *pb.Packet) {
-	if size := packet.SizeVT(); size <= MaxRequest && p.ctx.Err() == nil {
-		entry(&p.neighbours, address, p, newNeighbour).send(packet, size)
+	size := packet.SizeVT()
+	if size > MaxRequest || p.ctx.Err() != nil {
+		return
 	}
+	// Two neighbours share the connection that the lower has dialled, so that TCP's acknowledgements ride on their packets.
+	if v, ok := p.accepted.Load(address); ok && packet.To < packet.From {
+		if l := v.(*link); l.node == packet.To && l.conn.ctx.Err() == nil {
+			l.send(packet, size)
+			return
+		}
+	}
+	entry(&p.neighbours, address, func() *neighbour { return newNeighbour(p, address, packet) }).current().send(packet, size)
 }
 
-// neighbour is the packets for one address. Heartbeats keep them coming, so the sending of one
-// is the occasion to check the link, and there is no timer.
+// home is the node that a pool sends for.
+type home struct {
+	service *Service
+	address string
+	caller  Caller
+}
+
+// Share lets the service and its node's pool use each other's connections to neighbours. The node's address
+// is the one that they send packets to, and caller takes those.
+func (s *Service) Share(pool *Pool, address string, caller Caller) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pool = pool
+	pool.home.Store(&home{s, address, caller})
+}
+
+func (s *Service) acceptLink(caller Caller, greeting *pb.Greeting) *link {
+	s.mu.Lock()
+	pool := s.pool
+	s.mu.Unlock()
+	l := newLink(s.Memory, caller)
+	l.welcomed(0)
+	if l.node = greeting.Node; pool != nil && greeting.Address != "" {
+		l.longBytes, l.onClose = pool.config.LargePackets, func() { pool.accepted.CompareAndDelete(greeting.Address, l) }
+		pool.accepted.Store(greeting.Address, l)
+	}
+	return l
+}
+
+// neighbour dials an address for as long as packets are offered to it.
 type neighbour struct {
 	pool    *Pool
 	address string
-	wake    signal
+	// The sender of the packets.
+	cluster uint64
+	node    uint32
 
-	mu    sync.Mutex
-	link  *link // nil while connecting
-	queue []sized
-	bytes int
-	used  time.Duration // when the last packet was offered
-	heard time.Duration // when the last answer came
-	owed  time.Duration // how long an answer has been due
+	mu   sync.Mutex
+	link *link
+	home *home // as it was when the link was made
+	used time.Duration
 }
 
-type sized struct {
-	packet *pb.Packet
-	size   int
+func newNeighbour(pool *Pool, address string, first *pb.Packet) *neighbour {
+	n := &neighbour{pool: pool, address: address, cluster: first.Cluster, node: first.From, used: now()}
+	n.renew()
+	return n
 }
 
-func newNeighbour(pool *Pool, address string) *neighbour {
-	return &neighbour{pool: pool, address: address, wake: newSignal(), used: now()}
+// renew makes the next link, which queues packets until it is up.
+func (n *neighbour) renew() {
+	if n.home = n.pool.home.Load(); n.home != nil {
+		n.link = newLink(n.home.service.Memory, n.home.caller)
+	} else {
+		n.link = newLink(nil, Caller{})
+	}
+	n.link.longBytes = n.pool.config.LargePackets
 }
 
-func (n *neighbour) send(packet *pb.Packet, size int) {
-	at := now()
+func (n *neighbour) current() *link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.link != nil && n.used-n.heard > ackEvery {
-		if n.owed += min(at-n.used, maxGap); n.owed > ackWithin+2*n.link.setup {
-			n.link.cancel(errSilent)
-		}
-	}
-	n.used = at
-	if len(n.queue) > 0 && n.bytes+size > maxPacketBytes {
-		if packet.Heartbeat == nil {
-			return
-		}
-		packet, size = packet.With(nil), 0 // a full queue is no reason to lose a lease
-	}
-	if len(n.queue) < maxPackets {
-		n.queue = append(n.queue, sized{packet, size})
-		n.bytes += size
-		n.wake.notify()
-	}
+	n.used = now()
+	return n.link
 }
 
-// run keeps a link up for as long as packets are offered.
 func (n *neighbour) run() {
 	defer n.pool.neighbours.Delete(n.address)
 	for wanted := true; wanted && n.pool.ctx.Err() == nil; {
-		l, refusal := n.pool.connect(n.address, pb.Ebb_Packets_FullMethodName)
-		if refusal == nil {
-			n.serve(l)
+		l, greeting := n.link, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: n.cluster, Node: n.node}
+		if n.home != nil {
+			greeting.Address = n.home.address
+		}
+		if n.pool.connect(l.conn, n.address, greeting, l.welcomed) == nil {
+			n.serve(l.conn)
 		} else {
 			time.Sleep(redialAfter)
 		}
 		n.mu.Lock()
-		n.link, n.queue, n.bytes = nil, nil, 0
+		n.renew()
 		wanted = now()-n.used < wantedFor
 		n.mu.Unlock()
 	}
 }
 
-func (n *neighbour) serve(l *link) {
-	n.mu.Lock()
-	// A setup that waited for a paused node says nothing of the network.
-	l.setup = min(l.setup, maxLag/2)
-	n.link, n.heard, n.owed = l, now(), 0
-	n.mu.Unlock()
-	go n.readAcks(l)
-
-	idle := time.NewTicker(idleAfter)
-	defer idle.Stop()
-	out := n.pool.newDetours(l, n.address)
-	var packets []sized
-	for sent := false; ; {
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-idle.C:
-			if !sent {
-				l.cancel(errIdle)
-			}
-			sent = false
-		case <-n.wake:
-			n.mu.Lock()
-			packets, n.queue, n.bytes = n.queue, packets[:0], 0
-			n.mu.Unlock()
-			for _, p := range packets {
-				out.send(p.packet, p.size)
-			}
-			clear(packets)
-			sent = true
-		}
+// serve waits for a connection to close, which it does if it is idle.
+func (n *neighbour) serve(c *conn) {
+	if n.home != nil {
+		n.home.service.watch(c, func() {})
 	}
-}
-
-func (n *neighbour) readAcks(l *link) {
 	for {
-		if err := l.stream.RecvMsg(new(pb.Responses)); err != nil {
-			l.cancel(err)
+		reads := c.reads.Load()
+		select {
+		case <-c.ctx.Done():
 			return
+		case <-time.After(idleAfter / 2):
+			if c.reads.Load() == reads {
+				c.close(errIdle)
+			}
 		}
-		n.mu.Lock()
-		n.heard, n.owed = now(), 0
-		n.mu.Unlock()
 	}
 }

@@ -16,43 +16,12 @@ const maxParts = 4 * keys.MaxRewindSpans
 var errTooManyParts = pb.Errorf(pb.Code_LIMIT, "the request has more than %d parts; the limits are %d operations in a transaction and %d spans",
 	maxParts, keys.MaxTxnOps, keys.MaxRewindSpans)
 
-// incoming receives what a caller sends, unless it has too many parts.
-type incoming struct {
-	message interface {
-		message
-		protoreflect.ProtoMessage
-	}
-	bytes   int
-	refusal *pb.Error // if set, message is left as it was
-	// strict is for a caller that is no node. doubtful then says that the message has something which this build does not know.
-	strict, doubtful bool
-}
-
-func (in *incoming) decode(data []byte) error {
-	in.bytes, in.refusal = len(data), nil
-	if hasTooManyParts(data, in.message) {
-		in.refusal = errTooManyParts
-		return nil
-	}
-	in.doubtful = in.strict && pb.CheckKnown(in.message, data) != nil
-	return unmarshal(in.message, data)
-}
-
-// checkKnown refuses one of the message's requests if it has a field or a value of an enum that this build lacks. Decoding
-// keeps those, so they would be logged and stored with the rest, and every node that read them would stop.
-func (in *incoming) checkKnown(req *pb.Request) *pb.Error {
-	if !in.doubtful {
-		return nil
-	}
-	data, _ := req.MarshalVT() // generated marshalling has no failing path
-	if err := pb.CheckKnown(req, data); err != nil {
-		return pb.Errorf(pb.Code_INVALID, "the node does not understand the request: %v", err)
+// CheckParts refuses data, the encoding of a request like m, if decoding it would take too much memory.
+func CheckParts(data []byte, m protoreflect.ProtoMessage) *pb.Error {
+	if len(data) > 2*maxParts && countParts(data, m.ProtoReflect().Descriptor()) > maxParts {
+		return errTooManyParts
 	}
 	return nil
-}
-
-func hasTooManyParts(data []byte, m protoreflect.ProtoMessage) bool {
-	return len(data) > 2*maxParts && countParts(data, m.ProtoReflect().Descriptor()) > maxParts
 }
 
 // countParts counts a little past maxParts at most.

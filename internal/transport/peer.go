@@ -1,25 +1,19 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 const (
-	// maxPiped is the largest request that goes in a batch.
-	maxPiped = 30 << 10
-	// batchBytes bounds a batch. The node starts on one only when it has all of it.
-	batchBytes = 32 << 10
-
 	// Past these, calls to one address are refused as OVERLOADED.
 	maxCalls     = 1 << 16
 	maxCallBytes = 128 << 20
@@ -34,20 +28,27 @@ type call struct {
 	done           func(*pb.Response)
 	began, expires time.Duration
 	bytes          int
-	abort          context.CancelFunc // of a bulk call under way
+	rows           bool // the answer is a page of them
 }
 
-// peer is the calls to one address. Whoever takes a call out of calls answers it.
+// peer is the calls to one address, and the end of their connection. Whoever takes a call out of calls answers it.
 type peer struct {
 	pool    *Pool
 	address string
-	wake    signal      // there is something to write
 	dialled atomic.Bool // until it is, the peer's silence says nothing
+	ended   chan error  // why the connection closed
 
-	mu      sync.Mutex
-	link    *link     // nil while connecting
+	// responses are those of the present read.
+	responses []*pb.Response
+	dones     []func(*pb.Response)
+
+	mu sync.Mutex
+	// conn has the calls. Until it is up, none of them has been delivered.
+	conn    *conn
+	up      bool
 	down    *pb.Error // if set, why calls are refused
 	retired bool      // no longer in the pool
+	watched bool
 	used    time.Duration
 	silence silence
 
@@ -55,64 +56,88 @@ type peer struct {
 	bytes   int           // of calls
 	soonest time.Duration // no call expires before this
 	lastID  uint64
-	// Calls with ids above written are still in batches and bulk, and surely not delivered.
-	written uint64
-	batches []*[]byte
-	bulk    []bulkCall
 }
 
 func newPeer(pool *Pool, address string) *peer {
-	return &peer{pool: pool, address: address, wake: newSignal(), calls: map[uint64]call{}, used: now()}
+	p := &peer{pool: pool, address: address, ended: make(chan error, 1), calls: map[uint64]call{}, used: now()}
+	p.conn = newConn(p)
+	return p
 }
 
-// send queues a call, unless it is refused or the peer has retired.
-func (p *peer) send(req *pb.Request, size int, bulk []byte, done func(*pb.Response)) (refusal *pb.Error, retired bool) {
-	c := call{done: done, began: now(), expires: never, bytes: size}
+// requestTransfer encodes a long request, but for its id.
+func requestTransfer(req *pb.Request, size int) *transfer {
+	head := &pb.Request{Clock: req.Clock, Call: req.Call.CloneVT(), Serial: req.Serial, Relay: req.Relay}
+	if txn := req.GetTxn(); txn != nil {
+		head.Op = &pb.Request_Txn{Txn: &pb.Txn{Client: txn.Client}}
+	}
+	wait := maxGateWait
+	if req.TimeoutMs > 0 {
+		// A request that is let in too late to finish leaves its caller in doubt.
+		work := time.Second + time.Duration(size>>20)*time.Second/4
+		wait = max(time.Duration(req.TimeoutMs)*time.Millisecond-work, 0)
+	}
+	t := transferOf(req, size)
+	t.Head, t.WaitMs = head, uint32(wait.Milliseconds())
+	return t
+}
+
+// send sends a call, unless it is refused or the peer has retired. long is set if the request is.
+func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Response)) (refusal *pb.Error, retired bool) {
+	c := call{done: done, began: now(), expires: never, bytes: size, rows: req.GetPage().GetRows() != nil}
 	if req.TimeoutMs > 0 {
 		c.expires = c.began + time.Duration(req.TimeoutMs)*time.Millisecond
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	p.used = c.began
-	if p.retired || p.down != nil {
-		return p.down, p.retired
-	}
-	// A node this silent is losing its ranges. The calls that it has may wait on; new ones go to look for its heirs.
-	if p.silence.overdue() && len(p.calls) > 0 && bulk == nil && seeksLeader(req) {
-		return p.pool.refusal(p.address, errSilent), false
-	}
-	if len(p.calls) >= maxCalls || p.bytes+size > maxCallBytes || len(p.batches)*batchBytes > maxCallBytes {
-		return pb.Errorf(pb.Code_OVERLOADED, "too many requests are waiting for %s", p.address), false
+	if refusal, retired = p.refuse(req, size), p.retired; refusal != nil || retired {
+		p.mu.Unlock()
+		return refusal, retired
 	}
 	p.lastID++
 	p.calls[p.lastID] = c
 	p.bytes += size
 	p.soonest = min(p.soonest, c.expires)
-	if bulk != nil {
-		p.bulk = append(p.bulk, bulkCall{p.lastID, bulk, req.GetPage().GetRows() != nil})
+	conn, alone, watched := p.conn, len(p.calls) == 1, p.watched
+	if p.watched = true; long == nil {
+		conn.sendRequest(req, size, p.lastID)
 	} else {
-		const framing = 16
-		batch := p.batchWithRoom(size + framing)
-		*batch = appendRequest(*batch, req, size, p.lastID)
+		long.Id, long.expires, long.body = p.lastID, c.expires, append(long.body, appendID(nil, p.lastID))
+		long.offered = long.body.size() > maxUnasked
+		conn.mu.Lock()
+		conn.sendChunked(long)
+		conn.mu.Unlock()
 	}
-	if p.lastID == p.written+1 {
-		p.wake.notify()
+	p.mu.Unlock()
+
+	// A lone call wakes no other thread. Among others, it shares a write with those that are about to be made.
+	if alone {
+		conn.flushNow()
+	} else {
+		conn.flush()
+	}
+	if !watched {
+		watcher.add(p)
 	}
 	return nil, false
+}
+
+// refuse returns why a call cannot be made, if it cannot. It needs mu.
+func (p *peer) refuse(req *pb.Request, size int) *pb.Error {
+	switch {
+	case p.down != nil:
+		return p.down
+	case p.silence.overdue() && len(p.calls) > 0 && seeksLeader(req):
+		// A node this silent is losing its ranges. The calls that it has may wait on; new ones go to look for its heirs.
+		return p.pool.refusal(p.address, errSilent)
+	case len(p.calls) >= maxCalls || max(p.bytes, int(p.conn.backlog.Load()))+size > maxCallBytes:
+		return pb.Errorf(pb.Code_OVERLOADED, "too many requests are waiting for %s", p.address)
+	}
+	return nil
 }
 
 // seeksLeader reports whether req is the first step of a read or a write, which its sender will try elsewhere.
 func seeksLeader(req *pb.Request) bool {
 	return req.GetGet() != nil || req.GetTxn() != nil || req.GetPrepare() != nil
-}
-
-func (p *peer) batchWithRoom(room int) *[]byte {
-	if n := len(p.batches); n == 0 || len(*p.batches[n-1])+room > cap(*p.batches[n-1]) {
-		batch := buffers.Get(batchBytes)
-		*batch = (*batch)[:0]
-		p.batches = append(p.batches, batch)
-	}
-	return p.batches[len(p.batches)-1]
 }
 
 // take removes a call. The caller holds mu.
@@ -125,20 +150,24 @@ func (p *peer) take(id uint64) (call, bool) {
 	return c, ok
 }
 
-// run keeps a link up for as long as the address is in use.
+// run keeps a connection up for as long as the address is in use.
 func (p *peer) run() {
 	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done())
 	p.dialled.Store(true)
 	for lost := now(); ; {
-		l, refusal := p.pool.connect(p.address, pb.Ebb_Pipe_FullMethodName)
+		greeting := new(pb.Greeting)
+		if p.pool.config.Node {
+			greeting.Role = pb.Greeting_PEER
+		}
+		c := p.conn // only this goroutine replaces it
+		refusal := p.pool.connect(c, p.address, greeting, p.welcomed)
 		leave()
 		if refusal != nil {
 			p.disconnect(refusal, true)
 			time.Sleep(p.pool.redialPause(now() - lost))
 		} else {
-			p.serve(l)
+			cause := p.serve(c)
 			lost = now()
-			cause := context.Cause(l.ctx)
 			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent))
 		}
 		if p.retire() {
@@ -146,6 +175,32 @@ func (p *peer) run() {
 		}
 	}
 }
+
+// welcomed is called before anything is sent on a new connection.
+func (p *peer) welcomed(setup time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.up, p.down = true, nil
+	p.silence.connected(now(), setup)
+}
+
+// serve waits for the connection to close, which it does if it is idle, and returns why it did.
+func (p *peer) serve(c *conn) error {
+	for {
+		select {
+		case cause := <-p.ended:
+			return cause
+		case <-time.After(idleAfter / 4):
+			p.mu.Lock()
+			if len(p.calls) == 0 && now()-p.used >= idleAfter {
+				c.close(errIdle)
+			}
+			p.mu.Unlock()
+		}
+	}
+}
+
+func (p *peer) closed(err error) { p.ended <- err }
 
 // retire takes the peer out of the pool if nobody wants it.
 func (p *peer) retire() bool {
@@ -161,153 +216,128 @@ func (p *peer) retire() bool {
 	return p.retired
 }
 
-// disconnect fails every call. If down, it also refuses new ones until the next link is up.
+// disconnect fails every call, and prepares the next connection. If down, it refuses new calls until that one is up.
 func (p *peer) disconnect(refusal *pb.Error, down bool) {
 	p.mu.Lock()
-	p.link = nil
-	p.failAll(refusal, down)
-}
-
-// failAll is disconnect for a caller that holds mu. It unlocks it.
-func (p *peer) failAll(refusal *pb.Error, down bool) {
-	calls, written := p.calls, p.written
-	p.calls, p.bytes, p.batches, p.bulk, p.written = map[uint64]call{}, 0, nil, nil, p.lastID
-	p.silence.quiet = 0
-	if down {
+	failure := refusal
+	if p.up {
+		failure = &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
+	}
+	if p.conn, p.up, p.silence.reads = newConn(p), false, 0; down {
 		p.down = refusal
 	}
+	p.failAll(failure)
+}
+
+// failAll needs mu, and unlocks it.
+func (p *peer) failAll(failure *pb.Error) {
+	calls := p.calls
+	p.calls, p.bytes, p.silence.quiet = map[uint64]call{}, 0, 0
 	p.mu.Unlock()
-	interrupted := &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
-	for id, c := range calls {
-		if id <= written {
-			c.done(&pb.Response{Error: interrupted})
-		} else {
-			c.done(&pb.Response{Error: refusal})
-		}
+	for _, c := range calls {
+		c.done(&pb.Response{Error: failure})
 	}
 }
 
-// serve carries calls on a link until it ends.
-func (p *peer) serve(l *link) {
+func (p *peer) receive(data []byte) error {
+	resp := new(pb.Response)
+	if err := unmarshal(resp, data); err != nil {
+		return err
+	}
+	p.responses = append(p.responses, resp)
+	return nil
+}
+
+// expect makes room for a long response. A page's rows point into the one copy that is made of it.
+func (p *peer) expect(_ context.Context, t *pb.Transfer, offered bool) *arrival {
 	p.mu.Lock()
-	p.link, p.down = l, nil
-	p.silence.connected(now(), l.setup)
-	var idle *time.Timer
-	idle = time.AfterFunc(idleAfter, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if len(p.calls) == 0 && now()-p.used >= idleAfter {
-			l.cancel(errIdle)
-		} else if l.ctx.Err() == nil {
-			idle.Reset(idleAfter)
-		}
-	})
+	c, waiting := p.calls[t.Id]
 	p.mu.Unlock()
-	defer idle.Stop()
-
-	var writer sync.WaitGroup
-	writer.Go(func() { p.write(l) })
-	l.cancel(p.read(l))
-	p.wake.notify()
-	writer.Wait()
-}
-
-// write sends whatever is queued, until the link ends.
-func (p *peer) write(l *link) {
-	bulkClient := p.pool.secondClient(l, p.address)
-	var batches []*[]byte
-	for crowded := false; l.ctx.Err() == nil; <-p.wake {
-		if crowded {
-			// Let the other callers that are ready to run add to this batch.
-			runtime.Gosched()
-		}
-		p.mu.Lock()
-		batches, p.batches = p.batches, batches[:0]
-		bulk := p.bulk
-		p.bulk, p.written = nil, p.lastID
-		crowded = len(p.calls) > 1
-		p.mu.Unlock()
-
-		for _, b := range bulk {
-			go p.callBulk(l, bulkClient, b)
-		}
-		for _, batch := range batches {
-			// The reader learns why the stream failed.
-			_ = l.stream.SendMsg(mem.NewBuffer(batch, buffers))
-		}
-		clear(batches)
+	if !waiting || offered {
+		return nil
 	}
-}
-
-// read answers calls until the link ends, and returns why it did.
-func (p *peer) read(l *link) error {
-	var batch pb.Responses
-	var dones []func(*pb.Response)
-	for {
-		if err := l.stream.RecvMsg(&batch); err != nil {
-			return err
-		}
-		at := now()
-		p.mu.Lock()
-		for _, resp := range batch.Responses {
-			c, ok := p.take(resp.Id)
-			if ok {
-				p.silence.answered(at - c.began)
-			}
-			dones = append(dones, c.done)
-		}
-		p.mu.Unlock()
-		for i, done := range dones {
-			if done != nil {
-				p.pool.permits.Learn(batch.Responses[i])
-				done(batch.Responses[i])
-			}
-		}
-		clear(dones)
-		clear(batch.Responses)
-		dones, batch.Responses = dones[:0], batch.Responses[:0]
+	size := int(t.Size)
+	if !c.rows {
+		buf := Buffers.Get(size)
+		return &arrival{buf: *buf, abandon: func() {}, complete: func(time.Duration) error {
+			defer Buffers.Put(buf)
+			return p.receive(*buf)
+		}}
 	}
+	var buf []byte
+	if size > rows.BufferBytes/2 && size <= rows.BufferBytes {
+		buf = rows.Buffer()[:size]
+	} else {
+		buf = make([]byte, size)
+	}
+	return &arrival{buf: buf, abandon: func() {}, complete: func(time.Duration) error {
+		resp := new(pb.Response)
+		if err := resp.UnmarshalVTUnsafe(buf); err != nil {
+			return breach("%v", err)
+		}
+		if page := resp.GetPage(); page != nil {
+			page.Resume = bytes.Clone(page.Resume) // it outlives the rows, which may be recycled
+		}
+		p.responses = append(p.responses, resp)
+		return nil
+	}}
 }
 
-func (p *peer) busy() bool {
+// received answers the calls of one read.
+func (p *peer) received() {
+	if len(p.responses) == 0 {
+		return
+	}
+	at := now()
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.calls) > 0
+	for _, resp := range p.responses {
+		c, ok := p.take(resp.Id)
+		if ok {
+			p.silence.answered(at - c.began)
+		}
+		p.dones = append(p.dones, c.done)
+	}
+	p.mu.Unlock()
+	for i, done := range p.dones {
+		if done != nil {
+			p.pool.permits.Learn(p.responses[i])
+			done(p.responses[i])
+		}
+	}
+	clear(p.dones)
+	clear(p.responses)
+	p.dones, p.responses = p.dones[:0], p.responses[:0]
 }
 
-// tick pings or gives up on a silent peer, and fails overdue calls. It reports whether any call waited.
+// tick pings or gives up on a silent peer, and fails overdue calls. It reports whether the peer is still watched.
 func (p *peer) tick() bool {
 	p.mu.Lock()
 	if len(p.calls) == 0 {
+		p.watched = false
 		p.mu.Unlock()
 		return false
 	}
-	at, reads := now(), p.silence.reads
-	if p.link != nil {
-		reads = p.link.reads.Load()
-	}
-	v := alive
+	at, c, v := now(), p.conn, alive
 	if p.dialled.Load() {
-		v = p.silence.tick(at, reads)
+		v = p.silence.tick(at, c.reads.Load())
 	}
 	switch {
-	case v == dead && p.link == nil:
-		p.failAll(p.pool.refusal(p.address, errSilent), true)
+	case v == dead && !p.up:
+		// The connection may yet come up, and must not then carry calls that are said not to have been delivered.
+		c.drop()
+		p.down = p.pool.refusal(p.address, errSilent)
+		p.failAll(p.down)
 		return true
 	case v == dead:
-		p.link.cancel(errSilent)
-	case v == doubtful && p.link != nil:
-		// A batch with no capacity stays empty.
-		p.batches = append(p.batches, new([]byte))
-		p.wake.notify()
+		c.close(errSilent)
 	}
-	overdue := p.takeOverdue(at)
+	ping, overdue := v == doubtful && p.up, p.takeOverdue(at)
 	p.mu.Unlock()
+	if ping {
+		c.signal(kindPing, 0)
+	}
 	for _, c := range overdue {
-		if c.abort != nil {
-			c.abort()
-		}
-		// Even one still queued will be sent if the link comes up.
+		// Even one still queued will be sent if the connection comes up.
 		c.done(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "%s did not answer in time", p.address)))
 	}
 	return true

@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"os"
+	"sync"
 )
 
 // NodeName is the DNS name in every node's certificate, and in no other. Checking for it, and not
@@ -22,4 +25,112 @@ func ClientTLS(caFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
 	}
 	return &tls.Config{RootCAs: roots, ServerName: NodeName, MinVersion: tls.VersionTLS13}, nil
+}
+
+// Secure is a TLS connection. It is an ordinary one until a Service or a Pool detaches it from its socket,
+// and from then on only turns bytes into other bytes, so that whoever polls the socket can drive it.
+type Secure struct {
+	*tls.Conn
+	wire *wire
+}
+
+// SecureServer does a node's part of the handshake. lockstep says that LockstepPreface came first, and has been read.
+func SecureServer(conn net.Conn, config *tls.Config, lockstep bool) (*Secure, error) {
+	return shakeHands(context.Background(), conn, lockstep, tls.Server, config)
+}
+
+func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Secure, error) {
+	w := &wire{Conn: conn}
+	if inLockstep {
+		w.Conn = &lockstep{Conn: conn}
+	}
+	s := &Secure{Conn: end(w, config), wire: w}
+	err := s.HandshakeContext(ctx)
+	w.Conn = conn
+	return s, err
+}
+
+func (s *Secure) detach() { s.wire.detached = true }
+
+// decrypt lends to take all that can be read once data has arrived.
+func (s *Secure) decrypt(data []byte, take func(plain []byte) error) error {
+	buf := Buffers.Get(min(len(data), outputBytes) + 1)
+	defer Buffers.Put(buf)
+	plain := (*buf)[:cap(*buf)]
+	s.wire.in = data
+	for filled := 0; ; {
+		n, err := s.Read(plain[filled:])
+		if filled += n; filled < len(plain) && err == nil {
+			continue
+		}
+		if err := take(plain[:filled]); err != nil {
+			return err
+		}
+		if filled = 0; err == errDrained { //nolint:errorlint // TLS returns it bare
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// encrypt appends the records that carry plain.
+func (s *Secure) encrypt(buf, plain []byte) ([]byte, error) {
+	s.wire.swap(buf, true)
+	_, err := s.Write(plain)
+	return s.wire.swap(nil, false), err
+}
+
+// wire lies beneath TLS. Once detached it reads and writes memory.
+type wire struct {
+	net.Conn
+	detached bool
+	in       []byte
+
+	// Reading can make TLS write, to complain or to answer a change of keys. Go's TLS asks for no such change.
+	mu      sync.Mutex
+	out     []byte
+	writing bool
+}
+
+// drained is a temporary error, after which TLS reads on from where it was.
+type drained struct{}
+
+var errDrained error = drained{}
+
+func (drained) Error() string   { return "no more bytes have arrived" }
+func (drained) Temporary() bool { return true }
+func (drained) Timeout() bool   { return true }
+
+func (w *wire) Read(buf []byte) (int, error) {
+	if !w.detached {
+		return w.Conn.Read(buf)
+	}
+	if len(w.in) == 0 {
+		w.in = nil
+		return 0, errDrained
+	}
+	n := copy(buf, w.in)
+	w.in = w.in[n:]
+	return n, nil
+}
+
+func (w *wire) Write(data []byte) (int, error) {
+	if !w.detached {
+		return w.Conn.Write(data)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.writing {
+		return 0, breach("TLS has something of its own to say")
+	}
+	w.out = append(w.out, data...)
+	return len(data), nil
+}
+
+func (w *wire) swap(out []byte, writing bool) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.out, out, w.writing = out, w.out, writing
+	return out
 }

@@ -1,12 +1,13 @@
-// Package transport moves requests and replication packets between processes over gRPC.
+// Package transport moves requests and replication packets between processes, as frames over TCP or TLS.
 //
-// A Pool keeps up to three connections to an address, so that no kind of traffic queues behind another:
+// A Pool dials, and a Service answers. After a handshake (handshake.go) a connection has one of two uses:
 //
-//	pipe     one stream that carries every small request, in batches
-//	bulk     one Call for each request that is large or may have a large answer
-//	packets  one stream of replication between neighbours
+//	requests  from a pool (peer.go), with their responses in any order (session.go)
+//	packets   between two neighbours, in both directions (packets.go)
 //
-// A Service is the other end of all three. Neither end spends a goroutine or a timer on a small request.
+// Both use one protocol (conn.go, frame.go), which does no I/O of its own, so that a node's loop can drive it.
+// A long message travels in chunks between the short ones, so it holds none of them up (outflow.go).
+// Neither end spends a goroutine or a timer on a short message.
 package transport
 
 import (
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 const (
@@ -43,8 +45,10 @@ type Config struct {
 	Token string
 	// Source, if set, is the IP address that connections come from.
 	Source net.IP
-	// Node says that the pool is a node's. It proves nothing: the certificate in TLS does that.
+	// Node says that the pool is a node's, and may send what only peers may. With TLS it needs a node's certificate.
 	Node bool
+	// Poller, if set, drives the connections in place of goroutines of their own.
+	Poller *socket.Poller
 	// LargePackets is how many bytes of large messages may wait for one neighbour. One of any size always may.
 	LargePackets int64
 }
@@ -53,19 +57,20 @@ type Config struct {
 type Pool struct {
 	config Config
 	ctx    context.Context // ends at Close
-	close  context.CancelFunc
+	close  context.CancelCauseFunc
 
 	peers       sync.Map // address to *peer
 	neighbours  sync.Map // address to *neighbour
+	accepted    sync.Map // address to the *link that the neighbour there has dialled
 	narrow      sync.Map // the addresses that were last reached in lockstep
 	dialLimiter dialLimiter
-	watching    atomic.Bool
+	home        atomic.Pointer[home]
 	permits     *Permits // nil in a node's pool, which carries many users' requests
 }
 
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
 	if !config.Node {
 		p.permits = new(Permits)
@@ -74,7 +79,7 @@ func NewPool(config Config) *Pool {
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.
-func (p *Pool) Close() { p.close() }
+func (p *Pool) Close() { p.close(errClosed) }
 
 // Send sends req and calls done exactly once, perhaps before it returns. It never blocks, and done
 // must not. It neither modifies req nor keeps it.
@@ -89,88 +94,33 @@ func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
 		done(pb.Failure(pb.Errorf(pb.Code_LIMIT, "the request is %d bytes; the limit is %d MiB", size, MaxRequest>>20)))
 		return
 	}
-	var bulk []byte
-	if size > maxPiped || mayAnswerAtLength(req) {
-		bulk = make([]byte, size)
-		encode(req, bulk)
+	var long *transfer
+	if size+idBytes > maxFrame {
+		long = requestTransfer(req, size)
 	}
 	for {
-		peer := entry(&p.peers, address, p, newPeer)
-		refusal, retired := peer.send(req, size, bulk, done)
-		switch {
-		case retired:
-			continue
-		case refusal != nil:
-			done(&pb.Response{Error: refusal})
-		case !p.watching.Load() && p.watching.CompareAndSwap(false, true):
-			go p.watch()
+		peer := entry(&p.peers, address, func() *peer { return newPeer(p, address) })
+		if refusal, retired := peer.send(req, size, long, done); !retired {
+			if refusal != nil {
+				done(&pb.Response{Error: refusal})
+			}
+			return
 		}
-		return
 	}
 }
 
 // entry returns the value for an address, making it and starting its goroutine if there is none.
-func entry[T interface{ run() }](m *sync.Map, address string, p *Pool, create func(*Pool, string) T) T {
+func entry[T interface{ run() }](m *sync.Map, address string, create func() T) T {
 	v, found := m.Load(address)
 	if !found {
-		if v, found = m.LoadOrStore(address, create(p, address)); !found {
+		if v, found = m.LoadOrStore(address, create()); !found {
 			go v.(T).run()
 		}
 	}
 	return v.(T)
 }
 
-// mayAnswerAtLength reports whether the answer to req could hold up the small ones behind it.
-func mayAnswerAtLength(req *pb.Request) bool {
-	const few = 256
-	switch op := req.Op.(type) {
-	case *pb.Request_Page:
-		limit := op.Page.GetLimit()
-		return (limit == 0 || limit > few) && !op.Page.GetRows().GetCountOnly()
-	case *pb.Request_Lookup:
-		return op.Lookup.GetLimit() > few
-	case *pb.Request_SnapshotChunk, *pb.Request_GetStatus, *pb.Request_ListRanges, *pb.Request_ListRewinds, *pb.Request_PreviewRewind:
-		return true
-	}
-	return false
-}
-
-// watch times out calls and finds silent peers. It runs only while some call waits.
-func (p *Pool) watch() {
-	for {
-		time.Sleep(tick)
-		if p.anyPeer((*peer).tick) {
-			continue
-		}
-		p.watching.Store(false)
-		// A call made just now may have seen watching still set.
-		if !p.anyPeer((*peer).busy) || !p.watching.CompareAndSwap(false, true) {
-			return
-		}
-	}
-}
-
-// anyPeer calls f on every peer, and reports whether it was true for any.
-func (p *Pool) anyPeer(f func(*peer) bool) (found bool) {
-	for _, v := range p.peers.Range {
-		found = f(v.(*peer)) || found
-	}
-	return found
-}
-
 var start = time.Now()
 
 // now reads the monotonic clock.
 func now() time.Duration { return time.Since(start) }
-
-// signal wakes one goroutine, and remembers one wake-up that nobody waited for.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

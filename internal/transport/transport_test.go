@@ -2,15 +2,13 @@ package transport
 
 import (
 	"bytes"
-	"context"
+	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -32,7 +30,7 @@ func TestEachCallGetsItsOwnAnswer(t *testing.T) {
 	service, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) { go echo(req, done) }})
 	pool := newPool(t)
 	var callers sync.WaitGroup
-	for i, size := range []int{1, 1, 1, 100, 5000, maxPiped - 20, maxPiped, 200_000} {
+	for i, size := range []int{1, 1, 1, 100, 5000, maxFrame - 30, maxFrame - 20, maxFrame, 200_000} {
 		callers.Go(func() {
 			for j := range 100 {
 				key := fmt.Appendf(make([]byte, size), "%d.%d", i, j)
@@ -56,7 +54,7 @@ func TestFailuresSayWhetherTheRequestMayHaveArrived(t *testing.T) {
 	wantCode(t, do(pool, listen(t).Addr().String(), get([]byte("k"))), pb.Code_UNREACHABLE)
 	wantCode(t, do(pool, closed.Addr().String(), get(make([]byte, MaxRequest))), pb.Code_LIMIT)
 
-	for _, size := range []int{1, 2 * maxPiped} {
+	for _, size := range []int{1, 2 * maxFrame} {
 		pool := newPool(t)
 		_, address := serve(t, plenty, Caller{Handle: func(*pb.Request, func(*pb.Response)) { pool.Close() }})
 		wantCode(t, do(pool, address, get(make([]byte, size))), pb.Code_INTERRUPTED)
@@ -66,7 +64,7 @@ func TestFailuresSayWhetherTheRequestMayHaveArrived(t *testing.T) {
 
 func TestTimeout(t *testing.T) {
 	_, address := serve(t, plenty, Caller{Handle: func(*pb.Request, func(*pb.Response)) {}})
-	for _, size := range []int{1, 2 * maxPiped} {
+	for _, size := range []int{1, 2 * maxFrame} {
 		req := get(make([]byte, size))
 		req.TimeoutMs = 50
 		wantCode(t, do(newPool(t), address, req), pb.Code_INTERRUPTED)
@@ -93,7 +91,7 @@ func TestSlowNetworkIsNotSilence(t *testing.T) {
 			}
 		},
 	})
-	w, pool := newWire(t, address, rate), newPool(t)
+	w, pool := newRoute(t, address, rate), newPool(t)
 	if resp := do(pool, w.address, get([]byte("k"))); resp.Error != nil {
 		t.Fatal(resp.Error)
 	}
@@ -115,7 +113,7 @@ func TestConnectionsLostInAPartitionAreReplaced(t *testing.T) {
 			t.Errorf("packet %d came out of order", p.Clock)
 		}
 	}})
-	w, pool := newWire(t, address, 0), newPool(t)
+	w, pool := newRoute(t, address, 0), newPool(t)
 	var clock int64
 	packetsArrive := func() {
 		from := clock
@@ -175,6 +173,7 @@ func TestSilenceAllowsForASlowPeer(t *testing.T) {
 func TestAnOverduePeerKeepsItsCallsButGetsNoMoreReads(t *testing.T) {
 	p := newPeer(newPool(t), "slow")
 	p.dialled.Store(true)
+	p.watched = true // the test does the ticking
 	p.silence.noteLag(now()+time.Hour, maxLag)
 	send := func(req *pb.Request) *pb.Error {
 		refusal, _ := p.send(req, req.SizeVT(), nil, func(resp *pb.Response) { t.Errorf("a call ended with %v", resp.Error) })
@@ -211,7 +210,7 @@ func TestRequestsPastTheBudgetAreRefused(t *testing.T) {
 	var refused atomic.Int64
 	for i := range 200 {
 		calls.Add(1)
-		pool.Send(address, get(make([]byte, 20_000+i%2*maxPiped)), func(resp *pb.Response) {
+		pool.Send(address, get(make([]byte, 20_000+i%2*maxFrame)), func(resp *pb.Response) {
 			if resp.Error.GetCode() == pb.Code_OVERLOADED {
 				refused.Add(1)
 			}
@@ -260,31 +259,14 @@ func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 		done(valueResponse(req.Id, value))
 		served.Add(1)
 	}})
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<16))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	pipe, err := pb.NewEbbClient(conn).Pipe(withVersions(context.Background()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	batch := new(pb.Requests)
-	for range asked {
-		batch.Requests = append(batch.Requests, get([]byte("k")))
-		call, err := conn.NewStream(withVersions(context.Background()), new(grpc.StreamDesc), pb.Ebb_Call_FullMethodName)
-		if err != nil {
+	conn := greeted(t, address)
+	for range 2 * asked {
+		if err := writeFrame(conn, "", kindMessage, get([]byte("k"))); err != nil {
 			t.Fatal(err)
 		}
-		if err := call.SendMsg(get([]byte("k"))); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := pipe.Send(batch); err != nil {
-		t.Fatal(err)
 	}
 	eventually(t, "everything is served or refused", func() bool { return served.Load()+int64(service.Refused()) >= 2*asked })
-	if held := service.Held(); held < maxCallBacklog/2 || held > memory {
+	if held := service.Held(); held < maxBacklog/2 || held > memory {
 		t.Errorf("%d MiB are held for a caller that asked for %d", held>>20, 2*asked)
 	}
 	answered(t, newPool(t), address, get([]byte("k")))
@@ -292,11 +274,30 @@ func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
 }
 
+// Small answers are never dropped, so the node must stop reading, and in the end put the caller out.
+func TestCallerThatDoesNotReadIsLeftUnreadAndThenEvicted(t *testing.T) {
+	t.Parallel()
+	value := make([]byte, SmallResponse/2)
+	memory, address := serve(t, 8<<20, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) { done(valueResponse(req.Id, value)) }})
+	conn, most := greeted(t, address), int64(0)
+	if err := conn.SetDeadline(time.Now().Add(4 * evictAfter)); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	for ; err == nil; most = max(most, memory.Held()) {
+		err = writeFrame(conn, "", kindMessage, get(make([]byte, 100)))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) || most < maxUnsent/2 || most > 2*maxUnsent {
+		t.Errorf("%d MiB were held, and the caller ended with %v", most>>20, err)
+	}
+	eventually(t, "all memory is given back", func() bool { return memory.Held() == 0 })
+}
+
 func TestPagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
 	content := func(id int64) []byte { return bytes.Repeat([]byte{byte(id)}, 600<<10) }
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
 		page := &pb.PageResult{At: req.GetPage().At, Rows: append(rows.Buffer(), content(req.GetPage().At)...)}
-		done(&pb.Response{Result: &pb.Response_Page{Page: page}})
+		done(&pb.Response{Id: req.Id, Result: &pb.Response_Page{Page: page}})
 	}})
 	pool := newPool(t)
 	var pages [40]*pb.PageResult

@@ -83,8 +83,8 @@ func TestCloneRunsTheDrillAndServesAnotherModule(t *testing.T) {
 	run(t, user, "go", "mod", "edit", "-require=github.com/ebbkv/ebb@v0.0.0", "-replace=github.com/ebbkv/ebb="+clone)
 	run(t, user, "go", "build", "-mod=mod", "-o", "user")
 	linked := run(t, user, "go", "version", "-m", "user")
-	if !strings.Contains(linked, "google.golang.org/grpc") || strings.Contains(linked, "/pebble") || strings.Contains(linked, "/raft") {
-		t.Errorf("the client should link gRPC, and neither Pebble nor Raft:\n%s", linked)
+	if !strings.Contains(linked, "google.golang.org/protobuf") || strings.Contains(linked, "/grpc") || strings.Contains(linked, "/pebble") || strings.Contains(linked, "/raft") {
+		t.Errorf("the client should link protobuf, and not gRPC, Pebble or Raft:\n%s", linked)
 	}
 	if got := run(t, user, "./user", startDev(t, ebb)); got != "hello\n" {
 		t.Errorf("the program printed %q", got)

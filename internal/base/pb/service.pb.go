@@ -23,50 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Requests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Requests) Reset() {
-	*x = Requests{}
-	mi := &file_service_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Requests) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Requests) ProtoMessage() {}
-
-func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Requests.ProtoReflect.Descriptor instead.
-func (*Requests) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Requests) GetRequests() []*Request {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
-}
-
 // Call is the same in every try that may have had an effect. One whose start is over a minute ago is refused.
 type Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -79,7 +35,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_service_proto_msgTypes[1]
+	mi := &file_service_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +47,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[1]
+	mi := &file_service_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +60,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{1}
+	return file_service_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -126,50 +82,6 @@ func (x *Call) GetStart() int64 {
 		return x.Start
 	}
 	return 0
-}
-
-type Responses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Responses) Reset() {
-	*x = Responses{}
-	mi := &file_service_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Responses) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Responses) ProtoMessage() {}
-
-func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Responses.ProtoReflect.Descriptor instead.
-func (*Responses) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Responses) GetResponses() []*Response {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
 }
 
 type Request struct {
@@ -256,7 +168,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_service_proto_msgTypes[3]
+	mi := &file_service_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +180,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[3]
+	mi := &file_service_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +193,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{3}
+	return file_service_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1159,7 +1071,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_service_proto_msgTypes[4]
+	mi := &file_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1083,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[4]
+	mi := &file_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1096,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{4}
+	return file_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1649,7 +1561,7 @@ type WideResult struct {
 
 func (x *WideResult) Reset() {
 	*x = WideResult{}
-	mi := &file_service_proto_msgTypes[5]
+	mi := &file_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1573,7 @@ func (x *WideResult) String() string {
 func (*WideResult) ProtoMessage() {}
 
 func (x *WideResult) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[5]
+	mi := &file_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1586,7 @@ func (x *WideResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideResult.ProtoReflect.Descriptor instead.
 func (*WideResult) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{5}
+	return file_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WideResult) GetParts() []*WideResult_Part {
@@ -1723,7 +1635,7 @@ type WideResult_Part struct {
 
 func (x *WideResult_Part) Reset() {
 	*x = WideResult_Part{}
-	mi := &file_service_proto_msgTypes[6]
+	mi := &file_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1647,7 @@ func (x *WideResult_Part) String() string {
 func (*WideResult_Part) ProtoMessage() {}
 
 func (x *WideResult_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[6]
+	mi := &file_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1660,7 @@ func (x *WideResult_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideResult_Part.ProtoReflect.Descriptor instead.
 func (*WideResult_Part) Descriptor() ([]byte, []int) {
-	return file_service_proto_rawDescGZIP(), []int{5, 0}
+	return file_service_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *WideResult_Part) GetBounds() *Span {
@@ -1770,15 +1682,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"7\n" +
-	"\bRequests\x12+\n" +
-	"\brequests\x18\x01 \x03(\v2\x0f.ebb.v1.RequestR\brequests\"P\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\";\n" +
-	"\tResponses\x12.\n" +
-	"\tresponses\x18\x01 \x03(\v2\x10.ebb.v1.ResponseR\tresponses\"\xad\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xad\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1901,11 +1809,7 @@ const file_service_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
-	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse2\x93\x01\n" +
-	"\x03Ebb\x12/\n" +
-	"\x04Pipe\x12\x10.ebb.v1.Requests\x1a\x11.ebb.v1.Responses(\x010\x01\x12)\n" +
-	"\x04Call\x12\x0f.ebb.v1.Request\x1a\x10.ebb.v1.Response\x120\n" +
-	"\aPackets\x12\x0e.ebb.v1.Packet\x1a\x11.ebb.v1.Responses(\x010\x01B'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponseB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_service_proto_rawDescOnce sync.Once
@@ -1919,186 +1823,175 @@ func file_service_proto_rawDescGZIP() []byte {
 	return file_service_proto_rawDescData
 }
 
-var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_service_proto_goTypes = []any{
-	(*Requests)(nil),        // 0: ebb.v1.Requests
-	(*Call)(nil),            // 1: ebb.v1.Call
-	(*Responses)(nil),       // 2: ebb.v1.Responses
-	(*Request)(nil),         // 3: ebb.v1.Request
-	(*Response)(nil),        // 4: ebb.v1.Response
-	(*WideResult)(nil),      // 5: ebb.v1.WideResult
-	(*WideResult_Part)(nil), // 6: ebb.v1.WideResult.Part
-	(*Get)(nil),             // 7: ebb.v1.Get
-	(*Txn)(nil),             // 8: ebb.v1.Txn
-	(*Page)(nil),            // 9: ebb.v1.Page
-	(*Prepare)(nil),         // 10: ebb.v1.Prepare
-	(*Commit)(nil),          // 11: ebb.v1.Commit
-	(*Resolve)(nil),         // 12: ebb.v1.Resolve
-	(*Decide)(nil),          // 13: ebb.v1.Decide
-	(*Forget)(nil),          // 14: ebb.v1.Forget
-	(*Probe)(nil),           // 15: ebb.v1.Probe
-	(*Hold)(nil),            // 16: ebb.v1.Hold
-	(*Release)(nil),         // 17: ebb.v1.Release
-	(*Split)(nil),           // 18: ebb.v1.Split
-	(*SnapshotChunk)(nil),   // 19: ebb.v1.SnapshotChunk
-	(*Instant)(nil),         // 20: ebb.v1.Instant
-	(*Hello)(nil),           // 21: ebb.v1.Hello
-	(*Init)(nil),            // 22: ebb.v1.Init
-	(*Lookup)(nil),          // 23: ebb.v1.Lookup
-	(*Now)(nil),             // 24: ebb.v1.Now
-	(*Configure)(nil),       // 25: ebb.v1.Configure
-	(*PutPin)(nil),          // 26: ebb.v1.PutPin
-	(*DropPin)(nil),         // 27: ebb.v1.DropPin
-	(*GetPolicy)(nil),       // 28: ebb.v1.GetPolicy
-	(*SetNode)(nil),         // 29: ebb.v1.SetNode
-	(*GetStatus)(nil),       // 30: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),   // 31: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),      // 32: ebb.v1.ListRanges
-	(*Bootstrap)(nil),       // 33: ebb.v1.Bootstrap
-	(*Join)(nil),            // 34: ebb.v1.Join
-	(*Report)(nil),          // 35: ebb.v1.Report
-	(*Control)(nil),         // 36: ebb.v1.Control
-	(*Trust)(nil),           // 37: ebb.v1.Trust
-	(*StartRewind)(nil),     // 38: ebb.v1.StartRewind
-	(*GetRewind)(nil),       // 39: ebb.v1.GetRewind
-	(*CancelRewind)(nil),    // 40: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),     // 41: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),   // 42: ebb.v1.PreviewRewind
-	(*Stage)(nil),           // 43: ebb.v1.Stage
-	(*PutUser)(nil),         // 44: ebb.v1.PutUser
-	(*DropUser)(nil),        // 45: ebb.v1.DropUser
-	(*ListUsers)(nil),       // 46: ebb.v1.ListUsers
-	(*ChangeUser)(nil),      // 47: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),       // 48: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),   // 49: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),     // 50: ebb.v1.ListFreezes
-	(*Freeze)(nil),          // 51: ebb.v1.Freeze
-	(*GetClocks)(nil),       // 52: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 53: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 54: ebb.v1.ReadClock
-	(*Error)(nil),           // 55: ebb.v1.Error
-	(*Permit)(nil),          // 56: ebb.v1.Permit
-	(*GetResult)(nil),       // 57: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 58: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 59: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 60: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 61: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 62: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 63: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 64: ebb.v1.LookupResult
-	(*Policy)(nil),          // 65: ebb.v1.Policy
-	(*Pin)(nil),             // 66: ebb.v1.Pin
-	(*Status)(nil),          // 67: ebb.v1.Status
-	(*NodeStatus)(nil),      // 68: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 69: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 70: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 71: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 72: ebb.v1.ControlResult
-	(*Job)(nil),             // 73: ebb.v1.Job
-	(*JobList)(nil),         // 74: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 75: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 76: ebb.v1.UserList
-	(*User)(nil),            // 77: ebb.v1.User
-	(*FreezeList)(nil),      // 78: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 79: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 80: ebb.v1.ClockReading
-	(*Span)(nil),            // 81: ebb.v1.Span
-	(*Packet)(nil),          // 82: ebb.v1.Packet
+	(*Call)(nil),            // 0: ebb.v1.Call
+	(*Request)(nil),         // 1: ebb.v1.Request
+	(*Response)(nil),        // 2: ebb.v1.Response
+	(*WideResult)(nil),      // 3: ebb.v1.WideResult
+	(*WideResult_Part)(nil), // 4: ebb.v1.WideResult.Part
+	(*Get)(nil),             // 5: ebb.v1.Get
+	(*Txn)(nil),             // 6: ebb.v1.Txn
+	(*Page)(nil),            // 7: ebb.v1.Page
+	(*Prepare)(nil),         // 8: ebb.v1.Prepare
+	(*Commit)(nil),          // 9: ebb.v1.Commit
+	(*Resolve)(nil),         // 10: ebb.v1.Resolve
+	(*Decide)(nil),          // 11: ebb.v1.Decide
+	(*Forget)(nil),          // 12: ebb.v1.Forget
+	(*Probe)(nil),           // 13: ebb.v1.Probe
+	(*Hold)(nil),            // 14: ebb.v1.Hold
+	(*Release)(nil),         // 15: ebb.v1.Release
+	(*Split)(nil),           // 16: ebb.v1.Split
+	(*SnapshotChunk)(nil),   // 17: ebb.v1.SnapshotChunk
+	(*Instant)(nil),         // 18: ebb.v1.Instant
+	(*Hello)(nil),           // 19: ebb.v1.Hello
+	(*Init)(nil),            // 20: ebb.v1.Init
+	(*Lookup)(nil),          // 21: ebb.v1.Lookup
+	(*Now)(nil),             // 22: ebb.v1.Now
+	(*Configure)(nil),       // 23: ebb.v1.Configure
+	(*PutPin)(nil),          // 24: ebb.v1.PutPin
+	(*DropPin)(nil),         // 25: ebb.v1.DropPin
+	(*GetPolicy)(nil),       // 26: ebb.v1.GetPolicy
+	(*SetNode)(nil),         // 27: ebb.v1.SetNode
+	(*GetStatus)(nil),       // 28: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),   // 29: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),      // 30: ebb.v1.ListRanges
+	(*Bootstrap)(nil),       // 31: ebb.v1.Bootstrap
+	(*Join)(nil),            // 32: ebb.v1.Join
+	(*Report)(nil),          // 33: ebb.v1.Report
+	(*Control)(nil),         // 34: ebb.v1.Control
+	(*Trust)(nil),           // 35: ebb.v1.Trust
+	(*StartRewind)(nil),     // 36: ebb.v1.StartRewind
+	(*GetRewind)(nil),       // 37: ebb.v1.GetRewind
+	(*CancelRewind)(nil),    // 38: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),     // 39: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),   // 40: ebb.v1.PreviewRewind
+	(*Stage)(nil),           // 41: ebb.v1.Stage
+	(*PutUser)(nil),         // 42: ebb.v1.PutUser
+	(*DropUser)(nil),        // 43: ebb.v1.DropUser
+	(*ListUsers)(nil),       // 44: ebb.v1.ListUsers
+	(*ChangeUser)(nil),      // 45: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),       // 46: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),   // 47: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),     // 48: ebb.v1.ListFreezes
+	(*Freeze)(nil),          // 49: ebb.v1.Freeze
+	(*GetClocks)(nil),       // 50: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 51: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 52: ebb.v1.ReadClock
+	(*Error)(nil),           // 53: ebb.v1.Error
+	(*Permit)(nil),          // 54: ebb.v1.Permit
+	(*GetResult)(nil),       // 55: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 56: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 57: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 58: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 59: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 60: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 61: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 62: ebb.v1.LookupResult
+	(*Policy)(nil),          // 63: ebb.v1.Policy
+	(*Pin)(nil),             // 64: ebb.v1.Pin
+	(*Status)(nil),          // 65: ebb.v1.Status
+	(*NodeStatus)(nil),      // 66: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 67: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 68: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 69: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 70: ebb.v1.ControlResult
+	(*Job)(nil),             // 71: ebb.v1.Job
+	(*JobList)(nil),         // 72: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 73: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 74: ebb.v1.UserList
+	(*User)(nil),            // 75: ebb.v1.User
+	(*FreezeList)(nil),      // 76: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 77: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 78: ebb.v1.ClockReading
+	(*Span)(nil),            // 79: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
-	3,  // 0: ebb.v1.Requests.requests:type_name -> ebb.v1.Request
-	4,  // 1: ebb.v1.Responses.responses:type_name -> ebb.v1.Response
-	1,  // 2: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	7,  // 3: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	8,  // 4: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	9,  // 5: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	10, // 6: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	11, // 7: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	12, // 8: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	13, // 9: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	14, // 10: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	15, // 11: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	16, // 12: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	17, // 13: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	18, // 14: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	19, // 15: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	20, // 16: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	21, // 17: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	22, // 18: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	23, // 19: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	24, // 20: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	25, // 21: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	26, // 22: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	27, // 23: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	28, // 24: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	29, // 25: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	30, // 26: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	31, // 27: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	32, // 28: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	33, // 29: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	34, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	35, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	36, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	37, // 33: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	38, // 34: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	39, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	40, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	41, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	42, // 38: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	43, // 39: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	44, // 40: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	45, // 41: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	46, // 42: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	47, // 43: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	48, // 44: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	49, // 45: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	50, // 46: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	51, // 47: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	52, // 48: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	53, // 49: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	54, // 50: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	55, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	56, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	57, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	58, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	59, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	60, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	61, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	62, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	5,  // 59: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	63, // 60: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	64, // 61: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	65, // 62: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	66, // 63: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	67, // 64: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	68, // 65: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	69, // 66: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	70, // 67: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	71, // 68: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	72, // 69: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	73, // 70: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	74, // 71: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	75, // 72: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	76, // 73: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	77, // 74: ebb.v1.Response.user:type_name -> ebb.v1.User
-	78, // 75: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	79, // 76: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	80, // 77: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	6,  // 78: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	59, // 79: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	81, // 80: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	4,  // 81: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	0,  // 82: ebb.v1.Ebb.Pipe:input_type -> ebb.v1.Requests
-	3,  // 83: ebb.v1.Ebb.Call:input_type -> ebb.v1.Request
-	82, // 84: ebb.v1.Ebb.Packets:input_type -> ebb.v1.Packet
-	2,  // 85: ebb.v1.Ebb.Pipe:output_type -> ebb.v1.Responses
-	4,  // 86: ebb.v1.Ebb.Call:output_type -> ebb.v1.Response
-	2,  // 87: ebb.v1.Ebb.Packets:output_type -> ebb.v1.Responses
-	85, // [85:88] is the sub-list for method output_type
-	82, // [82:85] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
+	5,  // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	6,  // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	7,  // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	8,  // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	9,  // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	10, // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	11, // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	12, // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	13, // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	14, // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	15, // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	16, // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	17, // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	18, // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	19, // 15: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	20, // 16: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	21, // 17: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	22, // 18: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	23, // 19: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	24, // 20: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	25, // 21: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	26, // 22: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	27, // 23: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	28, // 24: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	29, // 25: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	30, // 26: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	31, // 27: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	32, // 28: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	33, // 29: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	34, // 30: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	35, // 31: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	36, // 32: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	37, // 33: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	38, // 34: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	39, // 35: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	40, // 36: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	41, // 37: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	42, // 38: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	43, // 39: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	44, // 40: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	45, // 41: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	46, // 42: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	47, // 43: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	48, // 44: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	49, // 45: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	50, // 46: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	51, // 47: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	52, // 48: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	53, // 49: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	54, // 50: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	55, // 51: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	56, // 52: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	57, // 53: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	58, // 54: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	59, // 55: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	60, // 56: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 57: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	61, // 58: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	62, // 59: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	63, // 60: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	64, // 61: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	65, // 62: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	66, // 63: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	67, // 64: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	68, // 65: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	69, // 66: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	70, // 67: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	71, // 68: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	72, // 69: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	73, // 70: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	74, // 71: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	75, // 72: ebb.v1.Response.user:type_name -> ebb.v1.User
+	76, // 73: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	77, // 74: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	78, // 75: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	4,  // 76: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	57, // 77: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	79, // 78: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 79: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2117,7 +2010,7 @@ func file_service_proto_init() {
 	file_restart_proto_init()
 	file_rewind_proto_init()
 	file_users_proto_init()
-	file_service_proto_msgTypes[3].OneofWrappers = []any{
+	file_service_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Get)(nil),
 		(*Request_Txn)(nil),
 		(*Request_Page)(nil),
@@ -2167,7 +2060,7 @@ func file_service_proto_init() {
 		(*Request_StepClock)(nil),
 		(*Request_ReadClock)(nil),
 	}
-	file_service_proto_msgTypes[4].OneofWrappers = []any{
+	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
 		(*Response_Txn)(nil),
 		(*Response_Page)(nil),
@@ -2201,9 +2094,9 @@ func file_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_service_proto_rawDesc), len(file_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_service_proto_goTypes,
 		DependencyIndexes: file_service_proto_depIdxs,

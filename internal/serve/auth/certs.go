@@ -115,6 +115,8 @@ func (c *Certs) ServerTLS() *tls.Config {
 		ClientCAs:      c.trust.RootCAs,
 		// Browsers offer both and get the first; gRPC offers only h2.
 		NextProtos: []string{"http/1.1", "h2"},
+		// Small records at first would only cost more: nothing here is shown before it has all arrived.
+		DynamicRecordSizingDisabled: true,
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // Handler serves a request. It never blocks, and calls done exactly once.
@@ -125,7 +124,7 @@ func (g *Guard) LoginRPC(ctx context.Context) (Session, error) {
 		return g.Login(nil, "")
 	}
 	var token string
-	for _, header := range []string{"authorization", transport.TokenHeader} {
+	for _, header := range []string{"authorization", "token"} {
 		if values := metadata.ValueFromIncomingContext(ctx, header); len(values) > 0 {
 			token = strings.TrimPrefix(values[0], "Bearer ")
 		}

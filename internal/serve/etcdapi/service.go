@@ -53,7 +53,7 @@ type Dater func(context.Context) (int64, error)
 type Service struct {
 	node   Node
 	guard  *auth.Guard
-	memory *transport.Service
+	memory *transport.Memory
 	dateOf Dater
 
 	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
@@ -61,8 +61,8 @@ type Service struct {
 	remainders   remainders
 }
 
-// Register adds the service to memory's server. The server must check each call's login, and put its auth.Session in its context.
-func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Service, dateOf Dater) *Service {
+// Register adds the service to a server from NewServer. The server must check each call's login, and put its auth.Session in its context.
+func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Memory, dateOf Dater) *Service {
 	s := &Service{node: node, guard: guard, memory: memory, dateOf: dateOf}
 	for name, methods := range map[string][]grpc.MethodDesc{
 		etcd.KV_ServiceDesc.ServiceName: {
@@ -98,7 +98,7 @@ type call struct {
 	ctx    context.Context
 	router *route.Router
 	user   *auth.User // nil if the caller has not logged in, which only Authenticate allows
-	loan   *transport.Loan
+	loan   *loan
 	// expires is the call's deadline in cluster time.
 	expires int64
 }
@@ -117,7 +117,7 @@ func method[T any, Req interface {
 		if c.user, err = auth.SessionOf(ctx).User(); err != nil && !anonymous {
 			return nil, Refusal(err)
 		}
-		c.loan, err = s.memory.Receive(ctx, req, c.user != nil)
+		c.loan, err = receive(ctx, s.memory, req, c.user != nil)
 		defer c.loan.Repay()
 		if err != nil {
 			return nil, report(ctx, err)

@@ -52,7 +52,7 @@ func TestTheCopyOfATryThatFoundNoMemoryIsNotServed(t *testing.T) {
 		gets.Add(1)
 		pool.Send(listener.Addr().String(), &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{}}}, func(*pb.Response) { gets.Done() })
 	}
-	sizes := []int{1 << 10, 100 << 10} // in a batch, and by itself
+	sizes := []int{1 << 10, 100 << 10} // in a frame, and in chunks
 	for i, size := range sizes {
 		if code := deliver(uint64(i+1), size); code != pb.Code_OVERLOADED {
 			t.Errorf("a write of %d bytes to a node without memory ended in %v", size, code)

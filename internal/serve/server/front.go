@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // backend is what the front needs of a node.
@@ -32,10 +33,11 @@ type backend interface {
 
 type frontConfig struct {
 	node     backend
-	peers    route.Network // the node's own connections, on which it may do anything
-	address  string        // as advertised
-	certs    *auth.Certs   // nil without TLS
+	peers    *transport.Pool // the node's own connections, on which it may do anything
+	address  string          // as advertised
+	certs    *auth.Certs     // nil without TLS
 	memory   int64
+	poller   *socket.Poller // may be nil
 	loopback bool
 	version  string
 	logger   *slog.Logger
@@ -67,7 +69,11 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	}
 	f.stalls = newStalls(f.clusterTime, f.node.Ready)
 	f.tasks.Go(func() { f.stalls.watch(ctx) })
-	f.port = newPort(listener, secure, f.stalls, f.logger)
+	f.native = transport.NewService(transport.ServiceConfig{Memory: transport.NewMemory(f.memory), Accept: f.admitNative, Poller: f.poller})
+	if f.peers != nil {
+		f.native.Share(f.peers, f.address, f.asNeighbour())
+	}
+	f.port = newPort(listener, secure, f.native, f.stalls, f.logger)
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)
@@ -81,9 +87,10 @@ func (f *front) close() {
 	_ = f.port.listener.Close()
 	_ = f.web.Close()
 	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
-	// elsewhere, and their calls finish. Native streams never do, so Stop has to end them.
+	// elsewhere, and their calls finish.
 	f.tasks.Go(f.rpc.GracefulStop)
 	f.etcd.Finish()
+	f.native.Close()
 	f.rpc.Stop()
 	f.tasks.Wait()
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
@@ -136,10 +137,7 @@ func (c caller) tryRPC(t *testing.T, address, method string) bool {
 	}
 	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(security)))
 	defer conn.Close()
-	ctx := metadata.AppendToOutgoingContext(t.Context(), transport.TokenHeader, c.config.Token)
-	if c.config.Node {
-		ctx = metadata.AppendToOutgoingContext(ctx, "ebb-node", "1")
-	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "token", c.config.Token)
 	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
 	if err != nil {
 		return false
@@ -149,9 +147,8 @@ func (c caller) tryRPC(t *testing.T, address, method string) bool {
 	if code := status.Code(err); c.rank == nobody {
 		return code != codes.Unavailable
 	}
-	rule := rpcRules[method]
 	for _, refusal := range []error{auth.ErrNoTLS, auth.ErrNoToken, auth.ErrBadToken, auth.ErrNotANode} {
-		if want := status.Convert(rule.refusal(refusal)); status.Code(err) == want.Code() && status.Convert(err).Message() == want.Message() {
+		if want := status.Convert(etcdapi.Refusal(refusal)); status.Code(err) == want.Code() && status.Convert(err).Message() == want.Message() {
 			return false
 		}
 	}
@@ -160,10 +157,6 @@ func (c caller) tryRPC(t *testing.T, address, method string) bool {
 
 func TestEveryRPCRefusesWhoItShould(t *testing.T) {
 	want := map[string]audience{
-		pb.Ebb_Pipe_FullMethodName:    users,
-		pb.Ebb_Call_FullMethodName:    users,
-		pb.Ebb_Packets_FullMethodName: nodes,
-
 		etcd.KV_Range_FullMethodName:           users,
 		etcd.KV_Put_FullMethodName:             users,
 		etcd.KV_DeleteRange_FullMethodName:     users,
@@ -339,7 +332,7 @@ func TestUsersRightsHoldOnTheWireAndInProcess(t *testing.T) {
 	pool := transport.NewPool(transport.Config{TLS: ours.client, Token: "reader"})
 	defer pool.Close()
 	for _, network := range []route.Network{pool, f.networkFor(must(f.guard.Login(new(tls.ConnectionState), "reader")))} {
-		for _, padding := range []string{"", strings.Repeat("x", 100<<10)} { // by Pipe and by Call
+		for _, padding := range []string{"", strings.Repeat("x", 100<<10)} { // in a frame, and in chunks
 			if resp := get(network, f.address, "a/"+padding); resp.GetJob().GetUser() != "ann" {
 				t.Errorf("%T: got %v", network, resp)
 			}

@@ -14,7 +14,9 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 const (
@@ -26,11 +28,12 @@ const (
 	http2Preface       = "PRI"
 )
 
-// port sorts the connections to one listener by their first bytes: HTTP/2 is gRPC, and the rest is HTTP/1.
+// port sorts the connections to one listener by their first bytes: Ebb's own protocol, HTTP/2 for etcd's, or else HTTP/1.
 // It lets plain text through even when there are certificates, so that it can be refused with a reason.
 type port struct {
 	listener net.Listener
 	tls      *tls.Config // nil without certificates
+	native   *transport.Service
 	stalls   *stalls
 	logger   *slog.Logger
 	rpc, web *queue
@@ -38,8 +41,8 @@ type port struct {
 	warned   atomic.Int64 // when, in Unix seconds
 }
 
-func newPort(listener net.Listener, secure *tls.Config, stalls *stalls, logger *slog.Logger) *port {
-	return &port{listener: listener, tls: secure, stalls: stalls, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
+func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, logger *slog.Logger) *port {
+	return &port{listener: listener, tls: secure, native: native, stalls: stalls, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
 }
 
 // serve runs until the listener is closed.
@@ -57,7 +60,7 @@ func (p *port) serve() {
 			_ = conn.Close()
 		default:
 			p.open.Add(1)
-			go p.sort(p.stalls.accept(&countedConn{transport.Accepted(conn), sync.OnceFunc(func() { p.open.Add(-1) })}))
+			go p.sort(conn.(*net.TCPConn))
 		}
 	}
 }
@@ -69,20 +72,22 @@ func (p *port) warn(message string, args ...any) {
 	}
 }
 
-func (p *port) sort(raw net.Conn) {
+func (p *port) sort(tcp *net.TCPConn) {
+	closed := sync.OnceFunc(func() { p.open.Add(-1) })
+	raw := p.stalls.accept(&countedConn{etcdapi.Accepted(socket.Quiet(tcp)), closed})
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
 	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
 		conn, err = p.secure(conn)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		_ = raw.Close()
-		return
-	}
-	_ = raw.SetDeadline(time.Time{})
-	if string(conn.head) == http2Preface {
+	case string(conn.head) == transport.Preface:
+		p.native.Serve(tcp, conn.secure, closed)
+	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
-	} else {
+	default:
 		p.web.push(conn)
 	}
 }
@@ -95,20 +100,17 @@ func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
 		_, _ = io.Copy(io.Discard, outer)
 		return nil, errors.ErrUnsupported
 	}
-	steps := &transport.Lockstep{Conn: outer}
-	if string(outer.head) == transport.LockstepPreface {
+	lockstep := string(outer.head) == transport.LockstepPreface
+	if lockstep {
 		outer.head = nil
-	} else {
-		steps.End()
 	}
-	inner := tls.Server(steps, p.tls)
-	if err := inner.Handshake(); err != nil {
+	inner, err := transport.SecureServer(outer, p.tls, lockstep)
+	if err != nil {
 		p.warn("a TLS handshake failed", "from", outer.RemoteAddr().String(), "error", err)
 		return nil, err
 	}
-	steps.End()
 	conn, err := peek(inner)
-	conn.tls = new(inner.ConnectionState())
+	conn.secure, conn.tls = inner, new(inner.ConnectionState())
 	return conn, err
 }
 
@@ -116,7 +118,9 @@ func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
 type sortedConn struct {
 	net.Conn
 	head []byte
-	tls  *tls.ConnectionState // nil in plain text
+	// These are nil in plain text.
+	secure *transport.Secure
+	tls    *tls.ConnectionState
 }
 
 func peek(conn net.Conn) (*sortedConn, error) {
@@ -158,6 +162,7 @@ func newQueue(address net.Addr) *queue {
 }
 
 func (q *queue) push(conn net.Conn) {
+	_ = conn.SetDeadline(time.Time{})
 	select {
 	case q.conns <- conn:
 	case <-q.ctx.Done():

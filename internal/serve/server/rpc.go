@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"strings"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -47,39 +48,17 @@ func (a audience) admit(session auth.Session, login error) error {
 	return nil
 }
 
-// rpcRule guards one gRPC method.
-type rpcRule struct {
-	audience audience
-	// refusal words a failed login in the protocol's own terms.
-	refusal func(error) error
-}
-
 // rpcRules has every method that can be called, whatever else is registered.
-var rpcRules = map[string]rpcRule{
-	pb.Ebb_Pipe_FullMethodName:    {users, nativeRefusal},
-	pb.Ebb_Call_FullMethodName:    {users, nativeRefusal},
-	pb.Ebb_Packets_FullMethodName: {nodes, nativeRefusal},
-
-	etcd.KV_Range_FullMethodName:           {users, etcdapi.Refusal},
-	etcd.KV_Put_FullMethodName:             {users, etcdapi.Refusal},
-	etcd.KV_DeleteRange_FullMethodName:     {users, etcdapi.Refusal},
-	etcd.KV_Txn_FullMethodName:             {users, etcdapi.Refusal},
-	etcd.KV_Compact_FullMethodName:         {administrators, etcdapi.Refusal},
-	etcd.Cluster_MemberList_FullMethodName: {users, etcdapi.Refusal},
-	etcd.Maintenance_Status_FullMethodName: {users, etcdapi.Refusal},
-	etcd.Maintenance_Alarm_FullMethodName:  {users, etcdapi.Refusal},
-	etcd.Auth_Authenticate_FullMethodName:  {anyoneOverTLS, etcdapi.Refusal},
-}
-
-func nativeRefusal(err error) error {
-	switch pb.AsError(err).Code {
-	case pb.Code_UNAUTHENTICATED:
-		return status.Error(codes.Unauthenticated, err.Error())
-	case pb.Code_DENIED:
-		return status.Error(codes.PermissionDenied, err.Error())
-	default:
-		return status.Error(codes.Unavailable, err.Error())
-	}
+var rpcRules = map[string]audience{
+	etcd.KV_Range_FullMethodName:           users,
+	etcd.KV_Put_FullMethodName:             users,
+	etcd.KV_DeleteRange_FullMethodName:     users,
+	etcd.KV_Txn_FullMethodName:             users,
+	etcd.KV_Compact_FullMethodName:         administrators,
+	etcd.Cluster_MemberList_FullMethodName: users,
+	etcd.Maintenance_Status_FullMethodName: users,
+	etcd.Maintenance_Alarm_FullMethodName:  users,
+	etcd.Auth_Authenticate_FullMethodName:  anyoneOverTLS,
 }
 
 // streamWorkers is how many goroutines serve calls in turn, keeping the stacks that they have grown.
@@ -87,24 +66,9 @@ func nativeRefusal(err error) error {
 const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
-	f.native = transport.NewService(f.memory, func(ctx context.Context) (transport.Caller, error) {
-		session := auth.SessionOf(ctx)
-		caller := transport.Caller{Handle: session.Restrict(f.node.Handle), Refused: f.spend}
-		if session.IsNode() {
-			caller.Deliver, caller.DeliverLarge = f.node.Deliver, f.node.DeliverLarge
-		}
-		return caller, nil
-	})
-	server := f.native.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
-	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native, dateOfCall)
+	server := etcdapi.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
+	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, dateOfCall)
 	return server
-}
-
-// spend uses up the number of a try that never reaches the node.
-func (f *front) spend(req *pb.Request) {
-	if router := f.node.Router(); router != nil {
-		_ = router.Admit(req) // it is refused either way
-	}
 }
 
 func dateOfCall(ctx context.Context) (int64, error) {
@@ -114,13 +78,17 @@ func dateOfCall(ctx context.Context) (int64, error) {
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.
 func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
-	rule, ok := rpcRules[call.FullMethodName]
-	if !ok {
+	audience, ok := rpcRules[call.FullMethodName]
+	switch {
+	case strings.HasPrefix(call.FullMethodName, "/ebb.v1.Ebb/"):
+		// The first release takes this code as final, and shows the message.
+		return nil, status.Error(codes.Unauthenticated, "the two builds of Ebb cannot work together: the caller has the first release; "+transport.UpgradeAdvice)
+	case !ok:
 		return nil, status.Errorf(codes.Unimplemented, "Ebb does not offer %s", call.FullMethodName)
 	}
 	session, login := f.guard.LoginRPC(ctx)
-	if err := rule.audience.admit(session, login); err != nil {
-		return nil, rule.refusal(err)
+	if err := audience.admit(session, login); err != nil {
+		return nil, etcdapi.Refusal(err)
 	}
 	return auth.WithSession(ctx, session), nil
 }

@@ -104,7 +104,7 @@ func probe(ok func() bool) http.Handler {
 func (f *front) measure(ctx context.Context) metrics.State {
 	state := metrics.State{
 		Version: f.version, Ready: f.ready(),
-		Connections: f.port.open.Load(), HeldBytes: f.native.Held(), Refused: f.native.Refused(),
+		Connections: f.port.open.Load(), HeldBytes: f.native.Memory.Held(), Refused: f.native.Memory.Refused(),
 	}
 	if f.certs != nil {
 		state.CertExpires = f.certs.Expires()

@@ -1,4 +1,4 @@
-package transport
+package socket
 
 import (
 	"io"
@@ -9,12 +9,12 @@ import (
 	"unsafe"
 )
 
-// quiet returns conn with reads and writes that do not tell Go's scheduler about their system calls.
+// Quiet returns conn with reads and writes that do not tell Go's scheduler about their system calls.
 //
 // An ordinary call wakes the runtime's monitor thread if the process was idle, and that thread then
 // polls every 20 µs. These calls cannot block, so they have no use for it. Only nodes may do this:
 // the monitor also preempts goroutines, and a node's timers wake it often enough for that.
-func quiet(conn net.Conn) net.Conn {
+func Quiet(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return conn

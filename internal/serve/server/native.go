@@ -1,0 +1,46 @@
+package server
+
+import (
+	"crypto/tls"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// admitNative judges the greeting of a connection in Ebb's own protocol. Its role fixes what it can carry.
+func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (transport.Caller, error) {
+	audience := nodes
+	if greeting.Role == pb.Greeting_CLIENT {
+		audience = users
+	}
+	session, login := f.guard.Login(state, greeting.Token)
+	if err := audience.admit(session, login); err != nil {
+		return transport.Caller{}, err
+	}
+	if router := f.node.Router(); router != nil && greeting.Cluster != 0 && greeting.Cluster != router.Directory().Cluster() {
+		return transport.Caller{}, pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", f.address, router.Directory().Cluster(), greeting.Cluster)
+	}
+	handle := session.Restrict(f.node.Handle)
+	switch greeting.Role {
+	case pb.Greeting_NEIGHBOUR:
+		return f.asNeighbour(), nil
+	case pb.Greeting_PEER:
+	default:
+		if session.IsNode() { // for anyone else, Restrict has seen to it
+			handle = auth.FromClient(handle)
+		}
+	}
+	return transport.Caller{Handle: handle, Refused: f.spend}, nil
+}
+
+func (f *front) asNeighbour() transport.Caller {
+	return transport.Caller{Deliver: f.node.Deliver, DeliverLarge: f.node.DeliverLarge}
+}
+
+// spend uses up the number of a try that never reaches the node.
+func (f *front) spend(req *pb.Request) {
+	if router := f.node.Router(); router != nil {
+		_ = router.Admit(req) // it is refused either way
+	}
+}

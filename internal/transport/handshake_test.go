@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestGreetingsThatAreRefused(t *testing.T) {
+	_, address := serve(t, plenty, Caller{})
+	newest := pb.BuildVersions().Newest
+	for greeting, want := range map[*pb.Greeting]string{
+		{Versions: pb.BuildVersions()}:                                   "",
+		{Versions: &pb.Versions{Oldest: newest, Newest: newest + 1}}:     "",
+		{Versions: &pb.Versions{Oldest: newest + 1, Newest: newest + 2}}: "upgrade the older",
+		{}:                                       "upgrade the older",
+		{Versions: pb.BuildVersions(), Role: 99}: "does not know the role",
+		{Versions: pb.BuildVersions(), Token: strings.Repeat("x", maxGreeting)}: "broke the protocol",
+	} {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer := new(pb.Welcome)
+		if err = writeFrame(conn, Preface+prefaceEnd, kindGreeting, greeting); err == nil {
+			err = readFrame(conn, kindWelcome, answer)
+		}
+		if conn.Close(); err != nil || (answer.Refusal == nil) != (want == "") || !strings.Contains(answer.Refusal.GetMessage(), want) {
+			t.Errorf("%.60v: got %v, %v", greeting, answer, err)
+		}
+	}
+}
+
+func TestNodesOfOtherBuildsAreNamed(t *testing.T) {
+	// The first release gives whatever is not gRPC to its HTTP server.
+	first, later := listen(t), listen(t)
+	go http.Serve(first, nil) //nolint:errcheck,gosec // it ends with the test
+	go func() {
+		for conn, err := later.Accept(); err == nil; conn, err = later.Accept() {
+			_ = writeFrame(conn, "", kindWelcome, &pb.Welcome{Versions: &pb.Versions{Oldest: 99, Newest: 99}})
+			defer conn.Close()
+		}
+	}()
+	for l, want := range map[net.Listener]string{first: "the node has the first release", later: "the node has cluster versions 99 to 99"} {
+		if err := do(newPool(t), l.Addr().String(), get([]byte("k"))).Error; err.GetCode() != pb.Code_INVALID || !strings.Contains(err.Message, want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
