@@ -70,6 +70,13 @@ func (w *Work) Step() {
 	w.Resume()
 }
 
+// Yield lets requests go first, for work that is not to pause.
+func (b *Budget) Yield() {
+	if b != nil {
+		b.Runtime.Yield()
+	}
+}
+
 // Resume leaves out the time since the last Step, which the job has spent waiting for something else.
 func (w *Work) Resume() {
 	if w != nil {

@@ -99,7 +99,7 @@ func (s *Store) syncLog() {
 		}
 		s.disk.synced.Store(sequence)
 		s.disk.syncs.Add(1)
-		s.timings.sync.Observe((s.rt.Mono() - began).Seconds())
+		s.noteSync(s.rt.Mono() - began)
 		s.loop.WakeHere()
 	}
 }

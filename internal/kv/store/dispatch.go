@@ -79,7 +79,6 @@ func (s *Store) dispatch(q *replica.Request) {
 		q.Done(pb.Failure(s.wrongRange(q.Request)))
 		return
 	}
-	q.Deadline = s.now() + patience(q.Request)
 	r.Submit(q)
 }
 

@@ -89,7 +89,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
 		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
-		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Yield: s.rt.Yield, Fatal: s.cfg.Fatal})
+		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal})
 	d.opened.Store(true)
 	return err
 }

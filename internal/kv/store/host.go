@@ -42,6 +42,8 @@ func (h host) Offload(lane replica.Lane, read func()) bool {
 	}
 }
 
+func (h host) Rewinding() {}
+
 func (h host) Born(r *replica.Replica) {
 	h.replicas.add(r)
 	h.cfg.Router.Directory().Learn(r.Route())
@@ -65,8 +67,6 @@ func (h host) QueueMaintenance(r *replica.Replica) {
 	}
 	h.maintainer.work.Notify()
 }
-
-func (h host) Rewinding() { h.engine.StandBy(h.maintainer.standby.extend(h.now())) }
 
 // errand runs a job outside the loop, then done on it.
 func (s *Store) errand(what string, done func(), job func(context.Context) error) {

@@ -56,17 +56,9 @@ func (in *inbox) swap(m *mail) {
 // noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
 // locks or for other nodes do not count: fewer requests for other keys would not help them.
 func (s *Store) noteBacklog(m *mail) {
-	limit := busyAt
-	if s.cfg.Simulated {
-		limit = 8
-	}
-	busy := len(m.requests)+s.gets.waiting() >= limit
+	busy := len(m.requests)+s.gets.waiting() >= s.sizes.busyAt
 	if s.inbox.busy.Store(busy); busy {
 		s.inbox.busyTurns++
-		// A loop can be behind while other cores are free for compactions.
-		if s.batching.interval == maxBatchInterval {
-			s.engine.Overloaded()
-		}
 	}
 }
 

@@ -69,6 +69,7 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 	var bytes int64
 	for _, p := range packets {
 		bytes += entryBytes(p)
+		s.traffic.noteEntries(p)
 		s.receive(p, false)
 	}
 	if bytes > 0 {

@@ -26,13 +26,14 @@ func (s *Store) run() {
 	var m mail
 	s.passCeiling()
 	s.inbox.setState(true, false)
-	s.loop.Run(s.ctx, func(time.Duration) time.Duration {
+	s.loop.Run(s.ctx, func(late time.Duration) time.Duration {
 		if s.ctx.Err() != nil {
 			return sched.Forever
 		}
 		s.inbox.swap(&m)
 		s.noteBacklog(&m)
 		s.turn(&m)
+		s.noteDelay(late + s.rt.Mono() - s.now())
 		return s.untilDue()
 	})
 
@@ -41,9 +42,7 @@ func (s *Store) run() {
 	for _, q := range m.requests {
 		q.Done(s.notServing())
 	}
-	for _, q := range s.batches.held {
-		q.Done(s.notServing())
-	}
+	s.admission.release(sched.Forever-1, func(q *replica.Request) { q.Done(s.notServing()) })
 	for _, call := range m.calls {
 		call()
 	}
@@ -78,15 +77,12 @@ func (s *Store) untilDue() time.Duration {
 	if len(s.ready.replicas) > 0 {
 		return 0
 	}
-	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue())
+	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue(), s.admission.due())
 	if len(s.awake.replicas) > 0 {
 		due = min(due, s.timers.tick)
 	}
 	if len(s.batching.gathering.replicas) > 0 {
 		due = min(due, s.now()+s.untilProposalBatch())
-	}
-	if len(s.batches.held) > 0 {
-		due = min(due, s.batches.due())
 	}
 	return max(0, due-s.now())
 }
@@ -107,7 +103,7 @@ func (s *Store) turn(m *mail) {
 	for _, q := range m.requests {
 		s.admit(q)
 	}
-	s.batches.release(s.now(), s.dispatch)
+	s.admission.release(s.now(), s.dispatch)
 	s.runTimers()
 	s.releaseProposals()
 	s.advance()
@@ -120,7 +116,6 @@ func (s *Store) turn(m *mail) {
 		s.heartbeat()
 		s.loop.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
 		s.adjustBatchInterval()
-		s.measureTraffic()
 	}
 
 	s.keepSuccession()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -15,7 +16,7 @@ import (
 const (
 	// maxSending bounds the snapshots on their way out. Small ones arriving together share a flush.
 	maxSending = 16
-	// snapshotRate, in bytes a second, is shared by all that a node sends, so that traffic does not notice.
+	// snapshotRate, in bytes a second, is shared by all that a node sends, which leaves the network room for traffic.
 	snapshotRate = 64 << 20
 	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
 	chunkLimit = 20 * time.Second
@@ -135,6 +136,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 }
 
 func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoing) error {
+	work := s.budget.Begin(budget.Snapshot)
 	// The offer carries no data, so that a refusal costs nothing.
 	for chunk := offer; ; {
 		err := s.sendChunk(t, chunk)
@@ -146,10 +148,12 @@ func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoi
 			return err
 		}
 		chunk = &pb.SnapshotChunk{Stream: offer.Stream, Sequence: chunk.Sequence + 1}
+		work.Resume()
 		if chunk.Data, chunk.Last, err = out.Next(s.sizes.snapshotChunk); err != nil {
 			s.fail(err)
 			return err
 		}
+		work.Step()
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -88,6 +89,7 @@ type Store struct {
 	failed atomic.Bool
 	tasks  *sched.Group
 
+	budget      *budget.Budget
 	timings     *timings
 	inbox       inbox
 	intake      intake
@@ -103,7 +105,7 @@ type Store struct {
 	batching              proposalBatching
 	pings                 pings
 	traffic               traffic
-	batches               batches
+	admission             admission
 	neighbours            neighbours
 	links                 linkState
 	strays                strays
@@ -125,6 +127,11 @@ type sizes struct {
 	intake, turn                     int64
 	snapshotChunk, maintenanceBudget int
 	getters, scanners                int
+	// pagers is how many scans may be begun at once. The budget lets only a few of the long ones go on, and short ones pass them.
+	pagers int
+	budget budget.Config
+	// busyAt is the backlog at which callers are told to hold back.
+	busyAt int
 	// indexChunk is the changes that make a chunk of the index, and indexTails those that all replicas may keep in memory.
 	indexChunk, indexTails int
 	// batchWrites is how many writes make a transaction a batch.
@@ -148,6 +155,7 @@ func sizesFor(cfg Config) sizes {
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512,
 			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending,
+			pagers: 3, busyAt: 8, budget: simulatedBudget(cfg.Runtime),
 		}
 	}
 	engine, latest := Caches(cfg.Memory)
@@ -157,7 +165,16 @@ func sizesFor(cfg Config) sizes {
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128),
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
+		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},
 	}
+}
+
+// simulatedBudget gives steps a cost, so that work pauses, and faults can land in it.
+func simulatedBudget(rt sched.Runtime) budget.Config {
+	const step = time.Millisecond
+	return budget.Config{Runtime: rt, Cores: 0.5, LeastStep: [budget.Classes]time.Duration{
+		budget.Repair: step, budget.Scan: step, budget.Batch: step, budget.Snapshot: step, budget.Maintenance: tickEvery,
+	}}
 }
 
 // Open loads a node's replicas and starts its loop.
@@ -175,7 +192,8 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.intake.large, s.intake.postponed = sched.NewMutex(rt), worklist{mark: 64}
 	s.statusSnapshot.Store(&statusSnapshot{})
-	s.batches.room = max(int(cfg.Memory/128), 1<<20)
+	s.budget = budget.New(s.ctx, s.sizes.budget)
+	s.admission = newAdmission(s.budget, max(int(cfg.Memory/128), 1<<20))
 	s.snapshots.sending = map[transfer]int64{}
 
 	if err := s.openFiles(); err != nil {

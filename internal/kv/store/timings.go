@@ -36,10 +36,10 @@ func operationOf(req *pb.Request) int {
 
 // timings are the store's histograms. Each label is looked up once, so recording takes only a few atomic operations.
 type timings struct {
-	all      []prometheus.Collector
-	requests [len(operations)]prometheus.Observer
-	stages   [replica.Stages]prometheus.Observer
-	sync     prometheus.Observer
+	all             []prometheus.Collector
+	requests        [len(operations)]prometheus.Observer
+	stages          [replica.Stages]prometheus.Observer
+	loopDelay, sync prometheus.Observer
 }
 
 func newTimings() *timings {
@@ -58,6 +58,7 @@ func newTimings() *timings {
 	for s := range replica.Stages {
 		t.stages[s] = stages.WithLabelValues(s.String())
 	}
+	t.loopDelay = histogram("ebb_loop_delay_seconds", "Time from when the node had something to do to the end of the turn that did it.").WithLabelValues()
 	t.sync = histogram("ebb_log_sync_seconds", "Time to write and sync the Raft log.").WithLabelValues()
 	return t
 }

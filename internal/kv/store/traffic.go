@@ -1,42 +1,75 @@
 package store
 
-import "time"
+import (
+	"time"
 
-const (
-	trafficEvery = 300 * time.Millisecond
-	// lightTraffic is how many reads and syncs a second are too few to slow the engine's own work for.
-	lightTraffic = 100
-	// simulatedPace makes a simulation's few small batches wait.
-	simulatedPace = 10 << 10
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// traffic measures the requests that other work should give way to.
+// The budget follows the two things that every request on a node waits for, and that other work can slow: the loop and
+// the log. A request's own time would also count locks and other nodes, which less work here would not help.
+
+const (
+	// promptTurn is the delay of the loop that is not late. A write passes through loops some five times.
+	promptTurn = 500 * time.Microsecond
+	// A sync is late by what it takes beyond promptTurn and so many times the usual.
+	slowSync = 3
+	// smallEntry is the most bytes of a neighbour's entry that is taken for a small write.
+	smallEntry = 4 << 10
+)
+
+// traffic measures what the requests are seeing.
 type traffic struct {
-	// small counts the gets and the transactions, other than batches, since the last measurement.
-	small int
-	// work was then the count of reads and syncs.
-	work     uint64
-	measured time.Duration
-	// serving says that there was more than light traffic before that.
-	serving bool
+	// requests counts the turn's gets and small writes, as leader or as follower.
+	requests int
+	// usualSync belongs to the task that syncs.
+	usualSync quartile
 }
 
-// measureTraffic sets the pace of batches, and tells the engine whether anyone would notice its work.
-// On a full disk, making room comes first.
-func (s *Store) measureTraffic() {
-	last, seconds := s.traffic, (s.now() - s.traffic.measured).Seconds()
-	if seconds < trafficEvery.Seconds() {
-		return
+// noteEntries counts the small writes that a neighbour leads, since they wait for this node too.
+func (t *traffic) noteEntries(p *pb.Packet) {
+	for _, m := range p.Messages {
+		for _, e := range m.Entries {
+			if m.Range != pb.MetaRange && len(e.Data) <= smallEntry {
+				t.requests++
+			}
+		}
 	}
-	s.traffic = traffic{work: s.env.Reads + s.disk.syncs.Load(), measured: s.now()}
-	s.traffic.serving = float64(s.traffic.work-last.work) > lightTraffic*seconds && !s.disk.room.short()
-	s.engine.Serving(s.traffic.serving)
+}
+
+// noteDelay ends a turn. delay is the time since the oldest of its work was ready.
+func (s *Store) noteDelay(delay time.Duration) {
+	s.timings.loopDelay.Observe(delay.Seconds())
+	if s.traffic.requests > 0 {
+		s.budget.Served(s.traffic.requests)
+		s.traffic.requests = 0
+	}
+	if delay > promptTurn {
+		s.budget.Late(delay - promptTurn)
+	}
+}
+
+// noteSync is told how long a sync of the log took.
+func (s *Store) noteSync(took time.Duration) {
+	s.timings.sync.Observe(took.Seconds())
+	if late := took - promptTurn - slowSync*s.traffic.usualSync.follow(took); late > 0 {
+		s.budget.Late(late)
+	}
+}
+
+// quartile follows the lower quartile of some durations. It moves by small steps, so a disk that has been
+// slowed must stay so for hundreds of syncs before that is usual.
+type quartile struct{ estimate time.Duration }
+
+func (q *quartile) follow(d time.Duration) time.Duration {
+	step := q.estimate/1024 + 1
 	switch {
-	case s.batching.interval == 0:
-		s.batches.pace = 0
-	case s.cfg.Simulated:
-		s.batches.pace = simulatedPace
+	case q.estimate == 0:
+		q.estimate = d
+	case d > q.estimate:
+		q.estimate += step
 	default:
-		s.batches.pace = batchPace(float64(last.small) / seconds)
+		q.estimate = max(q.estimate-3*step, 1)
 	}
+	return q.estimate
 }

@@ -33,6 +33,7 @@ type Engine struct {
 	options Options
 	pebble  *pebble.Options
 	upkeep  *upkeep
+	yield   func()
 	tables  atomic.Uint64 // names the tables of incoming snapshots
 
 	dead            deadIndex
@@ -45,7 +46,7 @@ type Engine struct {
 // Open opens the engine in a folder, creating it if need be.
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
-	e := &Engine{options: o, upkeep: newUpkeep(o)}
+	e := &Engine{options: o, upkeep: newUpkeep(o), yield: o.Budget.Yield}
 	e.pebble = o.pebble(e.upkeep)
 	e.pebble.EventListener = e.upkeep.listener()
 	e.pebble.EnsureDefaults()
@@ -94,18 +95,19 @@ func (e *Engine) checkFormat() error {
 // Flush returns once every batch committed before the call is durable. Concurrent calls share the work.
 func (e *Engine) Flush() error { return e.flush(true) }
 
-// FlushSeldom is Flush for a caller too rare to crowd level 0, which therefore does not wait for compaction.
+// FlushSeldom is Flush for a caller too rare to crowd level 0, and in no hurry. It does not wait for compaction.
 func (e *Engine) FlushSeldom() error { return e.flush(false) }
 
 func (e *Engine) flush(frequent bool) error {
 	need := e.commits.Load()
+	if frequent {
+		defer e.upkeep.hurry()()
+	}
 	e.flushMu.Lock()
 	defer e.flushMu.Unlock()
 	if e.flushed >= need {
 		return nil
 	}
-	e.upkeep.awaitingFlush.Store(true)
-	defer e.upkeep.awaitingFlush.Store(false)
 	e.upkeep.paceFlush(frequent)
 	covered := e.commits.Load()
 	if err := e.upkeep.flush(); err != nil {
@@ -148,9 +150,6 @@ func (e *Engine) Flooded() bool {
 	memtable := int64(u.memtable)
 	return int64(u.written.Load())-u.flushed.Load() >= memtable+min(softMemtables*memtable, e.options.Memory/3)
 }
-
-// Behind reports whether level 0 is deep enough to slow reads, so that writes which can wait should.
-func (e *Engine) Behind() bool { return e.upkeep.sublevels.Load() >= easySublevels }
 
 // DiskBytes returns the size of the engine's files.
 func (e *Engine) DiskBytes() uint64 {

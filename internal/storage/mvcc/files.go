@@ -11,17 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/budget"
 )
 
 // writeBytes is the size of each write to a table. Pebble writes a block at a time, at odd offsets;
 // the kernel takes much less time over large aligned writes.
 const writeBytes = 256 << 10
-
-// How Pebble marks the files that it writes.
-const (
-	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-)
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
@@ -45,7 +41,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer, pace: fs.upkeep.newPace(category)}, nil
+	return &bufferedFile{File: file, buffer: buffer, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}, nil
 }
 
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -79,29 +75,21 @@ func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// Remove is paced like writing. A compaction frees many tables at once, and each can hold up the disk for milliseconds.
-func (fs bufferedFS) Remove(name string) error {
-	if !IsDataFile(name) {
-		return fs.FS.Remove(name)
-	}
-	fs.upkeep.standBy()
-	began := time.Now()
-	err := fs.FS.Remove(name)
-	time.Sleep(fs.upkeep.restAfter(time.Since(began), false))
-	return err
-}
-
 // bufferedFile is written once, from start to end, and is not read until it has been closed.
 type bufferedFile struct {
 	vfs.File
-	buffer *bufio.Writer
-	pace   pace
+	buffer  *bufio.Writer
+	upkeep  *upkeep
+	flush   bool
+	work    *budget.Work
+	written int
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) {
-	before := f.pace.written
-	if f.pace.wrote(len(p)); !f.pace.flush && f.pace.written/writeBytes != before/writeBytes {
-		if err := f.pace.upkeep.checkFloor(); err != nil {
+	f.work.Step()
+	before := f.written
+	if f.written += len(p); !f.flush && f.written/writeBytes != before/writeBytes {
+		if err := f.upkeep.checkFloor(); err != nil {
 			return 0, pauseOn(err)
 		}
 	}
@@ -136,6 +124,7 @@ func (f *bufferedFile) Close() error {
 		f.buffer.Reset(nil)
 		writeBuffers.Put(f.buffer)
 		f.buffer = nil
+		f.work.End()
 	}
 	return errors.Join(err, f.File.Close())
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/budget"
 )
 
 // Options configures an Engine.
@@ -23,8 +25,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ManualFlush is for the simulator: the engine flushes and compacts only inside the calls that say so.
 	ManualFlush bool
-	// Yield, if set, is called between short steps of flushes, compactions and long passes over keys.
-	Yield func()
+	// Budget, if set, paces flushes and compactions, and is told how far behind they are.
+	Budget *budget.Budget
 	// MustExist refuses to make a new engine.
 	MustExist bool
 	// Fatal, if set, is told that a file is damaged, or that what is on disk is no longer known.
@@ -53,9 +55,6 @@ func (o Options) withDefaults() Options {
 	if o.Fatal == nil {
 		o.Fatal = func(err error) { o.Logger.Error("storage", "error", err) }
 	}
-	if o.Yield == nil {
-		o.Yield = func() {}
-	}
 	o.Memory = max(o.Memory, minMemory)
 	return o
 }
@@ -80,6 +79,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		L0CompactionThreshold:       8, // Pebble counts each sublevel as two
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               4 * memtable,
+		TargetByteDeletionRate:      deletionRate,
 		MaxOpenFiles:                10000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, compactions },
 	}
@@ -107,7 +107,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 	}
 	p.Experimental.SpanPolicyFunc = keepUsersApart
 	if o.ManualFlush {
-		p.FS = o.FS
+		p.FS, p.TargetByteDeletionRate = o.FS, 0
 		// Memtables start small and double; Pebble flushes by itself only at half of this.
 		p.MemTableSize = 1 << 30
 		p.DisableAutomaticCompactions = true

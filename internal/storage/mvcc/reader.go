@@ -63,7 +63,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.options.Yield, memory: e.options.Memory}
+	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.yield, memory: e.options.Memory}
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}

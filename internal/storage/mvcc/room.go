@@ -10,7 +10,9 @@ import (
 // it is so short of room that deleted data should be compacted away at once.
 func (e *Engine) SetRoom(floor uint64, short bool) {
 	e.upkeep.floor.Store(floor)
-	e.upkeep.short.Store(short)
+	if e.upkeep.short.Swap(short) != short {
+		e.upkeep.notify()
+	}
 }
 
 // TransientBytes returns the space that compactions have taken and will give back.

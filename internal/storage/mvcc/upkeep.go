@@ -36,17 +36,16 @@ type upkeep struct {
 
 	written      atomic.Uint64 // bytes committed
 	pressureBits atomic.Uint64
-	sublevels    atomic.Int32
 	diskBytes    atomic.Uint64
 	flushed      atomic.Int64 // written, less the size of the memtables, as last measured
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
 
-	// serving is set by Engine.Serving. A caller of Flush is awaiting one, and perhaps first room in level 0.
-	serving, awaitingFlush, awaitingRoom atomic.Bool
-	// resumeAt is when, counted from began, a standby ends.
-	resumeAt atomic.Int64
-	began    time.Time
+	// flushBegan is what written was when the latest flush began.
+	flushBegan atomic.Uint64
+	// Callers of Flush are awaiting one, and perhaps first room in level 0.
+	awaitingFlush atomic.Int32
+	awaitingRoom  atomic.Bool
 
 	// stuck is closed when the disk fails, or when Pebble first finds no room after impatient is set.
 	impatient atomic.Bool
@@ -57,17 +56,17 @@ type upkeep struct {
 	floor             atomic.Uint64
 	short, reclaiming atomic.Bool
 
-	dead    garbageSpans
-	respite respite
+	dead garbageSpans
 }
 
 func newUpkeep(o Options) *upkeep {
-	return &upkeep{options: o, began: time.Now(), wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
+	return &upkeep{options: o, wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
 }
 
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
 func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
+		FlushBegin:      func(pebble.FlushInfo) { u.flushBegan.Store(u.written.Load()); u.notify() },
 		FlushEnd:        func(pebble.FlushInfo) { u.notify() },
 		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
 		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
@@ -161,7 +160,10 @@ func (u *upkeep) paceFlush(frequent bool) {
 	for began := time.Now(); !u.impatient.Load() && time.Since(began) < flushPatience; time.Sleep(flushGap) {
 		m := u.db.Metrics()
 		crowded := frequent && m.Levels[0].Sublevels >= crowdedSublevels
-		if u.awaitingRoom.Store(crowded); !crowded && m.Flush.NumInProgress == 0 {
+		if u.awaitingRoom.Swap(crowded) != crowded {
+			u.notify()
+		}
+		if !crowded && m.Flush.NumInProgress == 0 {
 			break
 		}
 	}
@@ -193,6 +195,6 @@ func (u *upkeep) measure() {
 	waiting := max(float64(m.MemTable.Size)/float64(u.memtable)-1, 0)
 	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)
 	u.pressureBits.Store(math.Float64bits(pressure))
-	u.sublevels.Store(m.Levels[0].Sublevels)
+	u.setDebts(m, waiting)
 	u.diskBytes.Store(m.DiskSpaceUsage())
 }
