@@ -79,7 +79,6 @@ type Client struct {
 	rt        sched.Runtime
 	router    *route.Router
 	lines     *lines
-	heat      *heat
 	endpoints []string
 	timeout   time.Duration
 	tag       string
@@ -120,7 +119,7 @@ func Open(opts Options) (*Client, error) {
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag}
-	c.close, c.lines, c.heat = func() {}, newLines(rt), new(heat)
+	c.close, c.lines = func() {}, newLines(rt)
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}

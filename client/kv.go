@@ -86,11 +86,7 @@ func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 	if err := keys.CheckTxn(t); err != nil {
 		return nil, failure(ctx, err)
 	}
-	if len(t.Anchor) == 0 && len(t.Then) > 1 {
-		t.Anchor = c.heat.anchor(t.Then)
-	}
 	result, err := c.router.Txn(ctx, t)
-	c.heat.learn(t.Anchor, result)
 	return result, failure(ctx, err)
 }
 

@@ -36,7 +36,7 @@ func init() {
 			{"cluster/meta/pins.go", "if old == nil {", "if old == nil || ttl >= 0 {"},
 		}},
 		{name: "no request is relayed", scenario: "TestEachLinkCutInTurn", edits: []edit{
-			{"kv/route/call.go", "mayRelay := !local &&", "mayRelay := false &&"},
+			{"kv/route/call.go", "r.addressOf(to), to.node != 0 &&", "r.addressOf(to), false &&"},
 		}},
 		{name: "a client's requests go to whichever cluster answers first", unit: "TestEndpointsOfAnotherClusterAreOutvoted", edits: []edit{
 			{"kv/route/identify.go", "min(len(seeds)/2+1, enoughVotes)", "1"},

@@ -99,8 +99,11 @@ type Lock struct {
 	// Effect.error of each branch. txn leaves out a branch that has one.
 	ThenError      *Error `protobuf:"bytes,11,opt,name=then_error,json=thenError,proto3" json:"then_error,omitempty"`
 	OtherwiseError *Error `protobuf:"bytes,12,opt,name=otherwise_error,json=otherwiseError,proto3" json:"otherwise_error,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead of txn for a group: each member's writes here, in its place. An add has the value that
+	// its key held before the group. A member whose retries need a receipt has its anchor and start.
+	Members       []*Txn `protobuf:"bytes,15,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -213,6 +216,13 @@ func (x *Lock) GetThenError() *Error {
 func (x *Lock) GetOtherwiseError() *Error {
 	if x != nil {
 		return x.OtherwiseError
+	}
+	return nil
+}
+
+func (x *Lock) GetMembers() []*Txn {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -406,6 +416,8 @@ type Prepare struct {
 	Holding bool `protobuf:"varint,2,opt,name=holding,proto3" json:"holding,omitempty"`
 	// If a condition fails, answer without locking.
 	FailFast bool `protobuf:"varint,3,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
+	// Set instead of lock.txn. Repeating a group's prepare fails with CONFLICT.
+	Group *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	// For a fence: the rewind has read its spans as of since. A range answers with only Response.at, the fence's stamp,
 	// unless it may have been written after that.
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
@@ -464,6 +476,13 @@ func (x *Prepare) GetFailFast() bool {
 		return x.FailFast
 	}
 	return false
+}
+
+func (x *Prepare) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
 }
 
 func (x *Prepare) GetSince() int64 {
@@ -536,12 +555,13 @@ func (x *Spare) GetConcerned() []*Span {
 }
 
 type PrepareResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Succeeded     bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
-	Then          *Effect                `protobuf:"bytes,3,opt,name=then,proto3" json:"then,omitempty"`
-	Otherwise     *Effect                `protobuf:"bytes,4,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
-	Heat          []*Heat                `protobuf:"bytes,5,rep,name=heat,proto3" json:"heat,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stamp     int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Succeeded bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	Then      *Effect                `protobuf:"bytes,3,opt,name=then,proto3" json:"then,omitempty"`
+	Otherwise *Effect                `protobuf:"bytes,4,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	// For a group, the whole answer.
+	Group         *GroupResult `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,9 +624,9 @@ func (x *PrepareResult) GetOtherwise() *Effect {
 	return nil
 }
 
-func (x *PrepareResult) GetHeat() []*Heat {
+func (x *PrepareResult) GetGroup() *GroupResult {
 	if x != nil {
-		return x.Heat
+		return x.Group
 	}
 	return nil
 }
@@ -696,8 +716,10 @@ type Commit struct {
 	// What each branch does in the prepared spans, without the sums.
 	PreparedThen      *Effect `protobuf:"bytes,11,opt,name=prepared_then,json=preparedThen,proto3" json:"prepared_then,omitempty"`
 	PreparedOtherwise *Effect `protobuf:"bytes,12,opt,name=prepared_otherwise,json=preparedOtherwise,proto3" json:"prepared_otherwise,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set instead of txn and what describes it.
+	Group         *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -814,11 +836,20 @@ func (x *Commit) GetPreparedOtherwise() *Effect {
 	return nil
 }
 
+func (x *Commit) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type CommitResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *TxnResult             `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	// What to do with this attempt's locks: aborted if an earlier attempt had committed.
-	Outcome       *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// What to do with this attempt's locks.
+	Outcome *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Set instead of result.
+	Group         *GroupResult `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,12 +898,21 @@ func (x *CommitResult) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *CommitResult) GetGroup() *GroupResult {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type Outcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	At        int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`               // the commit timestamp; 0 if aborted
 	Succeeded bool                   `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"` // which branch commits
 	// How many versions it writes in all ranges. Disk format 1 leaves it 0.
-	Count         uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// For a group, each member's, which is empty if it wrote nothing. The group's at is above theirs.
+	Members       []*Outcome `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +966,13 @@ func (x *Outcome) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *Outcome) GetMembers() []*Outcome {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // Decision is an attempt's outcome, kept by the range that holds the anchor.
@@ -1396,11 +1443,11 @@ var File_commit_proto protoreflect.FileDescriptor
 const file_commit_proto_rawDesc = "" +
 	"\n" +
 	"\fcommit.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\n" +
+	"data.proto\x1a\vgroup.proto\x1a\n" +
 	"rule.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\x8e\x03\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xb5\x03\n" +
 	"\x04Lock\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x1a\n" +
@@ -1415,7 +1462,8 @@ const file_commit_proto_rawDesc = "" +
 	" \x03(\v2\f.ebb.v1.SpanR\x06shared\x12,\n" +
 	"\n" +
 	"then_error\x18\v \x01(\v2\r.ebb.v1.ErrorR\tthenError\x126\n" +
-	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\"\x9a\x01\n" +
+	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\x12%\n" +
+	"\amembers\x18\x0f \x03(\v2\v.ebb.v1.TxnR\amembers\"\x9a\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
@@ -1430,26 +1478,27 @@ const file_commit_proto_rawDesc = "" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x10\n" +
 	"\x03job\x18\x05 \x01(\x04R\x03job\x12 \n" +
 	"\x04rule\x18\x06 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
-	"\aattempt\x18\a \x01(\x04R\aattempt\"\x9d\x01\n" +
+	"\aattempt\x18\a \x01(\x04R\aattempt\"\xc2\x01\n" +
 	"\aPrepare\x12 \n" +
 	"\x04lock\x18\x01 \x01(\v2\f.ebb.v1.LockR\x04lock\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
-	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12\x14\n" +
+	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12#\n" +
+	"\x05group\x18\x0f \x01(\v2\r.ebb.v1.GroupR\x05group\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12#\n" +
 	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"C\n" +
 	"\x05Spare\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
-	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\"\xb7\x01\n" +
+	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\"\xc0\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +
 	"\x04then\x18\x03 \x01(\v2\x0e.ebb.v1.EffectR\x04then\x12,\n" +
-	"\totherwise\x18\x04 \x01(\v2\x0e.ebb.v1.EffectR\totherwise\x12 \n" +
-	"\x04heat\x18\x05 \x03(\v2\f.ebb.v1.HeatR\x04heat\"W\n" +
+	"\totherwise\x18\x04 \x01(\v2\x0e.ebb.v1.EffectR\totherwise\x12)\n" +
+	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\"W\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x12R\x04sums\x12#\n" +
-	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\"\xcb\x03\n" +
+	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\"\xf0\x03\n" +
 	"\x06Commit\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x1d\n" +
 	"\x03txn\x18\x02 \x01(\v2\v.ebb.v1.TxnR\x03txn\x12\x16\n" +
@@ -1464,14 +1513,17 @@ const file_commit_proto_rawDesc = "" +
 	"\tfail_fast\x18\n" +
 	" \x01(\bR\bfailFast\x123\n" +
 	"\rprepared_then\x18\v \x01(\v2\x0e.ebb.v1.EffectR\fpreparedThen\x12=\n" +
-	"\x12prepared_otherwise\x18\f \x01(\v2\x0e.ebb.v1.EffectR\x11preparedOtherwise\"d\n" +
+	"\x12prepared_otherwise\x18\f \x01(\v2\x0e.ebb.v1.EffectR\x11preparedOtherwise\x12#\n" +
+	"\x05group\x18\x0f \x01(\v2\r.ebb.v1.GroupR\x05group\"\x8f\x01\n" +
 	"\fCommitResult\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.ebb.v1.TxnResultR\x06result\x12)\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\"M\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12)\n" +
+	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\"x\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xea\x01\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12)\n" +
+	"\amembers\x18\x04 \x03(\v2\x0f.ebb.v1.OutcomeR\amembers\"\xea\x01\n" +
 	"\bDecision\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\x12)\n" +
@@ -1542,8 +1594,9 @@ var file_commit_proto_goTypes = []any{
 	(*Txn)(nil),           // 19: ebb.v1.Txn
 	(*Error)(nil),         // 20: ebb.v1.Error
 	(*Rule)(nil),          // 21: ebb.v1.Rule
-	(*Heat)(nil),          // 22: ebb.v1.Heat
-	(*TxnResult)(nil),     // 23: ebb.v1.TxnResult
+	(*Group)(nil),         // 22: ebb.v1.Group
+	(*GroupResult)(nil),   // 23: ebb.v1.GroupResult
+	(*TxnResult)(nil),     // 24: ebb.v1.TxnResult
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
@@ -1553,42 +1606,47 @@ var file_commit_proto_depIdxs = []int32{
 	18, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
 	20, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
 	20, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
-	21, // 7: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
-	18, // 8: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	21, // 9: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
-	1,  // 10: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	5,  // 11: ebb.v1.Prepare.spare:type_name -> ebb.v1.Spare
-	18, // 12: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
-	7,  // 13: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
-	7,  // 14: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	22, // 15: ebb.v1.PrepareResult.heat:type_name -> ebb.v1.Heat
-	20, // 16: ebb.v1.Effect.error:type_name -> ebb.v1.Error
-	0,  // 17: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	19, // 18: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	18, // 19: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
-	7,  // 20: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
-	7,  // 21: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	23, // 22: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
-	10, // 23: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	0,  // 24: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
-	10, // 25: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	18, // 26: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
-	0,  // 27: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
-	0,  // 28: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	18, // 29: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
-	10, // 30: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 31: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	18, // 32: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 33: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	18, // 34: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	18, // 35: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
-	0,  // 36: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	18, // 37: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 7: ebb.v1.Lock.members:type_name -> ebb.v1.Txn
+	21, // 8: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
+	18, // 9: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	21, // 10: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
+	1,  // 11: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
+	22, // 12: ebb.v1.Prepare.group:type_name -> ebb.v1.Group
+	5,  // 13: ebb.v1.Prepare.spare:type_name -> ebb.v1.Spare
+	18, // 14: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
+	7,  // 15: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
+	7,  // 16: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
+	23, // 17: ebb.v1.PrepareResult.group:type_name -> ebb.v1.GroupResult
+	20, // 18: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	0,  // 19: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
+	19, // 20: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	18, // 21: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	7,  // 22: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
+	7,  // 23: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
+	22, // 24: ebb.v1.Commit.group:type_name -> ebb.v1.Group
+	24, // 25: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	10, // 26: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
+	23, // 27: ebb.v1.CommitResult.group:type_name -> ebb.v1.GroupResult
+	10, // 28: ebb.v1.Outcome.members:type_name -> ebb.v1.Outcome
+	0,  // 29: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
+	10, // 30: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
+	18, // 31: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	0,  // 32: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
+	0,  // 33: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
+	18, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	10, // 35: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
+	0,  // 36: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	18, // 37: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 38: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	18, // 39: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	18, // 40: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	0,  // 41: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	18, // 42: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1597,6 +1655,7 @@ func file_commit_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_group_proto_init()
 	file_rule_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1355,9 +1355,7 @@ type TxnResult struct {
 	// The state as of this timestamp is the one the conditions saw.
 	ReadAt int64 `protobuf:"varint,3,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// The result of each add of the branch taken, in the branch's order.
-	Sums []int64 `protobuf:"zigzag64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
-	// Those of the keys written that many transactions want.
-	Heat          []*Heat `protobuf:"bytes,5,rep,name=heat,proto3" json:"heat,omitempty"`
+	Sums          []int64 `protobuf:"zigzag64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,66 +1418,6 @@ func (x *TxnResult) GetSums() []int64 {
 	return nil
 }
 
-func (x *TxnResult) GetHeat() []*Heat {
-	if x != nil {
-		return x.Heat
-	}
-	return nil
-}
-
-// Heat is about how many transactions a second have lately asked to write a key.
-type Heat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Rate          uint32                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Heat) Reset() {
-	*x = Heat{}
-	mi := &file_data_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Heat) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Heat) ProtoMessage() {}
-
-func (x *Heat) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Heat.ProtoReflect.Descriptor instead.
-func (*Heat) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Heat) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *Heat) GetRate() uint32 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
 // Instant picks a timestamp at which to read spans. Any node serves it.
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,7 +1431,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1443,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1456,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Instant) GetSpans() []*Span {
@@ -1560,7 +1498,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1510,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1523,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Page) GetSpans() []*Span {
@@ -1751,7 +1689,7 @@ type RowsQuery struct {
 
 func (x *RowsQuery) Reset() {
 	*x = RowsQuery{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1701,7 @@ func (x *RowsQuery) String() string {
 func (*RowsQuery) ProtoMessage() {}
 
 func (x *RowsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1714,7 @@ func (x *RowsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsQuery.ProtoReflect.Descriptor instead.
 func (*RowsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RowsQuery) GetReverse() bool {
@@ -1811,7 +1749,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1761,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1774,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryQuery) GetEarliest() int64 {
@@ -1857,7 +1795,7 @@ type DiffQuery struct {
 
 func (x *DiffQuery) Reset() {
 	*x = DiffQuery{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1807,7 @@ func (x *DiffQuery) String() string {
 func (*DiffQuery) ProtoMessage() {}
 
 func (x *DiffQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1820,7 @@ func (x *DiffQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffQuery.ProtoReflect.Descriptor instead.
 func (*DiffQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiffQuery) GetFrom() int64 {
@@ -1927,7 +1865,7 @@ type PlanQuery struct {
 
 func (x *PlanQuery) Reset() {
 	*x = PlanQuery{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +1877,7 @@ func (x *PlanQuery) String() string {
 func (*PlanQuery) ProtoMessage() {}
 
 func (x *PlanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1890,7 @@ func (x *PlanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanQuery.ProtoReflect.Descriptor instead.
 func (*PlanQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanQuery) GetTo() int64 {
@@ -2055,7 +1993,7 @@ type WritesQuery struct {
 
 func (x *WritesQuery) Reset() {
 	*x = WritesQuery{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2005,7 @@ func (x *WritesQuery) String() string {
 func (*WritesQuery) ProtoMessage() {}
 
 func (x *WritesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2018,7 @@ func (x *WritesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritesQuery.ProtoReflect.Descriptor instead.
 func (*WritesQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WritesQuery) GetTransactions() []byte {
@@ -2130,7 +2068,7 @@ type ChosenQuery struct {
 
 func (x *ChosenQuery) Reset() {
 	*x = ChosenQuery{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2080,7 @@ func (x *ChosenQuery) String() string {
 func (*ChosenQuery) ProtoMessage() {}
 
 func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2093,7 @@ func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenQuery.ProtoReflect.Descriptor instead.
 func (*ChosenQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChosenQuery) GetFrom() int64 {
@@ -2182,7 +2120,7 @@ type VacantQuery struct {
 
 func (x *VacantQuery) Reset() {
 	*x = VacantQuery{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2132,7 @@ func (x *VacantQuery) String() string {
 func (*VacantQuery) ProtoMessage() {}
 
 func (x *VacantQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2145,7 @@ func (x *VacantQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacantQuery.ProtoReflect.Descriptor instead.
 func (*VacantQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VacantQuery) GetFrom() int64 {
@@ -2240,7 +2178,7 @@ type ChainsQuery struct {
 
 func (x *ChainsQuery) Reset() {
 	*x = ChainsQuery{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2190,7 @@ func (x *ChainsQuery) String() string {
 func (*ChainsQuery) ProtoMessage() {}
 
 func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2203,7 @@ func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainsQuery.ProtoReflect.Descriptor instead.
 func (*ChainsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChainsQuery) GetTo() int64 {
@@ -2341,7 +2279,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2291,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2304,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -2415,7 +2353,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2365,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2378,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2483,7 +2421,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2433,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2446,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2633,7 +2571,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2583,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2596,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2752,7 +2690,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2702,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2715,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -2846,7 +2784,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2796,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2809,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -2905,7 +2843,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2855,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +2868,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -2986,7 +2924,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +2936,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +2949,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3085,7 +3023,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3035,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3048,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3268,16 +3206,12 @@ const file_data_proto_rawDesc = "" +
 	"\x06yields\x18\f \x01(\bR\x06yields\x12\x12\n" +
 	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
-	"\x06anchor\x18\x0f \x01(\fR\x06anchor\"\x88\x01\n" +
+	"\x06anchor\x18\x0f \x01(\fR\x06anchor\"f\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +
 	"\aread_at\x18\x03 \x01(\x03R\x06readAt\x12\x12\n" +
-	"\x04sums\x18\x04 \x03(\x12R\x04sums\x12 \n" +
-	"\x04heat\x18\x05 \x03(\v2\f.ebb.v1.HeatR\x04heat\",\n" +
-	"\x04Heat\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"Q\n" +
+	"\x04sums\x18\x04 \x03(\x12R\x04sums\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xc8\x03\n" +
@@ -3463,7 +3397,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -3483,29 +3417,28 @@ var file_data_proto_goTypes = []any{
 	(*Write)(nil),             // 15: ebb.v1.Write
 	(*Txn)(nil),               // 16: ebb.v1.Txn
 	(*TxnResult)(nil),         // 17: ebb.v1.TxnResult
-	(*Heat)(nil),              // 18: ebb.v1.Heat
-	(*Instant)(nil),           // 19: ebb.v1.Instant
-	(*Page)(nil),              // 20: ebb.v1.Page
-	(*RowsQuery)(nil),         // 21: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 22: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 23: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 24: ebb.v1.PlanQuery
-	(*WritesQuery)(nil),       // 25: ebb.v1.WritesQuery
-	(*ChosenQuery)(nil),       // 26: ebb.v1.ChosenQuery
-	(*VacantQuery)(nil),       // 27: ebb.v1.VacantQuery
-	(*ChainsQuery)(nil),       // 28: ebb.v1.ChainsQuery
-	(*Census)(nil),            // 29: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 30: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 31: ebb.v1.PageResult
-	(*Change)(nil),            // 32: ebb.v1.Change
-	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 34: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 35: ebb.v1.Summary
-	(*TagSummary)(nil),        // 36: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 37: ebb.v1.Bucket
-	(*Rule)(nil),              // 38: ebb.v1.Rule
-	(*Exceptions)(nil),        // 39: ebb.v1.Exceptions
-	(*Filter)(nil),            // 40: ebb.v1.Filter
+	(*Instant)(nil),           // 18: ebb.v1.Instant
+	(*Page)(nil),              // 19: ebb.v1.Page
+	(*RowsQuery)(nil),         // 20: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 21: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 22: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 23: ebb.v1.PlanQuery
+	(*WritesQuery)(nil),       // 24: ebb.v1.WritesQuery
+	(*ChosenQuery)(nil),       // 25: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 26: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 27: ebb.v1.ChainsQuery
+	(*Census)(nil),            // 28: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 29: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 30: ebb.v1.PageResult
+	(*Change)(nil),            // 31: ebb.v1.Change
+	(*ListedWrite)(nil),       // 32: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 33: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 34: ebb.v1.Summary
+	(*TagSummary)(nil),        // 35: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 36: ebb.v1.Bucket
+	(*Rule)(nil),              // 37: ebb.v1.Rule
+	(*Exceptions)(nil),        // 38: ebb.v1.Exceptions
+	(*Filter)(nil),            // 39: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3523,43 +3456,42 @@ var file_data_proto_depIdxs = []int32{
 	15, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	15, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	4,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	18, // 15: ebb.v1.TxnResult.heat:type_name -> ebb.v1.Heat
-	4,  // 16: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	4,  // 17: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	21, // 18: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	22, // 19: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	23, // 20: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	24, // 21: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	30, // 22: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	26, // 23: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	27, // 24: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	28, // 25: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	38, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	39, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	25, // 28: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	40, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	38, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	10, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	32, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	35, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	37, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	33, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	29, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	10, // 37: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	10, // 38: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	10, // 39: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	10, // 40: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	10, // 41: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	10, // 42: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	36, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	32, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	34, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	34, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	4,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	4,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	20, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	21, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	22, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	23, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	29, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	25, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	26, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	27, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	37, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	38, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	24, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	39, // 28: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	37, // 29: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	10, // 30: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	31, // 31: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	34, // 32: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	36, // 33: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	32, // 34: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	28, // 35: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	10, // 36: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	10, // 37: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	10, // 38: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	10, // 39: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	10, // 40: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	10, // 41: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	35, // 42: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	31, // 43: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	33, // 44: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	33, // 45: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3569,7 +3501,7 @@ func file_data_proto_init() {
 	}
 	file_filter_proto_init()
 	file_rule_proto_init()
-	file_data_proto_msgTypes[16].OneofWrappers = []any{
+	file_data_proto_msgTypes[15].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
@@ -3585,7 +3517,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,9 +19,9 @@ func check(req *pb.Request) error {
 		complete = !req.Meta || isSet(op.Page.GetSpans()) && op.Page.Query != nil
 	case *pb.Request_Prepare:
 		lock := op.Prepare.GetLock()
-		complete = lock.GetId() != nil && isSet(lock.Spans) && (lock.Txn != nil || lock.Fence != nil)
+		complete = lock.GetId() != nil && isSet(lock.Spans) && (lock.Txn != nil || lock.Fence != nil || op.Prepare.Group != nil) && isGroup(op.Prepare.Group, false)
 	case *pb.Request_Commit:
-		complete = op.Commit.GetId() != nil && op.Commit.Txn != nil && len(op.Commit.Anchor) > 0
+		complete = op.Commit.GetId() != nil && (op.Commit.Txn != nil) != (op.Commit.Group != nil) && isGroup(op.Commit.Group, true) && len(op.Commit.Anchor) > 0
 	case *pb.Request_Resolve:
 		complete = op.Resolve.GetId() != nil && isSet(op.Resolve.Spans)
 	case *pb.Request_Decide:
@@ -56,3 +56,16 @@ func check(req *pb.Request) error {
 }
 
 func isSet(spans []*pb.Span) bool { return len(spans) > 0 && keys.IsSet(spans) }
+
+// isGroup reports whether a group, if there is one, has a span and members that name only keys. Some may have left before a commit.
+func isGroup(g *pb.Group, committing bool) bool {
+	present := 0
+	for _, t := range g.GetMembers() {
+		if len(t.GetThen()) > 0 && keys.NamesOnlyKeys(t) {
+			present++
+		} else if !committing || t.SizeVT() > 0 {
+			return false
+		}
+	}
+	return g == nil || present > 0 && isSet([]*pb.Span{g.Span})
+}

@@ -99,7 +99,8 @@ func (c *cluster) storm(length, gap time.Duration) {
 
 // moments are the steps of the protocols at which a fault does most harm.
 var moments = []func(*pb.Request) bool{
-	func(r *pb.Request) bool { return r.GetPrepare().GetLock().GetTxn() != nil },
+	preparesTxn,
+	func(r *pb.Request) bool { return r.GetCommit() != nil },
 	func(r *pb.Request) bool { return r.GetPrepare().GetLock().GetFence() != nil },
 	func(r *pb.Request) bool { return r.GetResolve() != nil },
 	func(r *pb.Request) bool { return r.GetSplit() != nil || r.GetSnapshotChunk() != nil },

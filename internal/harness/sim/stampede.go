@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -54,4 +55,28 @@ func (a *actor) smallTxn(keys []string) *check.Txn {
 		}
 	}
 	return t
+}
+
+// What the counts of a run call the groups that crossed the network.
+const (
+	groupsOfSeveral      = "groups of several transactions"
+	groupsAwayFromAnchor = "groups decided away from their anchors"
+	groupsThatWaited     = "groups that waited for a key"
+)
+
+func (c *cluster) countGroups(r *pb.Request) {
+	prepare, commit := r.GetPrepare().GetGroup(), r.GetCommit().GetGroup()
+	if len(prepare.GetMembers()) > 1 || len(commit.GetMembers()) > 1 {
+		c.counts[groupsOfSeveral]++
+	}
+	if commit != nil {
+		c.counts[groupsAwayFromAnchor]++
+	}
+	if len(prepare.GetAwaited()) > 0 {
+		c.counts[groupsThatWaited]++
+	}
+}
+
+func preparesTxn(r *pb.Request) bool {
+	return r.GetPrepare() != nil && r.GetPrepare().Lock.GetFence() == nil
 }

@@ -49,7 +49,7 @@ func (c *cluster) watch(from, to string, message any) {
 	case *pb.Response:
 		c.witness.clock = max(c.witness.clock, m.Clock)
 	case *pb.Request:
-		if m.GetPrepare().GetLock().GetTxn() != nil {
+		if c.countGroups(m); preparesTxn(m) {
 			c.counts["txn prepares sent across ranges"]++
 		}
 	}
@@ -101,7 +101,7 @@ func (w *witness) testify(txns map[txnID]*check.Txn) {
 		for e, ok := log.entries[log.last]; ok; e, ok = log.entries[e.previous] {
 			sent = e.sent
 			for _, command := range commandsOf(e.LogEntry) {
-				if len(command.Writes) > 0 {
+				if len(command.Writes) > 0 || command.Count > 0 {
 					committed(txnID{command.Client, command.Sequence}, command.Stamp)
 				}
 				if d := command.Decision; d.GetOutcome().GetAt() > 0 {

@@ -68,9 +68,6 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.addDecision(b, c.Decision)
 	case c.Lock != nil:
 		r.addLock(b, c.Lock)
-		if c.Lock.Fence != nil {
-			r.env.Host.Rewinding()
-		}
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case len(c.Forget) > 0:
@@ -107,7 +104,10 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 		r.commitFence(l, res.Outcome.At)
 		return
 	}
-	r.write(l.writeSet(res.Outcome))
+	for _, s := range l.writeSets(res.Outcome) {
+		r.write(s)
+	}
+	r.leaveReceipts(l, res.Outcome)
 }
 
 func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {

@@ -60,7 +60,8 @@ func watched(rule *pb.Rule) (f *pb.Filter, some bool) {
 func (r *Replica) concerns(p *pb.Prepare) bool {
 	filter, some := watched(p.Lock.Fence.Rule)
 	pending := func(l *lock) bool {
-		return l.Stamp < p.Spare.At && keys.Meet(l.exclusive, p.Lock.Spans) && (l.Txn == nil || some && filter.Matches(l.Txn.Tag, l.Txn.User, l.Stamp))
+		chosen := func(t *pb.Txn) bool { return some && filter.Matches(t.Tag, t.User, l.Stamp) }
+		return l.Stamp < p.Spare.At && keys.Meet(l.exclusive, p.Lock.Spans) && (l.Fence != nil || slices.ContainsFunc(transactions(l.Lock), chosen))
 	}
 	switch {
 	case keys.Meet(p.Spare.Concerned, p.Lock.Spans), slices.ContainsFunc(r.locks, pending):

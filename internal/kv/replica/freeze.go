@@ -44,11 +44,12 @@ func (r *Replica) inForce(f *pb.Freeze) bool {
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 	chosen := func(t *pb.Txn) bool { return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil }
-	return slices.ContainsFunc(r.locks, func(l *lock) bool { return l.Stamp < f.Expires && chosen(l.Txn) }) ||
+	return slices.ContainsFunc(r.locks, func(l *lock) bool { return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l.Lock), chosen) }) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
-			q := p.request
-			return q != nil && p.command.Stamp < f.Expires &&
-				(chosen(q.GetTxn()) || chosen(q.GetCommit().GetTxn()) || chosen(p.command.Lock.GetTxn()))
+			if l := p.command.Lock; l != nil {
+				return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l), chosen)
+			}
+			return p.request != nil && p.command.Stamp < f.Expires && chosen(p.request.txn())
 		})
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// A transaction locks the keys outside its anchor's range for two rounds of replication, and those
-// inside it not at all. So answers name the keys that many want, and clients anchor at the hottest.
+// A group locks the keys outside its home for two rounds of replication, and those inside it not at all.
+// So answers to groups name the keys that many want, and coordinators choose the hottest as the home.
 
 const (
 	heatSlots = 4096
@@ -29,12 +29,15 @@ type heat [heatSlots]struct {
 }
 
 // count notes a request as it arrives, so that a key's heat shows even when most must wait for it.
-func (h *heat) count(t *pb.Txn, now time.Duration) {
+func (h *heat) count(t *pb.Txn, within *pb.Span, now time.Duration) {
 	if len(t.GetThen()) > fewKeys {
 		return
 	}
 	period := uint32(now / heatHalfLife)
 	for _, w := range t.GetThen() {
+		if !keys.Contains(within, w.Key) {
+			continue
+		}
 		hash := xxhash.Sum64(w.Key)
 		s := &h[hash%heatSlots]
 		s.score, s.period = s.score>>(period-s.period), period
@@ -46,16 +49,24 @@ func (h *heat) count(t *pb.Txn, now time.Duration) {
 	}
 }
 
-// heatOf returns the warm keys that a transaction could anchor at, unless it has no choice.
-func (r *Replica) heatOf(q *Request) (hot []*pb.Heat) {
-	t := q.txn()
-	if len(t.GetThen()) > fewKeys || len(q.GetTxn().GetThen()) == 1 {
-		return nil
+func (h *heat) countGroup(g *pb.Group, now time.Duration) {
+	for _, t := range g.Members {
+		h.count(t, g.Span, now)
 	}
-	for _, w := range t.GetThen() {
-		hash := xxhash.Sum64(w.Key)
-		if s := &r.env.heat[hash%heatSlots]; s.hash == hash && s.score >= warm && !keys.DeletesSpan(w) {
-			hot = append(hot, &pb.Heat{Key: w.Key, Rate: s.score})
+}
+
+// heatOfGroup returns the warm keys that a group writes in this range.
+func (r *Replica) heatOfGroup(g *pb.Group) (hot []*pb.Heat) {
+	var told map[uint64]bool
+	for _, t := range g.Members {
+		for _, w := range t.Then {
+			hash := xxhash.Sum64(w.Key)
+			if s := &r.env.heat[hash%heatSlots]; s.hash == hash && s.score >= warm && !told[hash] && keys.Contains(g.Span, w.Key) {
+				if told == nil {
+					told = map[uint64]bool{}
+				}
+				hot, told[hash] = append(hot, &pb.Heat{Key: w.Key, Rate: s.score}), true
+			}
 		}
 	}
 	return hot

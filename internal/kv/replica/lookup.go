@@ -119,22 +119,29 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 }
 
 func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
+	return r.lookUpKeys(q, !few && hasSpans(t), few, func(e *evaluator, l *lookup) {
+		e.reader.Ration(maxSteps)
+		l.verdict, l.err = e.evaluate(t)
+	})
+}
+
+// lookUpKeys is lookUp with an evaluator of what has been applied. With fill, the keys that it reads go in the cache.
+func (r *Replica) lookUpKeys(q *Request, bulk, fill bool, read func(*evaluator, *lookup)) *lookup {
 	cache, epoch, ticket := r.env.Cache, r.lead.cacheEpoch, r.env.Cache.Ticket()
-	return r.lookUp(q, !few && hasSpans(t), func(reader *mvcc.Reader, l *lookup) func() {
+	return r.lookUp(q, bulk, func(reader *mvcc.Reader, l *lookup) func() {
 		type found struct {
 			key     []byte
 			version *pb.Version
 		}
 		var fills []found
-		reader.Ration(maxSteps)
 		e := evaluator{reader: reader, newest: func(key []byte) (*pb.Version, error) {
 			v, err := reader.Get(key, math.MaxInt64)
-			if few && err == nil {
+			if fill && err == nil {
 				fills = append(fills, found{key, v})
 			}
 			return v, err
 		}}
-		l.verdict, l.err = e.evaluate(t)
+		read(&e, l)
 		return func() {
 			for _, f := range fills {
 				cache.Fill(ticket, epoch, f.key, f.version)

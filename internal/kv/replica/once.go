@@ -15,6 +15,8 @@ import (
 // A retry first looks for an earlier attempt. Every version carries the id of the request that
 // wrote it, so the evidence moves with the key through splits and snapshots and costs no record.
 //
+// A try that a group has locked at its anchor may yet commit elsewhere, so its retry waits for that lock to go.
+//
 // No attempt may follow a later one, or a delayed first try could write after its retry had been
 // told that a condition failed. A leader remembers the retries that it has seen, and refuses
 // anything sent before its memory begins. First tries therefore read nothing.
@@ -73,7 +75,7 @@ func (r *Replica) noteLogged(t *pb.Txn) {
 // A retry waits for no other write: after a failover there are hundreds for a hot key.
 func (r *Replica) replicating(t *pb.Txn) bool {
 	return slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
-		return p.command.Client == t.Client && p.command.Sequence == t.Sequence
+		return p.command.Client == t.Client && p.command.Sequence == t.Sequence || p.takes != nil && p.takes.holdsTry(t)
 	})
 }
 
@@ -91,6 +93,9 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 	}
 	if r.replicating(t) {
 		return nil, false, q.wait("a write in flight")
+	}
+	if i := slices.IndexFunc(r.locks, func(l *lock) bool { return l.holdsTry(t) }); i >= 0 {
+		return nil, false, q.wait(describe(r.locks[i].Lock))
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
 		if *s = (search{r.searchEarlier(q, t), logged}); s.lookup == nil {

@@ -59,7 +59,7 @@ func (r *Replica) prepared(q *Request, l *pb.Lock) *pb.Response {
 		return &pb.Effect{Count: f.count(), Sums: f.sums(), Error: f.err}
 	}
 	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{
-		Stamp: l.Stamp, Succeeded: !l.Failed, Heat: r.heatOf(q),
+		Stamp: l.Stamp, Succeeded: !l.Failed,
 		Then: report(effect{l.Txn.GetThen(), l.ThenError}), Otherwise: report(effect{l.Txn.GetOtherwise(), l.OtherwiseError}),
 	}}}
 }
@@ -110,5 +110,6 @@ func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
 	if d := r.decided[idOf(f.Id)]; d != nil {
 		d.resolved = true
 	}
+	q.confirmation.by = nil // the answer says nothing, so it needs no echo
 	return q.reply(&pb.Response{})
 }

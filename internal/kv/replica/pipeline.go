@@ -55,7 +55,22 @@ type proposal struct {
 	takes, frees *lock
 	// inert says that the command has no effect. It only marks the place of an answer in the log.
 	inert bool
+	// bound says that the command must commit with the next or not at all, and so shares its entry.
+	bound bool
+	// sets keeps the result of writeSets.
+	sets []writeSet
 }
+
+// writeSets returns what a resolve writes, in order.
+func (p *proposal) writeSets() []writeSet {
+	if l := p.frees; l != nil && p.sets == nil && l.commitsBy(p.command.Resolve.Outcome) {
+		p.sets = l.writeSets(p.command.Resolve.Outcome)
+	}
+	return p.sets
+}
+
+// bindToNext keeps the last command in one entry with the next, which must be logged before anything is proposed.
+func (p *pipeline) bindToNext() { p.inflight[len(p.inflight)-1].bound = true }
 
 // changes reports whether a command in flight writes any of a request's keys, or locks one in order to.
 func (p *proposal) changes(q *Request) bool {
@@ -93,20 +108,23 @@ func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
 		if !next.changed.mayMeet(sought) {
 			continue
 		}
-		s := writeSetOf(next.command)
-		if l := next.frees; l != nil && l.commitsBy(next.command.Resolve.Outcome) {
-			s = l.writeSet(next.command.Resolve.Outcome)
+		sets := []writeSet{writeSetOf(next.command)}
+		if next.frees != nil && keys.Has(next.frees.exclusive, key) {
+			sets = next.writeSets()
 		}
-		if len(s.writes) > fewWrites {
-			if keys.Has(next.written(), key) {
-				return nil, nil, errNotInMemory
+		for j := len(sets) - 1; j >= 0; j-- {
+			s := &sets[j]
+			if len(s.writes) > fewWrites {
+				if keys.Has(next.written(), key) {
+					return nil, nil, errNotInMemory
+				}
+				continue
 			}
-			continue
-		}
-		for _, w := range s.writes {
-			if bytes.Equal(w.Key, key) && !keys.DeletesSpan(w) {
-				stored := s.stored(w)
-				return stored.Version(s.at), next, nil
+			for _, w := range s.writes {
+				if bytes.Equal(w.Key, key) && !keys.DeletesSpan(w) {
+					stored := s.stored(w)
+					return stored.Version(s.at), next, nil
+				}
 			}
 		}
 	}
@@ -172,7 +190,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.lock(c.Resolve.Id)
 		return len(r.waiters) > 0 || l != nil && l.Fence != nil
 	}
-	return q.hasTurn() || q.isFence() || c.Stage != nil || q.Meta
+	return q.hasTurn() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.
@@ -196,8 +214,8 @@ func (r *Replica) propose() (did bool) {
 func (p *pipeline) seal() []byte {
 	gathered := p.inflight[p.proposed:]
 	entry, size := pb.Commands{Commands: make([]*pb.Command, 0, len(gathered))}, 0
-	for _, next := range gathered {
-		if size >= entryBytes {
+	for i, next := range gathered {
+		if size >= entryBytes && !gathered[i-1].bound {
 			break
 		}
 		entry.Commands = append(entry.Commands, next.command)

@@ -25,6 +25,8 @@ type Request struct {
 	LeftShare float32
 	Timeline  Timeline
 
+	// part, if set, is what stands for the request in conflicts. See group.go.
+	part *pb.Txn
 	// spans and writeSpans keep the results of keys and written.
 	spans, writeSpans []*pb.Span
 	outline           sketch
@@ -144,15 +146,25 @@ func spansOf(req *pb.Request) []*pb.Span {
 
 // keys returns the set of keys that the request touches. Most requests meet no conflict and never need it.
 func (q *Request) keys() []*pb.Span {
-	if q.spans == nil {
+	if q.spans == nil && q.part != nil {
+		q.spans = keys.OfTxn(q.part)
+	} else if q.spans == nil {
 		q.spans = spansOf(q.Request)
 	}
 	return q.spans
 }
 
+// hull returns a span with all the keys that the request's range must hold.
+func (q *Request) hull() *pb.Span {
+	if g := q.group(); g != nil {
+		return g.Span
+	}
+	return keys.Hull(q.keys())
+}
+
 // txn returns the request's transaction, or its part of one, or nil.
 func (q *Request) txn() *pb.Txn {
-	return cmp.Or(q.GetTxn(), q.GetCommit().GetTxn(), q.GetPrepare().GetLock().GetTxn())
+	return cmp.Or(q.part, q.GetTxn(), q.GetCommit().GetTxn(), q.GetPrepare().GetLock().GetTxn())
 }
 
 // written returns the set of those of the request's keys that it may write, or claims in order to.
@@ -176,7 +188,7 @@ func (q *Request) Within(span *pb.Span) bool {
 	if t := q.GetTxn(); t != nil {
 		return keys.TxnWithin(t, span)
 	}
-	return keys.Encloses(span, keys.Hull(q.keys()))
+	return keys.Encloses(span, q.hull())
 }
 
 func (q *Request) isBulk() bool {
@@ -198,8 +210,11 @@ func (r *Replica) Submit(q *Request) {
 	q.age = ageOf(q.Request, q.since)
 	q.confirmation.turn = r.env.Leases.Turn()
 	r.load.count(q)
-	if !q.crosses(r.desc.Span) { // or its parts will be counted
-		r.env.heat.count(q.txn(), q.arrived)
+	if g := q.group(); g != nil {
+		q.part, q.age = awaitedPart(g), g.Age
+		r.env.heat.countGroup(g, q.arrived)
+	} else if !q.crosses(r.desc.Span) { // or its parts will be counted
+		r.env.heat.count(q.txn(), r.desc.Span, q.arrived)
 	}
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
@@ -227,7 +242,7 @@ func ageOf(req *pb.Request, now int64) int64 {
 	case *pb.Request_Txn:
 		return op.Txn.Start
 	case *pb.Request_Commit:
-		return op.Commit.Txn.Start
+		return op.Commit.Txn.GetStart()
 	case *pb.Request_Prepare:
 		return op.Prepare.Lock.Age
 	case *pb.Request_Hold:
@@ -313,7 +328,7 @@ func (r *Replica) serve(q *Request) (answered bool) {
 		return r.withoutLease(q)
 	}
 	r.underLease(q)
-	if s := r.lead.splitting; s != nil && keys.Overlap(s, keys.Hull(q.keys())) {
+	if s := r.lead.splitting; s != nil && keys.Overlap(s, q.hull()) {
 		// The right half may elect a leader of its own before this one has applied the split.
 		return q.wait("a split")
 	}
@@ -360,11 +375,17 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	case *pb.Request_Txn:
 		return r.transact(q, op.Txn, safe)
 	case *pb.Request_Commit:
+		if op.Commit.Group != nil {
+			return r.commitGroup(q, op.Commit)
+		}
 		if err := r.checkOrder(op.Commit.Txn); err != nil {
 			return q.fail(err)
 		}
 		return r.commit(q, op.Commit, safe)
 	case *pb.Request_Prepare:
+		if op.Prepare.Group != nil {
+			return r.prepareGroup(q, op.Prepare)
+		}
 		return r.prepare(q, op.Prepare, safe)
 	case *pb.Request_Resolve:
 		return r.resolve(q, op.Resolve)

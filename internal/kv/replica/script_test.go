@@ -43,6 +43,8 @@ type script struct {
 	open []openRequest
 	// sent counts requests, and numbers the transactions that the script does not.
 	sent int64
+	// members are for the next requests of a group.
+	members []*pb.Txn
 }
 
 type openRequest struct {
@@ -111,6 +113,12 @@ func show(response *pb.Response) string {
 	return shown
 }
 
+func (s *script) txn(l *kvtest.Line) *pb.Txn {
+	t, now := l.Txn(), s.env.Clock.Now()
+	t.Client, t.Sequence, t.Start, t.Sent = 1, uint64(l.Int("id", 1000+s.sent)), l.Int("age", now), l.Int("sent", now)
+	return t
+}
+
 // request reads an operation. Transactions, locks and holds are named by numbers, and ages and
 // timestamps default to the present.
 func (s *script) request(l *kvtest.Line) *pb.Request {
@@ -118,11 +126,7 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 	id := func() *pb.LockID { return &pb.LockID{Low: uint64(l.Number())} }
 	spans := func() []*pb.Span { return []*pb.Span{l.Span()} }
 	deadline := func() int64 { return l.Int("deadline", now+2_000_000) }
-	txn := func() *pb.Txn {
-		t := l.Txn()
-		t.Client, t.Sequence, t.Start, t.Sent = 1, uint64(l.Int("id", 1000+s.sent)), l.Int("age", now), l.Int("sent", now)
-		return t
-	}
+	txn := func() *pb.Txn { return s.txn(l) }
 	req := &pb.Request{}
 	switch op := l.Word(); op {
 	case "get": // KEY... at= claim=
@@ -195,6 +199,8 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 		req.Op = &pb.Request_Freeze{Freeze: &pb.Freeze{Name: "f", Added: 1, Spans: spans(), Expires: 60_000_000}}
 	case "split": // KEY
 		req.Op = &pb.Request_Split{Split: &pb.Split{Key: l.Key()}}
+	case "prepare-group", "commit-group", "resolve-group":
+		return s.groupRequest(op, id(), l.Span(), l)
 	default:
 		l.Fatalf("%q is not an operation", op)
 	}
@@ -265,6 +271,11 @@ func (s *script) event(name string, l *kvtest.Line) {
 		for _, r := range s.replicas {
 			s.printf("range %d has %d pieces and %d markers", r.desc.Id, len(r.staged), len(r.markers))
 		}
+	case "member": // STEP...
+		s.sent++
+		s.members = append(s.members, s.txn(l))
+	case "no-members":
+		s.members = nil
 	case "waiting":
 		s.showOpen()
 	default:

@@ -75,6 +75,9 @@ func (r *Replica) divide(right *state) {
 			if l.Txn != nil {
 				part.Txn = keys.ClipTxn(l.Txn, half.desc.Span)
 			}
+			for _, t := range l.Members {
+				part.Members = append(part.Members, keys.ClipTxn(t, half.desc.Span))
+			}
 			if part.Spans = keys.Clip(l.Spans, half.desc.Span); len(part.Spans) > 0 {
 				half.addLock(b, part)
 			}

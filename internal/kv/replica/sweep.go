@@ -65,7 +65,12 @@ func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 		return now >= l.Deadline, false
 	}
 	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
-	return fenced || now >= min(l.Stamp+pushAfter, l.Deadline), !fenced
+	due := min(l.Stamp+pushAfter, l.Deadline)
+	if len(l.Members) > 0 {
+		// A group's coordinator need not be at its home, to be asked. It asks for time by its deadline.
+		due = max(due, l.Stamp+(l.Deadline-l.Stamp)/4)
+	}
+	return fenced || now >= due, !fenced
 }
 
 // sweepDecisions drops the decisions that no commit can contradict and no lock can need.

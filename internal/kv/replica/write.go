@@ -53,7 +53,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	}
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		return r.conclude(q, safe, func(at int64) *pb.Response {
-			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at, Heat: r.heatOf(q)}, &pb.Outcome{})
+			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{})
 		})
 	}
 	return r.logCommit(q, c, here, here.count()+elsewhere.GetCount(), succeeded, wrote)
@@ -75,30 +75,38 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 	if err := r.checkUndecided(c, at); err != nil {
 		return q.fail(err)
 	}
-	command := &pb.Command{
-		Stamp: at, Writes: here.writes, Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: count, Alone: t.Alone,
-	}
+	command := commandOf(t, at, here.writes, count)
 	result := written(at, succeeded)
-	result.Sums, result.Heat = here.sums(), r.heatOf(q)
+	result.Sums = here.sums()
 	if !wrote {
 		result.At = result.ReadAt
 	}
 	var outcome *pb.Outcome
 	if receipt := c.Receipt && wrote; receipt || c.Id != nil {
 		outcome = &pb.Outcome{At: at, Succeeded: succeeded, Count: count}
-		d := &pb.Decision{Id: c.Id, Anchor: c.Anchor, Outcome: outcome, KeepUntil: c.Deadline, Prepared: c.Prepared}
+		d := &pb.Decision{Anchor: c.Anchor, Outcome: outcome}
 		if receipt {
-			d.Client, d.Sequence, d.KeepUntil = t.Client, t.Sequence, max(d.KeepUntil, t.Start+receiptLife)
+			d = receiptOf(t, c.Anchor, outcome)
 		}
-		if d.Id == nil {
-			d.Id = &pb.LockID{High: t.Client, Low: t.Sequence}
-		}
+		d.Id, d.KeepUntil, d.Prepared = cmp.Or(c.Id, d.Id), max(d.KeepUntil, c.Deadline), c.Prepared
 		command.Decision = d
 	}
 	r.env.Writes++
 	r.noteLogged(t)
 	r.log(command, q, commitResponse(c, result, outcome))
 	return true
+}
+
+func commandOf(t *pb.Txn, at int64, writes []*pb.Write, count uint64) *pb.Command {
+	return &pb.Command{Stamp: at, Writes: writes, Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: count, Alone: t.Alone}
+}
+
+// receiptOf returns the record by which a retry finds a try that may have left no version of its anchor.
+func receiptOf(t *pb.Txn, anchor []byte, outcome *pb.Outcome) *pb.Decision {
+	return &pb.Decision{
+		Id: &pb.LockID{High: t.Client, Low: t.Sequence}, Anchor: anchor, Outcome: outcome,
+		KeepUntil: t.Start + receiptLife, Client: t.Client, Sequence: t.Sequence,
+	}
 }
 
 func commitResponse(c *pb.Commit, result *pb.TxnResult, outcome *pb.Outcome) *pb.Response {

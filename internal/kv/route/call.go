@@ -217,43 +217,71 @@ var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 
 // try sends the request once and waits for the response.
 func (c *call) try(to target, timeout time.Duration) *pb.Response {
-	r, req := c.r, c.message(to, timeout)
-	if refusal := c.origin.vouch(req); refusal != nil {
-		c.barred = true
-		return &pb.Response{Error: refusal}
+	t, refusal := c.address(to, timeout)
+	if refusal != nil {
+		return refusal
 	}
-	local := r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0
-	// A snapshot is of no use to a replica that its leader cannot reach.
-	mayRelay := !local && to.node != 0 && req.GetSnapshotChunk() == nil
-	address := r.addressOf(to)
-	if mayRelay {
-		if via := r.relayTo(to.node); via != (target{}) {
-			address, req.Relay = r.addressOf(via), true
-		}
-	}
-	if !local && address == "" {
-		return pb.Failure(errNoAddress)
-	}
-	relayed, p := req.Relay, r.replies.Get().(*reply)
-	if local {
-		r.cfg.Local(req, p.done)
-	} else {
-		if c.hasEffect() {
-			req.Serial = r.serials.next(to.node)
-		}
-		r.cfg.Network.Send(address, req, p.done)
-	}
-	if !p.arrived.Wait(c.ctx, sched.Forever) {
+	p := c.r.replies.Get().(*reply)
+	if c.send(t, p.done); !p.arrived.Wait(c.ctx, sched.Forever) {
 		return &pb.Response{Error: errAbandoned}
 	}
 	resp := p.resp
 	p.resp = nil
-	r.replies.Put(p)
+	c.r.replies.Put(p)
+	return c.receive(t, resp)
+}
+
+// outgoing is a try that is ready to be sent.
+type outgoing struct {
+	req *pb.Request
+	to  target
+	// address is empty for this node.
+	address           string
+	mayRelay, relayed bool
+}
+
+// address makes a try, or returns why none can be sent.
+func (c *call) address(to target, timeout time.Duration) (t outgoing, refusal *pb.Response) {
+	r, req := c.r, c.message(to, timeout)
+	if refusal := c.origin.vouch(req); refusal != nil {
+		c.barred = true
+		return t, &pb.Response{Error: refusal}
+	}
+	if t.req, t.to = req, to; r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0 {
+		return t, nil
+	}
+	// A snapshot is of no use to a replica that its leader cannot reach.
+	t.address, t.mayRelay = r.addressOf(to), to.node != 0 && req.GetSnapshotChunk() == nil
+	if t.mayRelay {
+		if via := r.relayTo(to.node); via != (target{}) {
+			t.address, t.relayed, req.Relay = r.addressOf(via), true, true
+		}
+	}
+	if t.address == "" {
+		return t, pb.Failure(errNoAddress)
+	}
+	if c.hasEffect() {
+		req.Serial = r.serials.next(to.node)
+	}
+	return t, nil
+}
+
+func (c *call) send(t outgoing, done func(*pb.Response)) {
+	if t.address == "" {
+		c.r.cfg.Local(t.req, done)
+	} else {
+		c.r.cfg.Network.Send(t.address, t.req, done)
+	}
+}
+
+// receive learns from a try's response. It blocks only after a failure.
+func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
+	r := c.r
 	// Another cluster's time must not enter this one's.
 	if hello := resp.GetHello(); resp.Error.GetCode() != pb.Code_WRONG_NODE && (hello == nil || hello.Cluster == r.dir.Cluster()) {
 		r.clock.Forward(resp.Clock)
 	}
-	if mayRelay && lostTouch(resp, relayed) && r.seekPath(to.node, c.peers) {
+	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}
 	return resp

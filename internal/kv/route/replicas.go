@@ -353,6 +353,9 @@ func (c *call) extent() (extent, error) {
 		return extent{first: op.Forget.GetAnchor()}, nil
 	case *pb.Request_Commit:
 		anchor := op.Commit.GetAnchor()
+		if g := op.Commit.GetGroup(); g != nil {
+			return extentOf([]*pb.Span{g.Span})
+		}
 		if op.Commit.GetTxn() == nil {
 			return extent{first: anchor}, nil
 		}

@@ -23,9 +23,12 @@ const (
 )
 
 // runAlone answers as soon as the outcome is known, and returns when the locks are resolved.
-func (c *Coordinator) runAlone(ctx context.Context, t *pb.Txn, home *pb.Span, answer func(*pb.Response)) {
+func (c *Coordinator) runAlone(m *member) {
+	ctx, cancel := c.until(m.deadline)
+	defer cancel()
+	t, home, answer := m.txn, m.anchorRange, m.answer
 	others := keys.Subtract(keys.OfTxn(t), []*pb.Span{home})
-	allowed := lifetime + perMiB*time.Duration(t.SizeVT())/(1<<20)
+	allowed := lifetime + perMiB*time.Duration(m.size)/(1<<20)
 
 	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
 		a := &attempt{
@@ -38,14 +41,15 @@ func (c *Coordinator) runAlone(ctx context.Context, t *pb.Txn, home *pb.Span, an
 		c.spared.Store(keyOf(a.decision.Id), began+allowed/4)
 		result, err := a.run(ctx, home)
 		c.spared.Delete(keyOf(a.decision.Id))
-		// A slow range would otherwise have the others abort every attempt.
-		allowed = max(allowed, min(8*(c.rt.Mono()-began), longestLifetime))
+		allowed = stretch(allowed, c.rt.Mono()-began)
 		// An attempt that gave way to an older transaction tries again, as old as it was.
 		again := pb.Is(err, pb.Code_CONFLICT) && ctx.Err() == nil
 		if !again {
 			answer(respond(result, err))
 		}
-		a.cleanUp()
+		if !a.unlocked {
+			c.cleanUp(a.decision)
+		}
 		if !again {
 			return
 		}
@@ -54,6 +58,11 @@ func (c *Coordinator) runAlone(ctx context.Context, t *pb.Txn, home *pb.Span, an
 			return
 		}
 	}
+}
+
+// stretch returns the lifetime of the attempt after one that took so long. A slow range would otherwise have the others abort them all.
+func stretch(allowed, took time.Duration) time.Duration {
+	return max(allowed, min(8*took, longestLifetime))
 }
 
 // attempt is one pass through the two phases.
@@ -80,7 +89,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 		return nil, err
 	}
 	if failed != nil && early {
-		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp, Heat: a.heat(nil)}, nil
+		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp}, nil
 	}
 
 	response, err := a.local(ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{
@@ -97,7 +106,6 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	}
 	d.Outcome = response.GetCommit().Outcome
 	result := response.GetCommit().Result
-	result.Heat = a.heat(result.Heat)
 	result.Sums = a.sums(home, result)
 	return result, nil
 }
@@ -129,22 +137,4 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 		return nil
 	})
 	return failed, err
-}
-
-func (a *attempt) cleanUp() {
-	d := a.decision
-	if a.unlocked {
-		return
-	}
-	ctx, cancel := a.rt.WithTimeout(a.life, cleanupLimit)
-	defer cancel()
-	// Failures here are left to the ranges, which chase overdue locks and unfinished decisions.
-	if d.Outcome == nil {
-		outcome, err := a.decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil}, false)
-		if err != nil {
-			return
-		}
-		d.Outcome = outcome
-	}
-	_ = a.finish(ctx, d)
 }

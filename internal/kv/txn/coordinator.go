@@ -1,14 +1,17 @@
 // Package txn coordinates work that spans ranges: transactions, and choosing a timestamp to read at.
 //
-// A transaction is coordinated by the leader of its anchor key. It prepares the other ranges, and
-// then the anchor's range runs its own part and logs the decision in a single entry:
+// A transaction is coordinated by the leader of its anchor key. One of its ranges is its home, which
+// takes no lock. The others are prepared, and then the home logs its writes and the decision in one entry:
 //
 //	other ranges   prepare ──┐                ┌──▶ resolve
-//	anchor's range           └─▶ commit ──────┤                 forget, after the deadline
+//	home                     └─▶ commit ──────┤                 forget, after the deadline
 //	client                                    └──▶ answer
 //
-// The commit timestamp is that entry's stamp, which is above every prepare's. If the coordinator
-// dies, a range with an overdue lock asks the anchor, which logs "aborted" unless it has decided.
+// The commit timestamp is stamped at the home, above every prepare's. If the coordinator dies,
+// a range with an overdue lock asks the home, which logs "aborted" unless it has decided.
+//
+// Small transactions go through these steps in groups (queue.go, group.go), whose home is at their
+// hottest key (heat.go). Any other runs alone, with a task of its own and its home at its anchor (attempt.go).
 package txn
 
 import (
@@ -54,6 +57,11 @@ type Coordinator struct {
 	end   context.CancelFunc
 	tasks *sched.Group
 
+	starter route.Starter
+	queues  queues
+	heat    heat
+
+	// running counts the transactions that have not been answered.
 	running atomic.Int64
 	// spared has, for each running attempt, when others may abort it.
 	spared sync.Map
@@ -66,6 +74,7 @@ type Coordinator struct {
 func New(cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, rt: cfg.Runtime, router: cfg.Router, clock: cfg.Clock, tasks: sched.NewGroup(cfg.Runtime)}
 	c.life, c.end = c.rt.WithCancel(context.Background())
+	c.starter = route.Starter{Router: c.router, Life: c.life, Spawn: c.spawn}
 	return c
 }
 
@@ -90,27 +99,29 @@ func (c *Coordinator) spawn(task func()) (started bool) {
 
 var errStopping = pb.Errorf(pb.Code_NOT_LEADER, "the node is stopping")
 
-// Run runs a transaction whose anchor is in home, a range that this node leads, until a deadline in monotonic
+// Run runs a transaction whose anchor is in anchorRange, which this node leads, until a deadline in monotonic
 // time. No earlier try can still commit, and earlier is the result of the one that has, if any. Run never blocks.
-func (c *Coordinator) Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, deadline time.Duration, answer func(*pb.Response)) {
-	if c.running.Add(1) > maxRunning {
+func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult, deadline time.Duration, done func(*pb.Response)) {
+	m := &member{txn: t, size: t.SizeVT(), deadline: deadline, anchorRange: anchorRange, allowed: lifetime, pause: time.Millisecond}
+	m.answer = func(response *pb.Response) {
 		c.running.Add(-1)
-		answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is coordinating too many transactions")))
-		return
+		done(response)
 	}
-	started := c.spawn(func() {
-		defer c.running.Add(-1)
-		ctx, cancel := c.rt.WithTimeout(c.life, deadline-c.rt.Mono())
-		defer cancel()
-		if earlier != nil {
-			answer(respond(earlier, c.readSums(ctx, t, earlier)))
-		} else {
-			c.runAlone(ctx, t, home, answer)
-		}
-	})
-	if !started {
-		answer(pb.Failure(errStopping))
+	switch {
+	case c.running.Add(1) > maxRunning:
+		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is coordinating too many transactions")))
+	case earlier != nil:
+		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.readSums(t, earlier, deadline))) })
+	case isSmall(t, m.size):
+		c.enqueue(m)
+	default:
+		c.aside([]*member{m}, func() { c.runAlone(m) })
 	}
+}
+
+// until returns a context that ends at a deadline in monotonic time, or at Close.
+func (c *Coordinator) until(deadline time.Duration) (context.Context, context.CancelFunc) {
+	return c.rt.WithTimeout(c.life, deadline-c.rt.Mono())
 }
 
 func respond(result *pb.TxnResult, err error) *pb.Response {

@@ -2,7 +2,7 @@ package txn
 
 import (
 	"cmp"
-	"context"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -32,14 +32,6 @@ func (a *attempt) total(succeeded bool) *pb.Effect {
 	return total
 }
 
-// heat adds what the prepared ranges said of their keys to what the anchor said.
-func (a *attempt) heat(hot []*pb.Heat) []*pb.Heat {
-	for _, p := range a.prepared {
-		hot = append(hot, p.Heat...)
-	}
-	return hot
-}
-
 // sums returns the results of all the adds that committed, given the anchor's answer with those in home.
 func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 	added := keys.Added(keys.Branch(a.txn, result.Succeeded))
@@ -62,11 +54,13 @@ func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 }
 
 // readSums adds to the result of an earlier try what its adds came to.
-func (c *Coordinator) readSums(ctx context.Context, t *pb.Txn, earlier *pb.TxnResult) error {
+func (c *Coordinator) readSums(t *pb.Txn, earlier *pb.TxnResult, deadline time.Duration) error {
 	added := keys.Added(keys.Branch(t, earlier.Succeeded))
 	if len(added) == 0 {
 		return nil
 	}
+	ctx, cancel := c.until(deadline)
+	defer cancel()
 	read, err := c.router.Get(ctx, added, earlier.At, route.ReadOptions{Pinned: true})
 	if err != nil {
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)

@@ -54,6 +54,21 @@ func (c *Coordinator) CheckDecide(d *pb.Decide) error {
 
 func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }
 
+// cleanUp resolves an attempt's locks, after asking for its outcome if that is unknown. Failures are left to the
+// ranges, which chase overdue locks and unfinished decisions.
+func (c *Coordinator) cleanUp(d *pb.Decision) {
+	ctx, cancel := c.rt.WithTimeout(c.life, cleanupLimit)
+	defer cancel()
+	if d.Outcome == nil {
+		outcome, err := c.decide(ctx, &pb.Lock{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil}, false)
+		if err != nil {
+			return
+		}
+		d.Outcome = outcome
+	}
+	_ = c.finish(ctx, d)
+}
+
 // decide returns the outcome of a lock's attempt, aborting it if it has none. A decision is dropped
 // only once its locks are resolved, so "aborted" for one that was dropped harms no lock that matters.
 func (c *Coordinator) decide(ctx context.Context, l *pb.Lock, patient bool) (*pb.Outcome, error) {
@@ -65,17 +80,24 @@ func (c *Coordinator) decide(ctx context.Context, l *pb.Lock, patient bool) (*pb
 // resolve applies an outcome to an attempt's locks in spans, however they have split since.
 func (c *Coordinator) resolve(ctx context.Context, id *pb.LockID, spans []*pb.Span, outcome *pb.Outcome) error {
 	return c.router.Each(ctx, spans, width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		resolve := &pb.Resolve{Id: id, Spans: []*pb.Span{keys.Hull(part)}, Outcome: outcome}
-		_, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Resolve{Resolve: resolve}})
+		_, err := c.router.Do(ctx, resolving(id, keys.Hull(part), outcome))
 		return err
 	})
 }
 
-// finish resolves all of a decision's locks, and then lets the anchor's range forget it.
+// finish resolves all of a decision's locks, and then lets its home forget it.
 func (c *Coordinator) finish(ctx context.Context, d *pb.Decision) error {
 	if err := c.resolve(ctx, d.Id, d.Prepared, d.Outcome); err != nil || d.Outcome.GetAt() == 0 {
 		return err
 	}
-	_, err := c.local(ctx, &pb.Request{Op: &pb.Request_Forget{Forget: &pb.Forget{Id: d.Id, Anchor: d.Anchor}}})
+	_, err := c.router.Do(ctx, forgetting(d))
 	return err
+}
+
+func resolving(id *pb.LockID, span *pb.Span, outcome *pb.Outcome) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id, Spans: []*pb.Span{span}, Outcome: outcome}}}
+}
+
+func forgetting(d *pb.Decision) *pb.Request {
+	return &pb.Request{Op: &pb.Request_Forget{Forget: &pb.Forget{Id: d.Id, Anchor: d.Anchor}}}
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +21,8 @@ import (
 
 // TestScripts runs the files in testdata. `go test -run Scripts -rewrite` records what they print.
 //
-// Each block has a coordinator, and plays the ranges ..g, g..p and p.. itself. Its first line is
-// "txn STEP..." or "instant SPAN". Every request that the coordinator sends is printed with a number, and
+// Each block has a coordinator, and plays the ranges ..g, g..p and p.. itself. It starts work with
+// "txn STEP...", "alone STEP..." for one that joins no group, or "instant SPAN". Every request that the coordinator sends is printed with a number, and
 // "N RESPONSE" answers it, in protobuf's text format. "wait DURATION" lets time pass.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -52,18 +53,19 @@ func (s *script) run(lines []*kvtest.Line) {
 		desc := &pb.Range{Id: uint64(2 + i), Span: span, Generation: 1, Members: []*pb.Member{{Node: 1, Since: 1}}}
 		router.Directory().Learn(&pb.Route{Range: desc, Leader: 1, Term: 1})
 	}
-	c := New(Config{Runtime: s.rt, Router: router, Clock: clock, Local: s.send})
+	c := New(Config{Logger: slog.New(slog.DiscardHandler), Runtime: s.rt, Router: router, Clock: clock, Local: s.send})
 	life, end := s.rt.WithCancel(context.Background())
-	for _, l := range lines {
+	for n, l := range lines {
 		switch word := l.Word(); word {
-		case "txn":
+		case "txn", "alone":
 			t := l.Txn()
+			t.Yields, t.Sequence = word == "alone", uint64(n+1)
 			home := keys.Overlapping(ranges, keys.Point(keys.Anchor(t)))[0]
 			var earlier *pb.TxnResult
 			if at := l.Int("committed", 0); at != 0 {
 				earlier = &pb.TxnResult{Succeeded: true, At: at}
 			}
-			c.Run(t, home, earlier, s.rt.Mono()+time.Minute, func(r *pb.Response) { s.printf("answer: %s", kvtest.Format(r)) })
+			c.Run(t, home, earlier, s.rt.Mono()+time.Duration(l.Int("ms", 60_000))*time.Millisecond, func(r *pb.Response) { s.printf("answer to line %d: %s", n+1, kvtest.Format(r)) })
 		case "instant":
 			in := &pb.Instant{Spans: []*pb.Span{l.Span()}, Linearizable: true}
 			s.rt.Go(func() {
@@ -75,7 +77,7 @@ func (s *script) run(lines []*kvtest.Line) {
 			l.Check(err)
 			s.rt.Sleep(d)
 		default:
-			var n int
+			n = 0
 			response := &pb.Response{}
 			_, err := fmt.Sscan(word, &n)
 			l.Check(err)
@@ -91,9 +93,6 @@ func (s *script) run(lines []*kvtest.Line) {
 		l.Done()
 		s.rt.Sleep(10 * time.Millisecond)
 	}
-	if c.running.Load() > 0 {
-		s.printf("the coordinator is still at work")
-	}
 	s.printed = s.out.String()
 	end()
 	c.Close()
@@ -104,5 +103,5 @@ func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format
 
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
-	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole"))
+	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole", "conditions", "then"))
 }

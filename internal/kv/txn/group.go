@@ -1,0 +1,265 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// group is one pass of some members through the two phases. It has no task: each step runs where the last answer arrived.
+type group struct {
+	*Coordinator
+	queue *queue
+	// members has nil for one that has left, and txns has the transactions of all.
+	members []*member
+	txns    []*pb.Txn
+	// began and deadline are in monotonic time.
+	began, deadline time.Duration
+	age             int64
+	// serial says that the queue's next group needs a key that this one locks.
+	serial bool
+
+	decision *pb.Decision
+	shares   []share
+	// unanswered counts the prepares that are out, and later the resolves. unresolved says that one of those failed.
+	unanswered atomic.Int32
+	unresolved atomic.Bool
+	// again are the members to queue once this group's resolves are on their way.
+	again []*member
+}
+
+// share is a range that a group prepares, and its answer.
+type share struct {
+	span   *pb.Span
+	result *pb.GroupResult
+	err    error
+}
+
+// absent holds the place of a member that has left.
+var absent = &pb.Txn{}
+
+// startGroup sends the prepares of a queue's next group, if it has one.
+func (c *Coordinator) startGroup(q *queue) {
+	members, deadline := c.queues.next(q)
+	if members == nil {
+		return
+	}
+	g := &group{Coordinator: c, queue: q, members: members, txns: make([]*pb.Txn, len(members)), began: c.rt.Mono(), deadline: deadline, age: members[0].txn.Start}
+	var allowed time.Duration
+	for i, m := range members {
+		g.txns[i], g.age, allowed = m.txn, min(g.age, m.txn.Start), max(allowed, m.allowed)
+	}
+	g.serial = slices.ContainsFunc(q.contended, func(key []byte) bool { return !keys.Contains(q.ranges[0], key) })
+	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
+	g.shares = make([]share, len(q.ranges)-1)
+	for i := range g.shares {
+		g.shares[i].span = g.hull(q.ranges[i+1])
+	}
+
+	g.unanswered.Store(int32(len(g.shares)) + 1)
+	d := g.decision
+	for i := range g.shares {
+		s := &g.shares[i]
+		lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
+		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txns, q.contended)}
+		c.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, deadline, func(response *pb.Response, err error) {
+			s.result, s.err = response.GetPrepare().GetGroup(), err
+			g.prepared()
+		})
+	}
+	g.prepared()
+}
+
+func (g *group) part(span *pb.Span, txns []*pb.Txn, awaited [][]byte) *pb.Group {
+	return &pb.Group{Members: txns, Span: span, Awaited: awaited, Age: g.age, Urgent: g.serial}
+}
+
+// hull returns the smallest span with all of the group's keys that are within bounds. Every member has one there.
+func (g *group) hull(bounds *pb.Span) *pb.Span {
+	var first, last []byte
+	for _, t := range g.txns {
+		for key := range keys.NamedBy(t) {
+			if !keys.Contains(bounds, key) {
+				continue
+			}
+			if first == nil || bytes.Compare(key, first) < 0 {
+				first = key
+			}
+			if bytes.Compare(key, last) > 0 {
+				last = key
+			}
+		}
+	}
+	return &pb.Span{Start: first, End: keys.Next(last)}
+}
+
+// prepared counts an answer. After the last, it sends the commit.
+func (g *group) prepared() {
+	if g.unanswered.Add(-1) > 0 {
+		return
+	}
+	if !g.serial {
+		defer g.startGroup(g.queue)
+	}
+	d := g.decision
+	var locked []*pb.Locked
+	var err error
+	for _, s := range g.shares {
+		err, locked = cmp.Or(err, s.err), append(locked, s.result.GetLocked()...)
+		if len(s.result.GetLeftOut()) < len(g.members) {
+			d.Prepared = append(d.Prepared, s.span)
+		}
+		g.heat.learn(s.result.GetHeat())
+		g.leaveOut(s.result.GetLeftOut())
+	}
+	if len(g.shares) == 1 { // so they have no lock anywhere
+		g.requeue()
+	}
+	if err != nil || !slices.ContainsFunc(g.members, func(m *member) bool { return m != nil }) {
+		g.abort(err)
+		return
+	}
+
+	// A key that is every member's home is worth waiting for, since the group has locks to lose.
+	txns, awaited, shared := make([]*pb.Txn, len(g.members)), g.queue.contended, true
+	for i, m := range g.members {
+		if txns[i] = absent; m != nil {
+			txns[i], shared = m.txn, shared && bytes.Equal(m.home, d.Anchor)
+		}
+	}
+	if shared {
+		awaited = append(slices.Clip(awaited), d.Anchor)
+	}
+	commit := &pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared, Group: g.part(g.hull(g.queue.ranges[0]), txns, awaited)}
+	commit.Group.Locked = locked
+	g.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: commit}}, g.deadline, g.committed)
+}
+
+// leaveOut answers the members that a range has not served, or finds them another way.
+func (g *group) leaveOut(all []*pb.LeftOut) {
+	for _, left := range all {
+		m := g.members[left.Member]
+		switch g.members[left.Member] = nil; {
+		case m == nil:
+		case left.Error != nil:
+			m.answer(pb.Failure(left.Error))
+		case len(left.Taken) > 0:
+			m.contend(left.Taken)
+			g.again = append(g.again, m)
+		case !m.unread:
+			m.unread, g.again = true, append(g.again, m)
+		default:
+			g.aside([]*member{m}, func() { g.runAlone(m) })
+		}
+	}
+}
+
+var errTaken = pb.Errorf(pb.Code_UNAVAILABLE, "the transaction's keys were taken by others until its time ran out")
+
+func (g *group) requeue() {
+	for _, m := range g.again {
+		if g.rt.Mono() < m.deadline {
+			g.enqueue(m)
+		} else {
+			m.answer(pb.Failure(errTaken))
+		}
+	}
+	g.again = nil
+}
+
+func (g *group) committed(response *pb.Response, err error) {
+	if pb.Is(err, pb.Code_UNKNOWN_OUTCOME) || pb.Is(err, pb.Code_INTERRUPTED) {
+		// The senders retry, and their anchors tell those tries whether this one committed.
+		g.answerAll(pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message))
+		g.spawn(func() { g.cleanUp(g.decision) })
+		g.end()
+		return
+	} else if err != nil {
+		g.abort(err)
+		return
+	}
+	result := response.GetCommit().Group
+	g.resolveAll(response.GetCommit().Outcome)
+	g.leaveOut(result.LeftOut)
+	g.heat.learn(result.Heat)
+	for i, m := range g.members {
+		if m != nil {
+			g.heat.cool(m.home, result.Heat)
+			m.answer(respond(result.Results[i], nil))
+		}
+	}
+	g.end()
+}
+
+func (g *group) answerAll(err error) {
+	for _, m := range g.members {
+		if m != nil {
+			m.answer(pb.Failure(err))
+		}
+	}
+}
+
+// end lets those go on that had to follow the group's resolves.
+func (g *group) end() {
+	if g.requeue(); g.serial {
+		g.startGroup(g.queue)
+	}
+}
+
+// abort ends a group that has not committed and never will. Its members try again if that may help.
+func (g *group) abort(err error) {
+	g.resolveAll(&pb.Outcome{})
+	defer g.end()
+	members := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == nil })
+	if len(members) == 0 {
+		return
+	}
+	code := pb.AsError(err).Code
+	outlasted := code == pb.Code_UNAVAILABLE || code == pb.Code_OVERLOADED
+	if !outlasted && code != pb.Code_CONFLICT && code != pb.Code_WRONG_RANGE {
+		g.answerAll(err)
+		return
+	}
+	took, pause := g.rt.Mono()-g.began, sched.Jitter(g.rt, members[0].pause)
+	members = slices.DeleteFunc(members, func(m *member) bool {
+		late := g.rt.Mono()+pause+time.Millisecond >= m.deadline
+		if late {
+			m.answer(pb.Failure(err))
+		}
+		m.allowed, m.pause, m.outlasted = stretch(m.allowed, took), min(2*m.pause, longestPause), m.outlasted || outlasted
+		return late
+	})
+	g.aside(members, func() {
+		sched.Sleep(g.life, g.rt, pause)
+		for _, m := range members {
+			g.enqueue(m)
+		}
+	})
+}
+
+// resolveAll sends the outcome to the ranges that may have a lock, and then lets the home forget it.
+func (g *group) resolveAll(outcome *pb.Outcome) {
+	d, deadline := g.decision, g.rt.Mono()+cleanupLimit
+	d.Outcome = outcome
+	resolved := func(_ *pb.Response, err error) {
+		if pb.Is(err, pb.Code_WRONG_RANGE) {
+			g.spawn(func() { g.cleanUp(d) })
+		}
+		if err != nil {
+			g.unresolved.Store(true)
+		}
+		if g.unanswered.Add(-1) == 0 && !g.unresolved.Load() && outcome.At != 0 {
+			g.starter.Start(forgetting(d), deadline, func(*pb.Response, error) {})
+		}
+	}
+	g.unanswered.Store(int32(len(d.Prepared)))
+	for _, span := range d.Prepared {
+		g.starter.Start(resolving(d.Id, span, outcome), deadline, resolved)
+	}
+}

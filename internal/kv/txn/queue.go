@@ -1,0 +1,199 @@
+package txn
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Small transactions that have the same home and the same other ranges join one queue, and leave it as a group. A queue
+// sends a group as soon as its last one is prepared, so a transaction that comes alone waits for nothing.
+//
+// Such a group waits for no key. A member that finds one taken moves to a queue for that key, and so does every
+// newcomer that needs it while that queue lasts. These groups do wait for it, and follow each other.
+
+const (
+	// A small transaction has at most so many conditions and writes, and bytes.
+	smallSteps, smallBytes = 16, 8 << 10
+	// A group has at most so many members, and stops taking more at so many bytes.
+	maxMembers, groupBytes = 512, 128 << 10
+	// mostLate bounds by how much a member's answer may miss its deadline, which leaves its sender some time to spare.
+	mostLate = 50 * time.Millisecond
+)
+
+// member is a small transaction on its way through queues and groups.
+type member struct {
+	txn      *pb.Txn
+	size     int
+	deadline time.Duration
+	answer   func(*pb.Response)
+	// anchorRange is for running it alone.
+	anchorRange *pb.Span
+
+	// home is the key whose range is to log the decision.
+	home []byte
+	// contended are those of its keys that have been found taken, in order. There are more after each such try, so none starves.
+	contended [][]byte
+	// allowed is how long its next attempt has to commit, and pause how long it waits after one that fails.
+	allowed, pause time.Duration
+	// unread says that a range has failed to read its keys from memory, and outlasted that it has outlasted a group's time.
+	unread, outlasted bool
+}
+
+// isSmall reports whether a transaction can run in a group. An update cannot, since it has turns to use up.
+func isSmall(t *pb.Txn, size int) bool {
+	return len(t.Then) > 0 && len(t.Conditions)+len(t.Then)+len(t.Otherwise) <= smallSteps && size <= smallBytes &&
+		!t.Yields && t.Claim == 0 && keys.NamesOnlyKeys(t)
+}
+
+func (m *member) contend(key []byte) {
+	if i, found := slices.BinarySearchFunc(m.contended, key, bytes.Compare); !found {
+		m.contended = slices.Insert(slices.Clip(m.contended), i, key)
+	}
+}
+
+type queue struct {
+	name string
+	// ranges has the bounds of the home's range first, and then the others in order.
+	ranges    []*pb.Span
+	contended [][]byte
+	waiting   []*member
+	// until is the deadline of the group under way.
+	until time.Duration
+}
+
+// queues has those with a group under way.
+type queues struct {
+	mu     sync.Mutex
+	byName map[string]*queue
+	// contended counts the queues for each key.
+	contended map[string]int
+}
+
+// enqueue puts a transaction in its queue, and starts a group if none is under way there.
+func (c *Coordinator) enqueue(m *member) {
+	if m.home = c.heat.home(m.txn.Then); m.home == nil {
+		m.home = keys.Anchor(m.txn)
+	}
+	var room [4]*pb.Span
+	ranges := c.rangesOf(m, room[:0])
+	if ranges == nil {
+		c.locate(m)
+	} else if q := c.queues.join(m, ranges, c.rt.Mono()); q != nil {
+		c.startGroup(q)
+	}
+}
+
+// rangesOf returns a member's ranges in a queue's order, or nil if the directory lacks one.
+func (c *Coordinator) rangesOf(m *member, ranges []*pb.Span) []*pb.Span {
+	ranges = append(ranges, c.router.Directory().Bounds(m.home))
+	for key := range keys.NamedBy(m.txn) {
+		if ranges[len(ranges)-1] != nil && !slices.ContainsFunc(ranges, func(s *pb.Span) bool { return keys.Contains(s, key) }) {
+			ranges = append(ranges, c.router.Directory().Bounds(key))
+		}
+	}
+	if ranges[len(ranges)-1] == nil {
+		return nil
+	}
+	slices.SortFunc(ranges[1:], func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
+	return ranges
+}
+
+// locate has the routes of a member's keys looked up, and then queues it.
+func (c *Coordinator) locate(m *member) {
+	c.aside([]*member{m}, func() {
+		ctx, cancel := c.until(m.deadline)
+		defer cancel()
+		if _, err := c.router.Divide(ctx, keys.OfTxn(m.txn)); err != nil {
+			m.answer(pb.Failure(err))
+		} else {
+			c.enqueue(m)
+		}
+	})
+}
+
+// aside starts a task that takes over some members, none of which has had an effect.
+func (c *Coordinator) aside(members []*member, task func()) {
+	if !c.spawn(task) {
+		for _, m := range members {
+			m.answer(pb.Failure(errStopping))
+		}
+	}
+}
+
+// join adds a member to its queue. It returns the queue if that is new, for the caller to start.
+func (qs *queues) join(m *member, ranges []*pb.Span, now time.Duration) *queue {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if len(qs.contended) > 0 {
+		for key := range keys.NamedBy(m.txn) {
+			if qs.contended[string(key)] > 0 {
+				m.contend(key)
+			}
+		}
+	}
+	var room [256]byte
+	name := nameOf(m, ranges, room[:0])
+	// Nothing wakes a queue but the end of its group, so a member that cannot wait that long starts another.
+	if q := qs.byName[string(name)]; q != nil && q.until <= m.deadline+min((m.deadline-now)/10, mostLate) {
+		q.waiting = append(q.waiting, m)
+		return nil
+	}
+	if qs.byName == nil {
+		qs.byName, qs.contended = map[string]*queue{}, map[string]int{}
+	}
+	q := &queue{name: string(name), ranges: slices.Clone(ranges), contended: m.contended, waiting: []*member{m}, until: m.deadline}
+	qs.byName[q.name] = q
+	for _, key := range q.contended {
+		qs.contended[string(key)]++
+	}
+	return q
+}
+
+// nameOf appends what the members of one queue have in common. Those that have outlasted a group
+// are kept apart, or newcomers with little time could end each of their attempts on a slow cluster.
+func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
+	add := func(key []byte) { name = append(binary.AppendUvarint(name, uint64(len(key))), key...) }
+	if name = append(name, byte(len(ranges))); m.outlasted {
+		name[0] |= 0x80
+	}
+	for _, s := range ranges {
+		add(s.Start)
+		add(s.End)
+	}
+	for _, key := range m.contended {
+		add(key)
+	}
+	return name
+}
+
+// next takes a queue's next group, and returns it with its deadline. If there is none, the queue ends.
+func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if len(q.waiting) == 0 {
+		if qs.byName[q.name] == q {
+			delete(qs.byName, q.name)
+		}
+		for _, key := range q.contended {
+			if qs.contended[string(key)]--; qs.contended[string(key)] == 0 {
+				delete(qs.contended, string(key))
+			}
+		}
+		return nil, 0
+	}
+	n, size := 0, 0
+	q.until = q.waiting[0].deadline
+	for _, m := range q.waiting {
+		if q.until = min(q.until, m.deadline); n < maxMembers && size < groupBytes {
+			n, size = n+1, size+m.size
+		}
+	}
+	members, q.waiting = q.waiting[:n:n], slices.Clone(q.waiting[n:])
+	return members, q.until
+}
