@@ -18,6 +18,9 @@ func init() {
 		{name: "pins: settling skips a version that only a pin shows", edits: []edit{
 			{"storage/mvcc/settle.go", "h.cover(h.threshold())", "h.cover(h.view.Threshold)"},
 		}, unit: "TestMarkersEqualTheEagerMeaning", unitIn: "storage/query"},
+		{name: "collection's edits outlive a snapshot", unit: "TestEditsAreVoidOnceTheirKeysAreReplaced", edits: []edit{
+			{"storage/mvcc/edits.go", "return keys.Overlap(span, r.view.Span)", "return keys.Overlap(span, r.view.Span) && false"},
+		}},
 		{name: "pins: a split loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
 			{"kv/replica/split.go", "right.setPinned(b, r.thresholds())", ""},
 		}},

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -68,12 +70,10 @@ func (r *Replica) collectAgain(after int64) {
 	r.maintenance.reached = min(r.maintenance.reached, after)
 }
 
-// A survey is worth as many deletions as this share of a chunk of the index has bytes, which is about 4,000.
-// The first reader after a change of leader may have to step over that many.
-const chunkBytesPerDeletion = 8
-
+// maySurvey waits for deletions that would take a sixteenth of a page's work. The first reader after a change of leader
+// may have to step over that many.
 func (r *Replica) maySurvey() bool {
-	return r.indexed() && r.maintenance.surveyor.Due(max(r.env.ChunkBytes/chunkBytesPerDeletion, 1))
+	return r.indexed() && r.maintenance.surveyor.Due(max(r.env.PageLimits.Work/16, 1))
 }
 
 // noteDeletion has the dead spans found that a user's deletions leave.
@@ -101,7 +101,7 @@ func (r *Replica) checkMaintenance() {
 	}
 }
 
-// MaintenanceStep is one bounded step of settling, rebuilding or collection. A replica may have one at a time.
+// MaintenanceStep is one bounded step of settling, collection, rebuilding or a survey. A node may have one at a time.
 type MaintenanceStep struct {
 	r  *Replica
 	at maintenance
@@ -112,19 +112,30 @@ type MaintenanceStep struct {
 	survey  *mvcc.Survey
 	rebuild *mvcc.Rebuild
 	reader  *mvcc.Reader
-	edits   *mvcc.Edits
-	resume  []byte
+	// strides is how many budgets' worth of settling or collection the step may do.
+	strides int
+
+	// stored is what Run has committed itself, up to the place from. edits, which lead to resume, are left for End.
+	stored       mvcc.Change
+	edits        *mvcc.Edits
+	from, resume []byte
 }
+
+// A busy loop takes milliseconds to begin a step, which is longer than a stride takes.
+const stridesPerStep = 16
 
 // BeginMaintenance plans the next step of a replica that needs it. Markers come first if there is room, since they slow
 // reads. Otherwise collection does, which makes some.
 func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	t := &r.maintenance
-	step = &MaintenanceStep{r: r, threshold: r.applied.Threshold}
+	step = &MaintenanceStep{r: r, threshold: r.applied.Threshold, strides: stridesPerStep}
 	switch {
 	case r.maySettle() && (r.env.Settling == SettleAll || !r.mayCollect()):
 		if step.settles = true; t.marker != r.markers[0] {
 			t.marker, t.settleFrom = r.markers[0], nil
+		}
+		if r.env.Settling != SettleAll { // End must see that there is room for each
+			step.strides = 1
 		}
 	case r.maySurvey():
 		step.survey = new(t.surveyor.Begin())
@@ -141,22 +152,51 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	return step, err
 }
 
-// Run works out the step's edits, outside the loop.
+// Run does the step's work, outside the loop.
 func (c *MaintenanceStep) Run(budget int) (err error) {
 	defer c.reader.Close()
 	switch {
 	case c.settles:
-		c.edits, c.resume, err = c.reader.Settle(c.at.settleFrom, budget)
+		err = c.stride(c.at.settleFrom, budget, c.reader.Settle)
 	case c.survey != nil:
 		err = c.reader.Survey(c.survey, budget)
 	case c.rebuild != nil:
 		c.edits, err = c.reader.Rebuild(c.rebuild, budget, c.r.env.ChunkBytes)
 	default:
-		if c.edits, c.resume, err = c.reader.Collect(c.at.collectFrom, c.at.since, c.at.upTo, budget); err == nil && c.resume == nil {
+		collect := func(from []byte, budget int) (*mvcc.Edits, []byte, error) {
+			return c.reader.Collect(from, c.at.since, c.at.upTo, budget)
+		}
+		if err = c.stride(c.at.collectFrom, budget, collect); err == nil && c.resume == nil {
 			err = c.reader.CollectIndex(c.edits, c.at.upTo)
 		}
 	}
 	return err
+}
+
+// stride goes on with a pass, and commits the edits of all but its last stride. A small budget, as the simulator has, gets few.
+func (c *MaintenanceStep) stride(from []byte, budget int, pass func(from []byte, budget int) (*mvcc.Edits, []byte, error)) (err error) {
+	for left := min(c.strides, 1+budget/stridesPerStep); ; left, from = left-1, c.resume {
+		if c.edits, c.resume, err = pass(from, budget); err != nil || left == 1 || !c.edits.Standalone() {
+			c.from = from
+			return err
+		}
+		if err = c.reader.Store(c.edits); errors.Is(err, mvcc.ErrReplaced) {
+			c.edits, c.from, c.resume = &mvcc.Edits{}, from, append([]byte{}, from...)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		c.stored.Add(c.edits.Change)
+	}
+}
+
+// count notes what a step has changed.
+func (r *Replica) count(c mvcc.Change) {
+	r.applied.Bytes += c.Added
+	r.applied.Bytes -= min(r.applied.Bytes, c.Freed)
+	r.env.Settled, r.env.Collected = r.env.Settled+c.Added, r.env.Collected+c.Freed
+	r.maintenance.stored = r.maintenance.stored || c.Added > 0
+	r.maintenance.surveyor.Add(c.Deletions)
 }
 
 // End applies the edits, unless the replica's data has been split or replaced meanwhile.
@@ -166,25 +206,21 @@ func (c *MaintenanceStep) End() {
 	if t.epoch != c.at.epoch {
 		return
 	}
+	r.count(c.stored)
 	if c.survey != nil {
 		t.surveyor.End(*c.survey)
 		return
 	}
 	if c.settles && c.edits.Added > 0 && r.env.Settling == SettleNone {
-		if t.lackedRoom = c.threshold; t.stored { // what those versions hide makes room for the next
+		if t.settleFrom, t.lackedRoom = c.from, c.threshold; t.stored { // what those versions hide makes room for the next
 			t.stored = false
 			r.collectAgain(c.at.marker.To)
 		}
 		return
 	}
 	b.Apply(c.edits)
-	r.applied.Bytes += c.edits.Added
-	r.applied.Bytes -= min(r.applied.Bytes, c.edits.Freed)
-	r.env.Collected += c.edits.Freed
+	r.count(c.edits.Change)
 	if c.settles {
-		r.env.Settled += c.edits.Added
-		t.surveyor.Add(c.edits.Deletions)
-		t.stored = t.stored || c.edits.Added > 0
 		if t.settleFrom = c.resume; c.resume == nil {
 			r.dropMarker(b, c.at.marker)
 			if r.collectAgain(c.at.marker.To); len(r.markers) == 0 {

@@ -59,6 +59,9 @@ func (r *Replica) write(s writeSet) {
 		if r.env.Batch.Write(space, w.Key, s.at, stored); r.indexed() {
 			r.changes.Add(w.Key, s.at, &stored)
 		}
+		if !stored.Exists {
+			r.noteDeletion(w.Key)
+		}
 		if r.lead != nil {
 			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, stored.Version(s.at))
 		}

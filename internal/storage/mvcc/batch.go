@@ -109,11 +109,13 @@ func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
 
 // Commit makes the changes visible to new readers, and empties the batch. They are durable after
 // the next flush.
-func (b *Batch) Commit() error {
+func (b *Batch) Commit() error { return b.commit(nil) }
+
+func (b *Batch) commit(unless func() bool) error {
 	err := b.err
 	if err == nil && !b.Empty() {
 		size := uint64(b.batch.Len())
-		err = b.engine.dead.commit(b.batch, b.replaced)
+		err = b.engine.dead.commit(b.batch, b.replaced, unless)
 		b.committed += int64(size)
 		b.engine.commits.Add(1)
 		b.engine.upkeep.committed(size, b.dead)
@@ -122,17 +124,3 @@ func (b *Batch) Commit() error {
 	b.dead, b.replaced, b.err = b.dead[:0], nil, nil
 	return err
 }
-
-// Edits is the outcome of one step of settling or collection.
-type Edits struct {
-	// Added and Freed are the sizes of the versions written and deleted.
-	Added, Freed uint64
-	// Deletions are those among the versions written.
-	Deletions Deletions
-
-	batch        pebble.Batch
-	lower, upper []byte // the replica's bounds
-}
-
-// Empty reports whether the step found nothing to change.
-func (e *Edits) Empty() bool { return e == nil || e.batch.Empty() }

@@ -46,6 +46,7 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 		stopped.below = k.collectKey(c, stopped)
 		return stopped.below == 0
 	})
+	edits.standalone = resume != nil && r.view.Space == User
 	if stopped.key = resume; err == nil && resume == nil {
 		if bytes.Equal(start.key, pastEveryKey) {
 			since = start.cover

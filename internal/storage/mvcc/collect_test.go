@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -152,5 +153,25 @@ func TestSpaceComesBackWithoutFurtherWrites(t *testing.T) {
 			t.Errorf("%s: tables went from %d to %d bytes", name, before, after)
 		}
 		f.must(engine.Close())
+	}
+}
+
+// A snapshot may need history that the replica before it did not.
+func TestEditsAreVoidOnceTheirKeysAreReplaced(t *testing.T) {
+	for span, want := range map[*pb.Span]error{keys.Prefix([]byte("k")): ErrReplaced, keys.Prefix([]byte("z")): nil} {
+		f := newFixture(t)
+		f.fill("k", 100, 10, 1)
+		f.fill("k", 100, 20, 1)
+		f.view = View{Span: keys.Prefix([]byte("k")), Threshold: 20}
+		f.read(func(r *Reader) {
+			edits, _, err := r.Collect(nil, 0, 20, 100)
+			f.must(err)
+			f.commit(func(b *Batch) { b.Clear(2, User, span) })
+			f.fill("k", 100, 10, 1)
+			before := f.stored()
+			if err := r.Store(edits); !edits.Standalone() || !errors.Is(err, want) || f.stored() < before != (want == nil) {
+				t.Errorf("%s was replaced, and storing took %d versions to %d: %v", keys.Format(span), before, f.stored(), err)
+			}
+		})
 	}
 }

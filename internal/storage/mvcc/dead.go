@@ -153,9 +153,13 @@ func (x *deadIndex) publish() error {
 }
 
 // commit commits a batch, which may be empty, once no dead span has a key that it writes or a span that it replaces.
-func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span) error {
+// If unless is set, and returns true at a moment when no other batch can commit, it fails with ErrReplaced.
+func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, unless func() bool) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if unless != nil && unless() {
+		return ErrReplaced
+	}
 	x.scratch = x.scratch[:0]
 	for reader := batch.Reader(); len(reader) > 0; {
 		kind, key, _, _, err := reader.Next()

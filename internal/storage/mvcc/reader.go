@@ -33,12 +33,12 @@ func (v *View) thresholds() Thresholds { return Thresholds{v.Threshold, v.Pinned
 
 // Reader reads one replica as it was when the reader was made. It is for one goroutine at a time.
 type Reader struct {
-	view View
+	engine *Engine
+	view   View
 	// Until its first read a reader has only a share of a sharedIterator. Then it has an iterator, or an error in key.
-	sharedIterators *sharedIterators
-	sharedIterator  *sharedIterator
-	it              *pebble.Iterator
-	key             History // for point reads, on it
+	sharedIterator *sharedIterator
+	it             *pebble.Iterator
+	key            History // for point reads, on it
 	// dead is the spans that are dead in the reader's state, or nil. That has every batch up to seen.
 	deadIndex *deadIndex
 	dead      *deadSet
@@ -49,8 +49,7 @@ type Reader struct {
 	ration int
 	// yield is called between the steps of a long pass.
 	yield func()
-	// memory is the engine's, and longestChain what BoundChains has made of it.
-	memory       int64
+	// longestChain is set by BoundChains.
 	longestChain int
 }
 
@@ -63,7 +62,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{view: view, sharedIterators: &e.sharedIterators, sharedIterator: m, ration: math.MaxInt, yield: e.yield, memory: e.options.Memory}
+	r := &Reader{engine: e, view: view, sharedIterator: m, ration: math.MaxInt, yield: e.yield}
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}
@@ -75,7 +74,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 // begin reports whether the reader has an iterator, and gets it one on the first call.
 func (r *Reader) begin() bool {
 	if r.sharedIterator != nil {
-		r.it, r.key.err = r.sharedIterators.take(r.sharedIterator)
+		r.it, r.key.err = r.engine.sharedIterators.take(r.sharedIterator)
 		r.key.it, r.sharedIterator = r.it, nil
 	}
 	return r.it != nil
@@ -94,7 +93,7 @@ func (r *Reader) Close() error {
 	r.seen = nil // it keeps every later batch's keys in memory
 	switch {
 	case r.sharedIterator != nil:
-		return r.sharedIterators.leave(r.sharedIterator)
+		return r.engine.sharedIterators.leave(r.sharedIterator)
 	case r.it == nil:
 		return nil
 	}
@@ -110,7 +109,7 @@ func (r *Reader) Ration(steps int) { r.ration = steps }
 
 // BoundChains makes a pass fail with LIMIT if it asks for a chain that would not fit in the node's memory. Reading a
 // key's versions never does, and nor must settling.
-func (r *Reader) BoundChains() { r.longestChain = longestChain(r.memory) }
+func (r *Reader) BoundChains() { r.longestChain = longestChain(r.engine.options.Memory) }
 
 func (r *Reader) checkRation() error {
 	if r.ration > 0 {

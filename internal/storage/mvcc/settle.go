@@ -7,8 +7,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
-// maxEditBytes ends a step of settling, whatever its budget, since the store's loop must apply it.
-const maxEditBytes = 1 << 20
+// maxEditBytes ends a step of settling, whatever its budget, since other batches wait while it is committed.
+const maxEditBytes = 128 << 10
 
 // pastEveryKey is where a pass resumes once it has only span deletes left.
 var pastEveryKey = bytes.Repeat([]byte{0xff}, keys.MaxKey+1)
@@ -46,6 +46,7 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 		}
 		return true
 	})
+	edits.standalone = resume != nil && r.view.Space == User
 	if err == nil && resume == nil {
 		var done bool
 		if done, err = r.settleSpanDeletes(edits, max(budget, 1)); !done {
