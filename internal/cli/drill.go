@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,10 +25,10 @@ func init() { register(groupStart, drillCommand) }
 // drillFlags holds the flags that are not fields of the configuration as they stand.
 type drillFlags struct {
 	drill.Config
-	worker, plot, dependents, killIn string
-	noIncident, ladder, printSplits  bool
-	step, retention                  durationFlag
-	valueSize, memory                sizeFlag
+	worker, plot                    string
+	noIncident, ladder, printSplits bool
+	step, retention                 durationFlag
+	valueSize, memory               sizeFlag
 }
 
 func drillCommand(a *app) *cobra.Command {
@@ -59,11 +58,12 @@ With --endpoints it uses that cluster instead, and writes only under --prefix. I
 			return a.drill(cmd.Context(), f)
 		},
 	}
-	f.define(cmd.Flags())
+	f.define(cmd)
 	return cmd
 }
 
-func (f *drillFlags) define(flags *pflag.FlagSet) {
+func (f *drillFlags) define(cmd *cobra.Command) {
+	flags := cmd.Flags()
 	flags.SortFlags = false
 	f.valueSize, f.step = sizeFlag(f.ValueSize), durationFlag(3*time.Second)
 	flags.IntVar(&f.Invoices, "invoices", f.Invoices, "invoices to load, ten to an account")
@@ -90,14 +90,14 @@ func (f *drillFlags) define(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.Filtered, "filtered", false, "find the bad deploy by its tag, and undo only its writes")
 	flags.BoolVar(&f.RepairOnly, "repair-only", false, "leave out the undo and the second rewind")
 	flags.BoolVar(&f.Kill, "kill", false, "kill a node during the as-of read, and the coordinator during the rewind")
-	flags.StringVar(&f.killIn, "kill-in", "arming", "with --kill, the `phase` in which the coordinator dies: arming, fencing or resolving")
+	addChoice(cmd, &f.KillIn, "kill-in", "with --kill, the phase in which the coordinator dies", client.Arming, client.Fencing, client.Resolving)
 	flags.BoolVar(&f.Split, "split", false, "split damaged ranges during the rewind")
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
 	flags.BoolVar(&f.Ledger, "ledger", false, "run a billing service with JSON invoices and real balances, repair it by tag, and audit its books")
 	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how transfers change balances: add or update")
-	flags.StringVar(&f.dependents, "dependents", "keep", "what a ledger's repair does with the transactions that build on bad ones: keep or undo")
+	addDependents(cmd, &f.Dependents, client.KeepDependents, client.UndoDependents)
 	flags.Float64Var(&f.Paid, "paid", f.Paid, "the share of a ledger's bad invoices that are paid at once")
 	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
 
@@ -131,14 +131,9 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 			return usagef("--%s needs --ledger", name)
 		}
 	}
-	var knownRule, knownPhase bool
-	f.Dependents, knownRule = constantNamed(f.dependents, client.KeepDependents, client.UndoDependents)
-	f.KillIn, knownPhase = constantNamed(f.killIn, client.Arming, client.Fencing, client.Resolving)
 	switch {
-	case !knownRule:
-		return usagef("--dependents takes keep or undo")
-	case !knownPhase || flags.Changed("kill-in") && !f.Kill:
-		return usagef("--kill-in needs --kill, and takes arming, fencing or resolving")
+	case flags.Changed("kill-in") && !f.Kill:
+		return usagef("--kill-in needs --kill")
 	case f.noIncident && f.Corrupt > 0:
 		return usagef("--no-incident damages nothing: leave out it or --corrupt")
 	case !f.ladder && (flags.Changed("step") || flags.Changed("p99") || flags.Changed("of-peak")):
@@ -160,13 +155,6 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 		f.Cluster.NodeArgs = func(int) []string { return []string{"--memory", fmt.Sprint(uint64(f.memory))} }
 	}
 	return nil
-}
-
-func constantNamed[T fmt.Stringer](name string, among ...T) (constant T, found bool) {
-	if i := slices.IndexFunc(among, func(c T) bool { return c.String() == name }); i >= 0 {
-		return among[i], true
-	}
-	return constant, false
 }
 
 func (a *app) printSplits(config drill.Config) error {

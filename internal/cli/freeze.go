@@ -27,20 +27,7 @@ func freezeCommand(a *app) *cobra.Command {
 	}
 	cmd.AddCommand(freezeAddCommand(a), &cobra.Command{
 		Use: "list", Short: "List the freezes", Example: "  ebb freeze list", Args: arguments(0, 0), RunE: list,
-	}, &cobra.Command{
-		Use: "release NAME", Short: "Accept the writes again", Example: "  ebb freeze release INC-88", Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
-			if err := a.client.Unfreeze(ctx, args[0]); err != nil {
-				return err
-			}
-			a.done()
-			if a.json {
-				return a.printJSON(object{"released": args[0]})
-			}
-			a.printf("Released %s.", text.Value(args[0]))
-			return nil
-		}),
-	})
+	}, releaseCommand(a, "freeze", "Accept the writes again", (*client.Client).Unfreeze))
 	return cmd
 }
 

@@ -28,20 +28,7 @@ func pinCommand(a *app) *cobra.Command {
 	}
 	cmd.AddCommand(pinAddCommand(a), &cobra.Command{
 		Use: "list", Short: "List the pins", Example: "  ebb pin list", Args: arguments(0, 0), RunE: listPins,
-	}, &cobra.Command{
-		Use: "release NAME", Short: "Let the history that a pin holds expire", Example: "  ebb pin release INC-88", Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
-			if err := a.client.Unpin(ctx, args[0]); err != nil {
-				return err
-			}
-			a.done()
-			if a.json {
-				return a.printJSON(object{"released": args[0]})
-			}
-			a.printf("Released %s.", text.Value(args[0]))
-			return nil
-		}),
-	})
+	}, releaseCommand(a, "pin", "Let the history that a pin holds expire", (*client.Client).Unpin))
 	return cmd
 }
 

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +18,7 @@ type rewindFlags struct {
 	to                 timeFlag
 	filter             filterFlags
 	leave, leaveRanges namesFlag
-	dependents         dependentsFlag
+	dependents         client.Dependents
 	maxDiscards        uint64
 }
 
@@ -75,7 +73,7 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 	what.filter.until.add(cmd, "until", "only the writes up to time `T`")
 	cmd.Flags().Var(&what.leave, "leave", "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().Var(&what.leaveRanges, "leave-range", "never change the keys in `START..END` (repeatable)")
-	what.dependents.add(cmd, client.KeepDependents, client.UndoDependents, client.CutTransactions)
+	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
 	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default: twice the preview's, and 100)")
 	how.add(cmd)
 	return cmd
@@ -98,36 +96,13 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 		return plan, err
 	}
 	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
-	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents.chosen
+	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents
 	if given("max-discards") {
 		plan.MaxDiscards = &f.maxDiscards
 	}
 	return plan, err
 }
 
-// dependentsFlag is --dependents.
-type dependentsFlag struct {
-	chosen  client.Dependents
-	choices map[string]client.Dependents
-	names   []string
-}
-
-func (d *dependentsFlag) add(cmd *cobra.Command, choices ...client.Dependents) {
-	d.choices = map[string]client.Dependents{}
-	for _, choice := range choices {
-		d.choices[choice.String()], d.names = choice, append(d.names, choice.String())
-	}
-	cmd.Flags().Var(d, "dependents", "what to do with a transaction that a later one builds on")
-	_ = cmd.RegisterFlagCompletionFunc("dependents", cobra.FixedCompletions(d.names, cobra.ShellCompDirectiveNoFileComp))
-}
-
-func (d *dependentsFlag) Type() string   { return strings.Join(d.names, "|") }
-func (d *dependentsFlag) String() string { return d.chosen.String() }
-
-func (d *dependentsFlag) Set(arg string) error {
-	var known bool
-	if d.chosen, known = d.choices[arg]; !known {
-		return fmt.Errorf("type one of %s", strings.Join(d.names, ", "))
-	}
-	return nil
+func addDependents(cmd *cobra.Command, chosen *client.Dependents, choices ...client.Dependents) {
+	addChoice(cmd, chosen, "dependents", "what to do with a transaction that a later one builds on", choices...)
 }

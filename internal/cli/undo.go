@@ -12,7 +12,7 @@ func init() { register(groupRecover, undoCommand) }
 
 func undoCommand(a *app) *cobra.Command {
 	var f planFlags
-	var dependents dependentsFlag
+	var dependents client.Dependents
 	cmd := &cobra.Command{
 		Use:   "undo ID",
 		Short: "Put back what a rewind changed",
@@ -35,10 +35,10 @@ A rewind can be undone for as long as the retention window reaches back to it.`,
 			if _, err := a.syncClock(ctx); err != nil {
 				return err
 			}
-			return a.rewind(ctx, client.RewindPlan{Undo: id, Dependents: dependents.chosen}, f)
+			return a.rewind(ctx, client.RewindPlan{Undo: id, Dependents: dependents}, f)
 		}),
 	}
-	dependents.add(cmd, client.KeepDependents, client.CutTransactions)
+	addDependents(cmd, &dependents, client.KeepDependents, client.CutTransactions)
 	f.add(cmd)
 	return cmd
 }

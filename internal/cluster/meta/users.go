@@ -16,9 +16,8 @@ import (
 
 // Every node holds every user, so users are bounded.
 const (
-	maxUsers    = 10_000
-	maxGrants   = 1_000
-	maxUserName = 128
+	maxUsers  = 10_000
+	maxGrants = 1_000
 )
 
 // Users returns the users by name, without their token hashes.
@@ -166,8 +165,8 @@ func (db *DB) DropUser(ctx context.Context, name string) error {
 func checkUser(u *pb.User) error {
 	name := u.GetName()
 	switch {
-	case name == "" || len(name) > maxUserName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return pb.Errorf(pb.Code_INVALID, "a user's name must be 1 to %d bytes of printable text", maxUserName)
+	case name == "" || len(name) > keys.MaxUserName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return pb.Errorf(pb.Code_INVALID, "a user's name must be 1 to %d bytes of printable text", keys.MaxUserName)
 	case len(u.TokenHash) != 0 && len(u.TokenHash) != sha256.Size:
 		return pb.Errorf(pb.Code_INVALID, "a token hash must be a SHA-256")
 	case len(u.Grants) > maxGrants:
