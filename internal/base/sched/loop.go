@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// BeatEvery is the time between two beats of a loop. A read waits half of it on average.
+const BeatEvery = 1500 * time.Microsecond
+
 // Turn is one step of a loop. It is told how long the loop has been wanted, and returns how long the next may wait.
 type Turn func(late time.Duration) (wait time.Duration)
 
@@ -19,8 +22,11 @@ type Loop interface {
 	WakeHere()
 	// Pass, called in a turn, lets what the turn has sent leave before it goes on.
 	Pass()
-	// Align gives the time on a clock that all nodes share, so that they can do their periodic work together.
+	// Align gives the time on a clock that all nodes share, so that their beats fall together.
 	Align(shared time.Duration)
+	// Beat, called in a turn, returns the shared time of the last beat, if clients' requests are being brought on
+	// a beat, or else 0. Each beat is followed by a turn, which comes once all that it brought has been delivered.
+	Beat() time.Duration
 }
 
 // NewLoop returns a loop whose turns all run on the task that calls Run.
@@ -45,3 +51,4 @@ func (l taskLoop) WakeHere() { l.wanted.Notify() }
 func (l taskLoop) Pass()     { l.rt.Pass() }
 
 func (taskLoop) Align(time.Duration) {}
+func (taskLoop) Beat() time.Duration { return 0 }

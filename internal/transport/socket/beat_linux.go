@@ -15,6 +15,8 @@ type beat struct {
 	// offset turns the poller's time into the cluster's. at is the next beat, in the poller's, and number is its number.
 	offset, at time.Duration
 	number     int64
+	// read is the cluster's time of the last beat at which clients were read, or 0 if gathering is not on.
+	read time.Duration
 	// waiting says that the clients' set has events, and looked is when it was last emptied. busy keeps out a second worker.
 	waiting, busy bool
 	looked        time.Duration
@@ -30,6 +32,9 @@ func (p *Poller) Align(shared time.Duration) {
 	defer p.mu.Unlock()
 	p.beat.offset = shared - p.now()
 }
+
+// Beat implements [sched.Loop]. Only a turn's holder sets or reads the value.
+func (p *Poller) Beat() time.Duration { return p.loop.beat }
 
 // last returns the number of the latest beat that has come.
 func (b *beat) last(now time.Duration) int64 { return int64((now + b.offset) / beatEvery) }
@@ -76,7 +81,11 @@ func (w *worker) lookAtClients(now time.Duration) {
 func (p *Poller) passBeat(now time.Duration, bytes int) (read bool) {
 	b := &p.beat
 	if read = b.pass(b.number, now-b.at < beatEvery/2, bytes); read {
-		p.loop.gathered = b.at
+		if p.loop.want(b.at); b.on {
+			b.read = time.Duration(b.number) * beatEvery
+		} else {
+			b.read = 0
+		}
 	}
 	if !b.holding {
 		p.watchClients(unix.EPOLLIN)

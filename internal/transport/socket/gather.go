@@ -1,6 +1,6 @@
 package socket
 
-import "time"
+import "github.com/ebbkv/ebb/internal/base/sched"
 
 // Waking a thread, a packet and a sync each cost far more than a request. So while requests keep coming, a node
 // reads its clients only on a beat. All that has gathered then shares one wake-up, one round of echoes and one
@@ -16,7 +16,7 @@ import "time"
 //	        hold  read  skip  read, and hold on only if the samples have been good
 
 const (
-	beatEvery = 1500 * time.Microsecond
+	beatEvery = sched.BeatEvery
 
 	// A sample begins at every sampleEvery-th beat. While none is good they grow rarer, up to rarestSamples.
 	sampleEvery, rarestSamples = 32, 512

@@ -17,8 +17,8 @@ type role struct {
 	// wanted says that a turn has been asked for, at since. Another is due at deadline.
 	wanted          bool
 	since, deadline time.Duration
-	// gathered is the time of a beat whose requests no turn has taken yet, or 0.
-	gathered time.Duration
+	// beat is the last that had been read as the turn began.
+	beat time.Duration
 	// holder is running a turn, or is nil. turns counts those begun, and cost is the usual time of one.
 	holder       *worker
 	guest, stuck bool
@@ -134,12 +134,9 @@ func (p *Poller) Pass() {
 
 func (w *worker) turn() {
 	r, began := &w.loop, w.now()
-	if r.gathered != 0 {
-		r.want(r.gathered)
-	}
 	w.staff()
 	turn, late := r.turn, began-r.since
-	r.holder, r.wanted, r.deadline, r.gathered = w, false, sched.Forever, 0
+	r.holder, r.wanted, r.deadline, r.beat = w, false, sched.Forever, w.beat.read
 	r.turns++
 	w.mu.Unlock()
 	wait := turn(late)

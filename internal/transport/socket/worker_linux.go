@@ -73,9 +73,7 @@ func (w *worker) cycle() {
 
 // rest waits for events if no other worker is going to look for them, or else until this one is needed.
 func (w *worker) rest(polled func(uintptr) bool) {
-	if w.active--; w.active == 0 {
-		w.loop.gathered = 0 // the beat brought nothing for the loop
-	}
+	w.active--
 	w.setAlarm()
 	if lookers := w.active - w.loop.workersInTurn(); w.watched || lookers > 0 {
 		w.idle++
