@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,7 @@ import (
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/storage/blocking"
 	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // Config is the flags of `ebb node`.
@@ -41,6 +43,7 @@ type Config struct {
 type Server struct {
 	logger *slog.Logger
 	folder *os.File // locked
+	poller *socket.Poller
 	pool   *transport.Pool
 	node   *node.Node
 	front  *front
@@ -67,7 +70,7 @@ func Start(config Config) (_ *Server, err error) {
 		}
 		peers.TLS = certs.ClientTLS()
 	}
-	s := &Server{logger: config.Logger, pool: transport.NewPool(peers)}
+	s := &Server{logger: config.Logger}
 	if s.folder, err = lockFolder(config.Dir); err != nil {
 		return nil, err
 	}
@@ -75,20 +78,26 @@ func Start(config Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, errors.Join(err, s.folder.Close())
 	}
+	if s.poller, err = socket.NewPoller(runtime.GOMAXPROCS(0)); err != nil {
+		return nil, errors.Join(err, listener.Close(), s.folder.Close())
+	}
+	peers.Poller = s.poller
+	s.pool = transport.NewPool(peers)
 	limitHeap(config.Memory)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
 		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory,
-		Network: s.pool, SendPacket: s.pool.SendPacket, Usage: usage, Fatal: config.Fatal,
+		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, Fatal: config.Fatal,
 	})
 	if err != nil {
 		s.pool.Close()
+		s.poller.Close()
 		return nil, errors.Join(err, listener.Close(), s.folder.Close())
 	}
 	s.unwatch = watchGeneration(s.logger, s.node.Reverted)
 	s.front = openFront(listener, frontConfig{
-		node: s.node, peers: s.pool, address: advertise, certs: certs, memory: requestMemory(config.Memory),
+		node: s.node, peers: s.pool, poller: s.poller, address: advertise, certs: certs, memory: requestMemory(config.Memory),
 		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
 	})
 	s.logger.Info("listening", "address", listener.Addr().String(), "advertise", advertise, "tls", certs != nil, "version", config.Version)
@@ -175,6 +184,7 @@ func (s *Server) Close() error {
 	s.front.close()
 	s.pool.Close()
 	err := errors.Join(s.node.Close(), s.folder.Close())
+	s.poller.Close()
 	s.logger.Info("stopped")
 	return err
 }
