@@ -87,6 +87,44 @@ func BenchmarkGet(b *testing.B) {
 	}
 }
 
+// BenchmarkProtocol measures both ends' work on a get without any socket, in reads of so many requests.
+func BenchmarkProtocol(b *testing.B) {
+	for _, secure := range []bool{false, true} {
+		for _, batch := range []int{1, 32} {
+			b.Run(fmt.Sprintf("tls=%t/batch=%d", secure, batch), func(b *testing.B) {
+				value, req := make([]byte, 256), get(make([]byte, 32))
+				req.Node, req.Cluster, req.Clock, req.TimeoutMs = 1, 1<<60, 1<<50, 3000
+				client := newPeer(NewPool(Config{}), "bench")
+				client.watched = true
+				server := newSession(NewMemory(plenty), Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+					done(valueResponse(req.Id, value))
+				}}, false).conn
+				if secure {
+					client.conn.secure, server.secure = securePair(b)
+				}
+				var buf []byte
+				var serving time.Duration
+				answers := 0
+				done := func(*pb.Response) { answers++ }
+				b.ReportAllocs()
+				for b.ResetTimer(); answers < b.N; {
+					for range batch {
+						client.send(req, req.SizeVT(), nil, done)
+					}
+					buf = client.conn.Output(buf[:0])
+					began := now()
+					err := server.Receive(buf)
+					buf = server.Output(buf[:0])
+					if serving += now() - began; err != nil || client.conn.Receive(buf) != nil {
+						b.Fatal("the connection failed")
+					}
+				}
+				b.ReportMetric(float64(serving)/float64(answers), "server-ns/op")
+			})
+		}
+	}
+}
+
 // startServerProcess returns its address, and a function that ends it and returns its CPU time.
 func startServerProcess(b *testing.B) (string, func() time.Duration) {
 	cmd := exec.Command(os.Args[0], "-test.run=^TestBenchmarkServer$")
