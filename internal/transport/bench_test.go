@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
@@ -13,78 +14,76 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 const serverVariable = "EBB_BENCHMARK_SERVER"
 
-// TestBenchmarkServer is BenchmarkGet's other process. Like a node, it answers from a loop of its own.
+// TestBenchmarkServer is BenchmarkGet's other process. It answers with as many bytes as a request's time says.
 func TestBenchmarkServer(t *testing.T) {
 	if os.Getenv(serverVariable) == "" {
 		t.Skip("only BenchmarkGet runs this")
 	}
-	type job struct {
-		id   uint64
-		done func(*pb.Response)
-	}
-	var mu sync.Mutex
-	var queue []job
-	wake := make(chan struct{}, 1)
-	go func() {
-		value := make([]byte, 256)
-		for jobs := []job(nil); ; <-wake {
-			mu.Lock()
-			jobs, queue = queue, jobs[:0]
-			mu.Unlock()
-			for _, j := range jobs {
-				j.done(valueResponse(j.id, value))
-			}
-		}
-	}()
+	value := make([]byte, 1<<20)
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		mu.Lock()
-		queue = append(queue, job{req.Id, done})
-		mu.Unlock()
-		select {
-		case wake <- struct{}{}:
-		default:
+		if page := req.GetPage(); page != nil {
+			done(&pb.Response{Id: req.Id, Result: &pb.Response_Page{Page: &pb.PageResult{Rows: value[:page.At]}}})
+		} else {
+			done(valueResponse(req.Id, value[:req.GetGet().At]))
 		}
 	}})
 	fmt.Println(address)
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
-// BenchmarkGet measures the CPU that each end spends on a get, with the server in a process of two threads.
+// BenchmarkGet measures the CPU that each end spends on a call, with the server in a process of two threads.
 func BenchmarkGet(b *testing.B) {
-	for _, load := range []struct{ callers, pools int }{{1, 1}, {16, 1}, {64, 64}, {256, 4}, {1024, 4}} {
-		b.Run(fmt.Sprintf("callers=%d/pools=%d", load.callers, load.pools), func(b *testing.B) {
-			address, stop := startServerProcess(b)
-			pools := make([]*Pool, load.pools)
-			for i := range pools {
-				pools[i] = newPool(b)
+	small := &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{make([]byte, 32)}, At: 256}}}
+	page := &pb.Request{Op: &pb.Request_Page{Page: &pb.Page{At: 1 << 20, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}}}
+	for _, load := range []struct {
+		name           string
+		req            *pb.Request
+		callers, pools int
+	}{
+		{"small", small, 1, 1}, {"small", small, 16, 1}, {"small", small, 64, 64}, {"small", small, 256, 4}, {"small", small, 1024, 4},
+		{"page", page, 1, 1}, {"page", page, 4, 1}, {"upload", get(make([]byte, 1<<20)), 4, 1},
+	} {
+		for _, secure := range []*tls.Config{nil, testTLS(b)} {
+			b.Run(fmt.Sprintf("%s/callers=%d/pools=%d/tls=%t", load.name, load.callers, load.pools, secure != nil), func(b *testing.B) {
+				pools := make([]*Pool, load.pools)
+				for i := range pools {
+					pools[i] = poolWith(b, secure)
+				}
+				benchmarkCalls(b, pools, load.callers, load.req)
+			})
+		}
+	}
+}
+
+func benchmarkCalls(b *testing.B, pools []*Pool, count int, req *pb.Request) {
+	address, stop := startServerProcess(b)
+	var sent atomic.Int64
+	var callers sync.WaitGroup
+	before := cpuTime()
+	b.ResetTimer()
+	for i := range count {
+		callers.Go(func() {
+			answer := make(chan *pb.Response, 1)
+			done := func(resp *pb.Response) { answer <- resp }
+			for sent.Add(1) <= int64(b.N) {
+				pools[i%len(pools)].Send(address, req, done)
+				resp := <-answer
+				if rows.Recycle(resp.GetPage().GetRows()); resp.Error != nil {
+					b.Error(resp.Error)
+					return
+				}
 			}
-			var sent atomic.Int64
-			var callers sync.WaitGroup
-			before := cpuTime()
-			b.ResetTimer()
-			for i := range load.callers {
-				callers.Go(func() {
-					req, answer := get(make([]byte, 32)), make(chan *pb.Response, 1)
-					done := func(resp *pb.Response) { answer <- resp }
-					for sent.Add(1) <= int64(b.N) {
-						pools[i%len(pools)].Send(address, req, done)
-						if err := (<-answer).Error; err != nil {
-							b.Error(err)
-							return
-						}
-					}
-				})
-			}
-			callers.Wait()
-			b.StopTimer()
-			b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "client-ns/op")
-			b.ReportMetric(float64(stop())/float64(b.N), "server-ns/op")
 		})
 	}
+	callers.Wait()
+	b.StopTimer()
+	b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "client-ns/op")
+	b.ReportMetric(float64(stop())/float64(b.N), "server-ns/op")
 }
 
 // BenchmarkProtocol measures both ends' work on a get without any socket, in reads of so many requests.

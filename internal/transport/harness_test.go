@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 func listen(t testing.TB) net.Listener {
@@ -30,21 +32,39 @@ func serve(t testing.TB, memory int64, caller Caller) (*Memory, string) {
 	return service.Memory, address
 }
 
+// startService serves as a node does: on a poller, and with TLS for those who begin with it.
 func startService(t testing.TB, memory int64, caller Caller) (*Service, string) {
 	t.Helper()
+	poller, err := socket.NewPoller(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(poller.Close)
 	accept := func(*tls.ConnectionState, *pb.Greeting) (Caller, error) { return caller, nil }
-	service, l := NewService(ServiceConfig{Memory: NewMemory(memory), Accept: accept}), listen(t)
+	service, l, config := NewService(ServiceConfig{Memory: NewMemory(memory), Accept: accept, Poller: poller}), listen(t), testTLS(t)
 	t.Cleanup(service.Close)
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go func() {
-				_, _ = io.ReadFull(conn, make([]byte, len(Preface)))
-				service.Serve(conn.(*net.TCPConn), nil, func() {})
+				var secure *Secure
+				head := make([]byte, len(Preface))
+				if _, _ = io.ReadFull(conn, head); string(head) != Preface {
+					secure, _ = SecureServer(reread{conn, io.MultiReader(bytes.NewReader(head), conn)}, config, false)
+					_, _ = io.ReadFull(secure, make([]byte, len(Preface)))
+				}
+				service.Serve(conn.(*net.TCPConn), secure, func() {})
 			}()
 		}
 	}()
 	return service, l.Addr().String()
 }
+
+type reread struct {
+	net.Conn
+	from io.Reader
+}
+
+func (r reread) Read(buf []byte) (int, error) { return r.from.Read(buf) }
 
 // greeted returns a client's connection on which a test writes the frames itself.
 func greeted(t *testing.T, address string) net.Conn {
@@ -60,8 +80,10 @@ func greeted(t *testing.T, address string) net.Conn {
 	return conn
 }
 
-func newPool(t testing.TB) *Pool {
-	pool := NewPool(Config{LargePackets: plenty})
+func newPool(t testing.TB) *Pool { return poolWith(t, nil) }
+
+func poolWith(t testing.TB, secure *tls.Config) *Pool {
+	pool := NewPool(Config{LargePackets: plenty, TLS: secure})
 	t.Cleanup(pool.Close)
 	return pool
 }

@@ -28,12 +28,12 @@ func answered(t *testing.T, pool *Pool, address string, req *pb.Request) (resp *
 
 func TestEachCallGetsItsOwnAnswer(t *testing.T) {
 	service, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) { go echo(req, done) }})
-	pool := newPool(t)
+	pools := []*Pool{newPool(t), poolWith(t, testTLS(t))}
 	var callers sync.WaitGroup
 	for i, size := range []int{1, 1, 1, 100, 5000, maxFrame - 30, maxFrame - 20, maxFrame, 200_000} {
 		callers.Go(func() {
-			for j := range 100 {
-				key := fmt.Appendf(make([]byte, size), "%d.%d", i, j)
+			for j := range 200 {
+				pool, key := pools[j%2], fmt.Appendf(make([]byte, size), "%d.%d", i, j)
 				req := get(key)
 				if resp := answered(t, pool, address, req); !bytes.Equal(resp.GetGet().Versions[0].Value, key) || req.Id != 0 {
 					t.Errorf("call %d.%d got another's answer, or was modified", i, j)
