@@ -1,16 +1,22 @@
 package store
 
 import (
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/replication/slow"
 )
 
-// A node whose disk has hung could keep its leases and its place in every range, while its reads never end and
-// its leaders' writes pile up behind a flush. So it plays dead until the disk answers: it takes no requests or
-// packets, sends none, and makes no reports. The cluster already knows how to do without a dead node.
-// A node whose links carry only small messages does the same: see links.go.
+// A node that ails could keep its leases and its place in every range, and would then be worse than a dead one.
+// So each of its watches may find an ailment, and the node steps back as far as the worst one asks.
+//
+//   - With any ailment it yields: it hands its leaderships to nodes that have none, takes no more, and is slow to
+//     stand. It still follows, and leads where nobody else can.
+//   - With a grave one it stands aside, or plays dead: it takes no requests or packets, sends none, and makes
+//     no reports. The cluster already knows how to do without a dead node.
 //
 // It does not exit. A stall often takes many machines' volumes at once, and they would all have to rejoin.
 
@@ -20,38 +26,98 @@ const (
 	hungAfter = 3 * time.Second
 )
 
-// watchDisk has a task to itself, since the loop may be what hangs.
-func (s *Store) watchDisk() {
-	for sched.Sleep(s.ctx, s.rt, lookEvery) {
-		path, looks := s.disk.calls.Look()
-		hung := time.Duration(looks)*lookEvery >= hungAfter
-		switch was := s.disk.hung.Swap(hung); {
-		case hung && !was:
-			s.cfg.Logger.Error("the disk does not answer, so the node stands aside until it does", "file", path)
-			s.refuseWaiting()
-		case was && !hung:
-			s.cfg.Logger.Info("the disk answers again")
+// watch is one source of ailments. The gravest come first.
+type watch int
+
+const (
+	hungDisk    watch = iota
+	narrowLinks       // see links.go
+	swampedEngine
+	slowness // see package slow
+	watches
+)
+
+type ailment struct {
+	grave bool
+	// why follows the node's name.
+	why string
+}
+
+type health struct {
+	// ailments are each set by one task.
+	ailments [watches]atomic.Pointer[ailment]
+	// The rest belongs to the loop. stopping makes the node yield too.
+	judge    slow.Judge
+	stopping bool
+}
+
+// ail records what a watch has found, or with nil that it has found nothing.
+func (s *Store) ail(w watch, is *ailment) {
+	switch was := s.health.ailments[w].Swap(is); {
+	case is == nil && was != nil:
+		s.cfg.Logger.Info("the node has recovered", "from", was.why)
+	case is == nil || was != nil && was.grave == is.grave:
+	case is.grave:
+		s.cfg.Logger.Error("the node stands aside until it has recovered", "why", is.why)
+		for _, q := range s.inbox.takeRequests() {
+			q.Done(s.notServing())
 		}
+	default:
+		s.cfg.Logger.Warn("the node gives up its leaderships until it has recovered", "why", is.why)
 	}
 }
 
+// ailment returns the node's worst, or nil.
+func (s *Store) ailment() (worst *ailment) {
+	for w := range watches {
+		if a := s.health.ailments[w].Load(); a != nil && (worst == nil || a.grave && !worst.grave) {
+			worst = a
+		}
+	}
+	return worst
+}
+
 // aside reports whether the node is playing dead.
-func (s *Store) aside() bool { return s.disk.hung.Load() || s.links.aside.Load() }
+func (s *Store) aside() bool {
+	a := s.ailment()
+	return a != nil && a.grave
+}
 
 // checkAside returns an error while the node is playing dead.
 func (s *Store) checkAside() *pb.Error {
-	switch {
-	case s.disk.hung.Load():
-		return pb.Errorf(pb.Code_NOT_LEADER, "the disk of node %d does not answer", s.cfg.Node)
-	case s.links.aside.Load():
-		return pb.Errorf(pb.Code_NOT_LEADER, "%s", s.whyChoked())
+	if a := s.ailment(); a != nil && a.grave {
+		return pb.Errorf(pb.Code_NOT_LEADER, "node %d %s", s.cfg.Node, a.why)
 	}
 	return nil
 }
 
-// refuseWaiting sends elsewhere the requests that the loop has yet to take.
-func (s *Store) refuseWaiting() {
-	for _, q := range s.inbox.takeRequests() {
-		q.Done(s.notServing())
+// watchDisk has a task to itself, since the loop may be what hangs.
+func (s *Store) watchDisk() {
+	for sched.Sleep(s.ctx, s.rt, lookEvery) {
+		var hung, swamped *ailment
+		if path, looks := s.disk.calls.Look(); time.Duration(looks)*lookEvery >= hungAfter {
+			hung = &ailment{true, fmt.Sprintf("has a disk that does not answer (%s)", path)}
+		}
+		// Every leader waits for a node that is swamped, but none should for one that is slow.
+		pressure, was := s.engine.Pressure(), s.health.ailments[swampedEngine].Load()
+		if s.slow() && pressure >= swampedAt || was != nil && pressure >= 1 {
+			swamped = &ailment{true, "is slow, and has fallen far behind with its writes"}
+		}
+		s.ail(hungDisk, hung)
+		s.ail(swampedEngine, swamped)
 	}
+}
+
+func (s *Store) slow() bool { return s.health.ailments[slowness].Load() != nil }
+
+// checkHealth runs on the loop, once a second.
+func (s *Store) checkHealth() {
+	h := &s.health
+	h.judge.Tick(s.now(), s.disk.syncs.Load(), time.Duration(s.disk.syncTime.Load()))
+	var found *ailment
+	if why := h.judge.Why(); why != "" {
+		found = &ailment{why: "is slow: " + why}
+	}
+	s.ail(slowness, found)
+	s.env.Yielding = h.stopping || s.ailment() != nil
 }

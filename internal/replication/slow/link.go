@@ -1,0 +1,77 @@
+package slow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// series has the last few seconds' figures. Those from before the first are 0.
+type series [5]time.Duration
+
+func (s *series) add(d time.Duration) {
+	copy(s[1:], s[:])
+	s[0] = d
+}
+
+func (s *series) median() time.Duration {
+	sorted := *s
+	slices.Sort(sorted[:])
+	return sorted[len(s)/2]
+}
+
+func (s *series) mean() (sum time.Duration) {
+	for _, d := range s {
+		sum += d
+	}
+	return sum / time.Duration(len(s))
+}
+
+// link is what heartbeats have shown of the way to a neighbour and back.
+type link struct {
+	life uint64
+	// sent is the neighbour's clock in its latest heartbeat, which arrived at heard.
+	sent, heard time.Duration
+	means       []int64
+	// stalled is for how long its heartbeats have been overdue in all.
+	stalled time.Duration
+
+	// A second ends only with a heartbeat, so an outage of any length spoils just one.
+	second  second
+	seconds [measures]series
+}
+
+// second is the one being measured.
+type second struct {
+	began, quickest time.Duration
+	// inward and outward are the totals of stalls, as measured at either end, when it began.
+	inward, outward time.Duration
+}
+
+func newLink(life uint64, h *pb.Heartbeat, now time.Duration) *link {
+	return &link{life: life, heard: now, second: second{began: now, outward: time.Duration(h.Pace.GetStalled())}}
+}
+
+func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
+	if time.Duration(h.Sent) <= l.sent {
+		return
+	}
+	if gap := now - l.heard; gap > late {
+		l.stalled += gap - lease.Interval
+	}
+	l.sent, l.heard, l.means = time.Duration(h.Sent), now, h.Pace.GetMeans()
+	s := &l.second
+	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
+		took := max(now-returned, 1) // the two clocks' rates differ
+		s.quickest = min(cmp.Or(s.quickest, took), took)
+	}
+	if now-s.began >= time.Second-lease.Interval/2 {
+		outward := time.Duration(h.Pace.GetStalled())
+		l.seconds[roundTrip].add(s.quickest)
+		l.seconds[stalls].add(min(max(l.stalled-s.inward, outward-s.outward), time.Second))
+		*s = second{began: now, inward: l.stalled, outward: outward}
+	}
+}

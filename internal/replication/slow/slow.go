@@ -1,0 +1,179 @@
+// Package slow judges whether a node's disk or network is much slower than its neighbours'. It has no clock,
+// task or I/O of its own, and no answer's rightness depends on it.
+//
+// A node takes three measures of itself each second, and its heartbeats carry their recent means. It is slow
+// once one of them has, in most recent seconds, been several times that of most neighbours. So a cluster that is
+// evenly slow or overloaded has no slow node, and one long stall makes none.
+package slow
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// measure is one way of being slow.
+type measure int
+
+const (
+	// syncs is the mean time of a sync of the log.
+	syncs measure = iota
+	// roundTrip is a link's quickest. Waiting for a busy node's loop makes only some of them slower.
+	roundTrip
+	// stalls is for how much of a second a link's heartbeats were overdue, as they are after a loss.
+	stalls
+	measures
+)
+
+// measured describes each measure. Less than its margin above the neighbours is never slow.
+var measured = [measures]struct {
+	margin time.Duration
+	words  string
+}{
+	syncs:     {20 * time.Millisecond, "its disk takes %v to sync, against %v on its neighbours"},
+	roundTrip: {10 * time.Millisecond, "a round trip to its neighbours takes %v, against %v for them"},
+	stalls:    {150 * time.Millisecond, "its network stalls for %v a second, against %v for its neighbours, as if it lost packets"},
+}
+
+const (
+	// ratio is how many times its neighbours' figure makes a node slow. It has recovered at half of that.
+	ratio = 4
+	// late is the gap between two heartbeats that shows one to be lost or held up.
+	late = lease.Interval * 3 / 2
+	// forgetAfter is the silence after which a neighbour has no say.
+	forgetAfter = 3 * time.Second
+	// A node stays slow until it has been well for firstProof. That doubles, up to longestProof, if it
+	// relapses within longestProof: its leaderships may be what makes it slow.
+	firstProof, longestProof = 10 * time.Second, 10 * time.Minute
+)
+
+// Judge is one node's opinion of itself.
+type Judge struct {
+	disk series
+	// synced and syncTime are the log's totals at the last Tick.
+	synced   uint64
+	syncTime time.Duration
+	links    map[uint32]*link
+	// means is what heartbeats say of this node. It is replaced, and never modified.
+	means []int64
+	// nearest is the least that the node's round trips have been. One that has always been far away is not slow.
+	nearest time.Duration
+
+	why string
+	// unwell is when it was last not well, and proof how long after that it stays slow.
+	unwell, proof time.Duration
+}
+
+// Tick must be called once a second, with the number of the log's syncs so far and their total time.
+func (j *Judge) Tick(now time.Duration, synced uint64, syncTime time.Duration) {
+	if synced > j.synced {
+		j.disk.add((syncTime - j.syncTime) / time.Duration(synced-j.synced))
+		j.synced, j.syncTime = synced, syncTime
+	}
+	for node, l := range j.links {
+		if now-l.heard >= forgetAfter {
+			delete(j.links, node)
+		}
+	}
+	why, well := "", true
+	j.means = make([]int64, measures)
+	for m := range measures {
+		usual, mean := j.own(m, (*series).median), j.own(m, (*series).mean)
+		j.means[m] = int64(mean)
+		others, known := j.neighbours(m)
+		if m == roundTrip {
+			if usual > 0 && (j.nearest == 0 || usual < j.nearest) {
+				j.nearest = usual
+			}
+			others = max(others, j.nearest)
+		}
+		limit := measured[m].margin + ratio*others
+		if known && usual > limit && why == "" {
+			why = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others))
+		}
+		well = well && (!known || usual <= limit/2)
+	}
+	j.decide(now, why, well)
+}
+
+func (j *Judge) decide(now time.Duration, why string, well bool) {
+	switch {
+	case why != "" && j.why == "" && j.proof != 0 && now-j.unwell < j.proof+longestProof:
+		j.why, j.unwell, j.proof = why, now, min(2*j.proof, longestProof)
+	case why != "" && j.why == "":
+		j.why, j.unwell, j.proof = why, now, firstProof
+	case why != "":
+		j.why, j.unwell = why, now
+	case j.why != "" && !well:
+		j.unwell = now
+	case now-j.unwell >= j.proof:
+		j.why = ""
+	}
+}
+
+// Why says how the node is slow, or returns "".
+func (j *Judge) Why() string { return j.why }
+
+// own returns a statistic of one of this node's measures. A slow link has two ends, so the node answers only
+// for what three quarters of its links have in common.
+func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Duration {
+	if m == syncs {
+		return statistic(&j.disk)
+	}
+	var all []time.Duration
+	for _, l := range j.links {
+		all = append(all, statistic(&l.seconds[m]))
+	}
+	if len(all) == 0 {
+		return 0
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/4]
+}
+
+// neighbours returns a figure that most of the neighbours are at or below. One alone is no standard.
+func (j *Judge) neighbours(m measure) (figure time.Duration, known bool) {
+	var all []time.Duration
+	for _, l := range j.links {
+		if len(l.means) > int(m) {
+			all = append(all, time.Duration(l.means[m]))
+		}
+	}
+	if len(all) < 2 {
+		return 0, false
+	}
+	slices.Sort(all)
+	return all[len(all)/2], true
+}
+
+func rounded(d time.Duration) time.Duration {
+	if d < 10*time.Millisecond {
+		return d.Round(100 * time.Microsecond)
+	}
+	return d.Round(time.Millisecond)
+}
+
+// Tell returns what a heartbeat to a neighbour carries.
+func (j *Judge) Tell(node uint32, now time.Duration) *pb.Pace {
+	pace := &pb.Pace{Means: j.means}
+	if l := j.links[node]; l != nil {
+		pace.Returned, pace.Stalled = int64(l.sent+now-l.heard), int64(l.stalled)
+	}
+	return pace
+}
+
+// Hear takes a heartbeat that a life of a neighbour has sent to the present life of this node.
+func (j *Judge) Hear(node uint32, life uint64, h *pb.Heartbeat, now time.Duration) {
+	l := j.links[node]
+	if l == nil || l.life != life {
+		if j.links == nil {
+			j.links = map[uint32]*link{}
+		}
+		l = newLink(life, h, now)
+		j.links[node] = l
+	}
+	l.hear(h, now)
+}
