@@ -24,7 +24,7 @@ type Status struct {
 
 // Problem is something wrong with the cluster.
 type Problem struct {
-	// Kind is range_unavailable, node_down, disk_full, under_replicated, rewind_stuck, closed_lag,
+	// Kind is range_unavailable, node_down, disk_full, under_replicated, node_slow, rewind_stuck, closed_lag,
 	// clock_offset, collection_held or version_held.
 	Kind    string
 	Message string

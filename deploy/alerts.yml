@@ -39,6 +39,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not serve"}
 
+      - alert: EbbNodeSlow
+        expr: avg_over_time(ebb_slow[10m]) > 0.5
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has a slow disk or network, and leads nothing; ebb status says which"}
+
       - alert: EbbClosedTimestampLag
         expr: ebb_closed_lag_seconds > 5
         for: 1m

@@ -143,7 +143,7 @@ func (x RangeMessage_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RangeMessage_Kind.Descriptor instead.
 func (RangeMessage_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4, 0}
+	return file_replication_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Packet is all that one node has for another after one turn. It may be lost, late or repeated.
@@ -324,13 +324,14 @@ type Heartbeat struct {
 	Swamped    bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
 	// How long the promise is to last, in nanoseconds. 0 is from a node that knows only 800 ms.
 	Duration int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
-	// The sender is about to stop, so no leadership should be handed to it.
-	Draining bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The sender ails or is about to stop, so no leadership should be handed to it.
+	Reluctant bool `protobuf:"varint,40,opt,name=reluctant,proto3" json:"reluctant,omitempty"`
 	// The highest life of the peer that the sender has heard of, and whether that life has been heard lately.
 	Highest     uint64 `protobuf:"fixed64,41,opt,name=highest,proto3" json:"highest,omitempty"`
 	HighestRuns bool   `protobuf:"varint,42,opt,name=highest_runs,json=highestRuns,proto3" json:"highest_runs,omitempty"`
 	// Some neighbour has taken the sender's life for the highest.
-	Adopted       bool `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted       bool  `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Pace          *Pace `protobuf:"bytes,44,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,9 +464,9 @@ func (x *Heartbeat) GetDuration() int64 {
 	return 0
 }
 
-func (x *Heartbeat) GetDraining() bool {
+func (x *Heartbeat) GetReluctant() bool {
 	if x != nil {
-		return x.Draining
+		return x.Reluctant
 	}
 	return false
 }
@@ -491,6 +492,77 @@ func (x *Heartbeat) GetAdopted() bool {
 	return false
 }
 
+func (x *Heartbeat) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
+// Pace is what a node needs from a neighbour to tell whether it is slow. Times are in nanoseconds.
+type Pace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sent of the last heartbeat heard from the peer, plus the time since it arrived.
+	Returned int64 `protobuf:"varint,1,opt,name=returned,proto3" json:"returned,omitempty"`
+	// For how long the peer's heartbeats have been overdue, in all.
+	Stalled int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The sender's worst recent figures: its syncs, round trips and stalls.
+	Worst         []int64 `protobuf:"varint,3,rep,packed,name=worst,proto3" json:"worst,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pace) GetReturned() int64 {
+	if x != nil {
+		return x.Returned
+	}
+	return 0
+}
+
+func (x *Pace) GetStalled() int64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return 0
+}
+
+func (x *Pace) GetWorst() []int64 {
+	if x != nil {
+		return x.Worst
+	}
+	return nil
+}
+
 // ClosedSet closes one timestamp for every idle range that the sender leads and the peer follows.
 type ClosedSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +576,7 @@ type ClosedSet struct {
 
 func (x *ClosedSet) Reset() {
 	*x = ClosedSet{}
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +588,7 @@ func (x *ClosedSet) String() string {
 func (*ClosedSet) ProtoMessage() {}
 
 func (x *ClosedSet) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[2]
+	mi := &file_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +601,7 @@ func (x *ClosedSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedSet.ProtoReflect.Descriptor instead.
 func (*ClosedSet) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{2}
+	return file_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClosedSet) GetSequence() uint64 {
@@ -575,7 +647,7 @@ type ClosedRange struct {
 
 func (x *ClosedRange) Reset() {
 	*x = ClosedRange{}
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +659,7 @@ func (x *ClosedRange) String() string {
 func (*ClosedRange) ProtoMessage() {}
 
 func (x *ClosedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[3]
+	mi := &file_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +672,7 @@ func (x *ClosedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedRange.ProtoReflect.Descriptor instead.
 func (*ClosedRange) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{3}
+	return file_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClosedRange) GetRange() uint64 {
@@ -671,7 +743,7 @@ type RangeMessage struct {
 
 func (x *RangeMessage) Reset() {
 	*x = RangeMessage{}
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +755,7 @@ func (x *RangeMessage) String() string {
 func (*RangeMessage) ProtoMessage() {}
 
 func (x *RangeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[4]
+	mi := &file_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +768,7 @@ func (x *RangeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeMessage.ProtoReflect.Descriptor instead.
 func (*RangeMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{4}
+	return file_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeMessage) GetRange() uint64 {
@@ -844,7 +916,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +928,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[5]
+	mi := &file_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +941,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{5}
+	return file_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -910,7 +982,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +994,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1007,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Commands) GetCommands() []*Command {
@@ -975,7 +1047,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1059,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1072,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetStamp() int64 {
@@ -1156,7 +1228,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1240,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1253,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -1266,7 +1338,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1350,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1363,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetStream() uint64 {
@@ -1371,7 +1443,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\x8c\x04\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xb0\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1389,11 +1461,16 @@ const file_replication_proto_rawDesc = "" +
 	"overloaded\x18\r \x01(\bR\n" +
 	"overloaded\x12\x18\n" +
 	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x1a\n" +
-	"\bduration\x18\x0f \x01(\x03R\bduration\x12\x1a\n" +
-	"\bdraining\x18( \x01(\bR\bdraining\x12\x18\n" +
+	"\bduration\x18\x0f \x01(\x03R\bduration\x12\x1c\n" +
+	"\treluctant\x18( \x01(\bR\treluctant\x12\x18\n" +
 	"\ahighest\x18) \x01(\x06R\ahighest\x12!\n" +
 	"\fhighest_runs\x18* \x01(\bR\vhighestRuns\x12\x18\n" +
-	"\aadopted\x18+ \x01(\bR\aadopted\"z\n" +
+	"\aadopted\x18+ \x01(\bR\aadopted\x12 \n" +
+	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\"R\n" +
+	"\x04Pace\x12\x1a\n" +
+	"\breturned\x18\x01 \x01(\x03R\breturned\x12\x18\n" +
+	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x14\n" +
+	"\x05worst\x18\x03 \x03(\x03R\x05worst\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +
@@ -1506,56 +1583,58 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_replication_proto_goTypes = []any{
 	(Room)(0),              // 0: ebb.v1.Room
 	(RangeMessage_Kind)(0), // 1: ebb.v1.RangeMessage.Kind
 	(*Packet)(nil),         // 2: ebb.v1.Packet
 	(*Heartbeat)(nil),      // 3: ebb.v1.Heartbeat
-	(*ClosedSet)(nil),      // 4: ebb.v1.ClosedSet
-	(*ClosedRange)(nil),    // 5: ebb.v1.ClosedRange
-	(*RangeMessage)(nil),   // 6: ebb.v1.RangeMessage
-	(*LogEntry)(nil),       // 7: ebb.v1.LogEntry
-	(*Commands)(nil),       // 8: ebb.v1.Commands
-	(*Command)(nil),        // 9: ebb.v1.Command
-	(*Applied)(nil),        // 10: ebb.v1.Applied
-	(*SnapshotChunk)(nil),  // 11: ebb.v1.SnapshotChunk
-	(*Range)(nil),          // 12: ebb.v1.Range
-	(*Write)(nil),          // 13: ebb.v1.Write
-	(*Lock)(nil),           // 14: ebb.v1.Lock
-	(*Resolve)(nil),        // 15: ebb.v1.Resolve
-	(*Decision)(nil),       // 16: ebb.v1.Decision
-	(*LockID)(nil),         // 17: ebb.v1.LockID
-	(*Pinned)(nil),         // 18: ebb.v1.Pinned
-	(*Freeze)(nil),         // 19: ebb.v1.Freeze
-	(*Stage)(nil),          // 20: ebb.v1.Stage
+	(*Pace)(nil),           // 4: ebb.v1.Pace
+	(*ClosedSet)(nil),      // 5: ebb.v1.ClosedSet
+	(*ClosedRange)(nil),    // 6: ebb.v1.ClosedRange
+	(*RangeMessage)(nil),   // 7: ebb.v1.RangeMessage
+	(*LogEntry)(nil),       // 8: ebb.v1.LogEntry
+	(*Commands)(nil),       // 9: ebb.v1.Commands
+	(*Command)(nil),        // 10: ebb.v1.Command
+	(*Applied)(nil),        // 11: ebb.v1.Applied
+	(*SnapshotChunk)(nil),  // 12: ebb.v1.SnapshotChunk
+	(*Range)(nil),          // 13: ebb.v1.Range
+	(*Write)(nil),          // 14: ebb.v1.Write
+	(*Lock)(nil),           // 15: ebb.v1.Lock
+	(*Resolve)(nil),        // 16: ebb.v1.Resolve
+	(*Decision)(nil),       // 17: ebb.v1.Decision
+	(*LockID)(nil),         // 18: ebb.v1.LockID
+	(*Pinned)(nil),         // 19: ebb.v1.Pinned
+	(*Freeze)(nil),         // 20: ebb.v1.Freeze
+	(*Stage)(nil),          // 21: ebb.v1.Stage
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
-	4,  // 1: ebb.v1.Packet.closed:type_name -> ebb.v1.ClosedSet
-	6,  // 2: ebb.v1.Packet.messages:type_name -> ebb.v1.RangeMessage
+	5,  // 1: ebb.v1.Packet.closed:type_name -> ebb.v1.ClosedSet
+	7,  // 2: ebb.v1.Packet.messages:type_name -> ebb.v1.RangeMessage
 	0,  // 3: ebb.v1.Heartbeat.room:type_name -> ebb.v1.Room
-	5,  // 4: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
-	1,  // 5: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
-	7,  // 6: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
-	12, // 7: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
-	9,  // 8: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
-	13, // 9: ebb.v1.Command.writes:type_name -> ebb.v1.Write
-	14, // 10: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
-	15, // 11: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
-	16, // 12: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
-	17, // 13: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
-	18, // 14: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
-	12, // 15: ebb.v1.Command.range:type_name -> ebb.v1.Range
-	12, // 16: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	19, // 17: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	20, // 18: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	12, // 19: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 4: ebb.v1.Heartbeat.pace:type_name -> ebb.v1.Pace
+	6,  // 5: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
+	1,  // 6: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
+	8,  // 7: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
+	13, // 8: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
+	10, // 9: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
+	14, // 10: ebb.v1.Command.writes:type_name -> ebb.v1.Write
+	15, // 11: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
+	16, // 12: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
+	17, // 13: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
+	18, // 14: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
+	19, // 15: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
+	13, // 16: ebb.v1.Command.range:type_name -> ebb.v1.Range
+	13, // 17: ebb.v1.Command.right:type_name -> ebb.v1.Range
+	20, // 18: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	21, // 19: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	13, // 20: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1574,7 +1653,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

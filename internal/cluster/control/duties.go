@@ -166,7 +166,7 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
 		node.Dead = !node.Live && (n.Gone() || now-h.at > grace)
 		node.Short = h.status.GetStore().GetShortOfRoom()
-		node.Full = slices.ContainsFunc(h.status.GetStore().GetProblems(), func(p *pb.Problem) bool { return p.Kind == pb.Problem_DISK_FULL })
+		node.Full, node.Ailing = h.status.GetStore().Has(pb.Problem_DISK_FULL), h.status.GetStore().Has(pb.Problem_NODE_SLOW)
 		// A node that is shutting down says so in its reports, and not in the registry.
 		if n.State == pb.Node_ACTIVE && h.status.GetStopping() {
 			node.Node = n.CloneVT()

@@ -225,6 +225,8 @@ func (d *diagnosis) stores() {
 			switch {
 			case p.Kind == pb.Problem_DISK_FULL:
 				d.addf(p.Kind, 0, id, "node %d (%s): %s", id, s.Node.Address, p.Message)
+			case p.Kind == pb.Problem_NODE_SLOW, p.Kind == pb.Problem_NODE_DOWN:
+				d.addf(p.Kind, 0, id, "node %d (%s) %s", id, s.Node.Address, p.Message)
 			case p.Kind != pb.Problem_RANGE_UNAVAILABLE:
 				d.add(p)
 			case !d.told[subject{kind: p.Kind, rangeID: p.Range}]:

@@ -30,6 +30,8 @@ type Node struct {
 	Dead bool // silent past the grace period
 	// A node that is Full gives replicas up, and balancing brings none to one that is Short of room.
 	Full, Short bool
+	// An Ailing node keeps its replicas, and leads none.
+	Ailing bool
 	// Withheld keeps new replicas off the node.
 	Withheld bool
 }
@@ -54,7 +56,7 @@ func (n *node) stays() bool {
 }
 
 // leads reports whether the node may be made a leader.
-func (n *node) leads() bool { return n.Live && n.stays() && n.State == pb.Node_ACTIVE }
+func (n *node) leads() bool { return n.Live && n.stays() && n.State == pb.Node_ACTIVE && !n.Ailing }
 
 // Planner plans for one cluster. It is not safe for concurrent use.
 type Planner struct {

@@ -13,8 +13,9 @@ import (
 const (
 	// moveLimit is how long an order stands without progress. A snapshot under way is progress.
 	moveLimit = 10 * time.Second
-	// handoverLimit is how long writes wait for the transferee to catch up.
-	handoverLimit = 100 * time.Millisecond
+	// handoverLimit is how long writes wait for those in flight to land, and for the transferee to catch up.
+	// A reluctant leader's may take several slow syncs or resends, and those that wait would fare no better.
+	handoverLimit, reluctantLimit = 100 * time.Millisecond, 2 * time.Second
 	// minVoters is the fewest that a removal may leave. Two could not spare a disk.
 	minVoters = 3
 )
@@ -64,7 +65,7 @@ func (r *Replica) TransferLeadership() (pending bool) {
 
 func (r *Replica) fitToLead(node uint32) bool {
 	m := r.desc.Member(node)
-	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node) && !r.env.Leases.Peer(node).Draining
+	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node) && !r.env.Leases.Peer(node).Reluctant
 }
 
 func (r *Replica) anyTransferee() uint32 {
@@ -202,8 +203,12 @@ func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 
 // advanceHandover lets what is in flight land first, so that no write is left in doubt.
 func (r *Replica) advanceHandover(m *move) {
+	limit := handoverLimit
+	if r.env.Reluctant && r.fitToLead(m.transferee) {
+		limit = reluctantLimit
+	}
 	switch {
-	case m.transferee == r.env.Node || r.desc.Member(m.transferee) == nil || m.handingOver() && r.now()-m.handover > handoverLimit:
+	case m.transferee == r.env.Node || r.desc.Member(m.transferee) == nil || m.handingOver() && r.now()-m.handover > limit:
 		r.endMove()
 	case !r.fitToLead(m.transferee):
 	case len(r.lead.inflight) == 0 && r.group.CaughtUp(m.transferee):

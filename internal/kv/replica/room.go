@@ -41,12 +41,12 @@ func addsData(branch []*pb.Write) bool {
 // RoomChanged must be called when the room of this node or of a neighbour changes.
 func (r *Replica) RoomChanged() {
 	r.group.RoomChanged()
-	r.YieldIfCramped()
+	r.HandOverIfUnfit()
 }
 
-// YieldIfCramped starts to hand over a range whose other members have more room.
-func (r *Replica) YieldIfCramped() {
-	if r.lead != nil && r.group.Cramped(r.env.Node) {
+// HandOverIfUnfit starts to hand over a range if this node is reluctant to lead, or the other members have more room.
+func (r *Replica) HandOverIfUnfit() {
+	if r.lead != nil && (r.env.Reluctant || r.group.Cramped(r.env.Node)) {
 		r.TransferLeadership()
 	}
 }

@@ -36,7 +36,7 @@ func (s *Store) Drain(ctx context.Context) error {
 	for {
 		pending := false
 		err := s.onLoop(func() {
-			s.env.Draining, pending = true, s.awaitsHalves()
+			s.health.stopping, s.env.Reluctant, pending = true, true, s.awaitsHalves()
 			for r := range s.replicas.all() {
 				pending = r.TransferLeadership() || pending
 			}

@@ -43,7 +43,6 @@ type disk struct {
 
 	fs    vfs.FS
 	calls stall.Watch
-	hung  atomic.Bool
 	room  room
 	// settled is how much settling had stored at each of the last few measurements of room, oldest first.
 	settled [8]uint64
@@ -99,7 +98,9 @@ func (s *Store) syncLog() {
 		}
 		s.disk.synced.Store(sequence)
 		s.disk.syncs.Add(1)
-		s.noteSync(s.rt.Mono() - began)
+		took := s.rt.Mono() - began
+		s.noteSync(took)
+		s.health.judge.Synced(took)
 		s.loop.WakeHere()
 	}
 }

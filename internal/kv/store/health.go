@@ -12,12 +12,6 @@ import (
 
 // A node that ails could keep its leases and its place in every range, and would then be worse than a dead one.
 // So each of its watches may find an ailment, and the node steps back as far as the worst one asks.
-//
-//   - With any ailment it yields: it hands its leaderships to nodes that have none, takes no more, and is slow to
-//     stand. It still follows, and leads where nobody else can.
-//   - With a grave one it stands aside, or plays dead: it takes no requests or packets, sends none, and makes
-//     no reports. The cluster already knows how to do without a dead node.
-//
 // It does not exit. A stall often takes many machines' volumes at once, and they would all have to rejoin.
 
 const (
@@ -26,7 +20,7 @@ const (
 	hungAfter = 3 * time.Second
 )
 
-// watch is one source of ailments. The gravest come first.
+// watch is one source of ailments.
 type watch int
 
 const (
@@ -37,8 +31,22 @@ const (
 	watches
 )
 
+// retreat is how far a node steps back.
+type retreat int
+
+const (
+	// serveOn only tells the operator, since the node's ranges have nobody better.
+	serveOn retreat = iota
+	// leadNothing hands the node's leaderships to nodes that are not reluctant, takes no more, and makes it slow
+	// to stand. It still follows, and leads where nobody else can.
+	leadNothing
+	// standAside plays dead: the node takes no requests or packets, sends none, and makes no reports.
+	// The cluster already knows how to do without a dead node.
+	standAside
+)
+
 type ailment struct {
-	grave bool
+	retreat retreat
 	// why follows the node's name.
 	why string
 }
@@ -46,7 +54,7 @@ type ailment struct {
 type health struct {
 	// ailments are each set by one task.
 	ailments [watches]atomic.Pointer[ailment]
-	// The rest belongs to the loop. stopping makes the node yield too.
+	// The rest belongs to the loop. stopping makes the node reluctant too.
 	judge    slow.Judge
 	stopping bool
 }
@@ -56,39 +64,50 @@ func (s *Store) ail(w watch, is *ailment) {
 	switch was := s.health.ailments[w].Swap(is); {
 	case is == nil && was != nil:
 		s.cfg.Logger.Info("the node has recovered", "from", was.why)
-	case is == nil || was != nil && was.grave == is.grave:
-	case is.grave:
+	case is == nil || was != nil && was.retreat == is.retreat:
+	case is.retreat == standAside:
 		s.cfg.Logger.Error("the node stands aside until it has recovered", "why", is.why)
 		for _, q := range s.inbox.takeRequests() {
 			q.Done(s.notServing())
 		}
-	default:
+	case is.retreat == leadNothing:
 		s.cfg.Logger.Warn("the node gives up its leaderships until it has recovered", "why", is.why)
+	default:
+		s.cfg.Logger.Error("the node ails, but serves on while a range has no better one", "why", is.why)
 	}
 }
 
-// ailment returns the node's worst, or nil.
-func (s *Store) ailment() (worst *ailment) {
+// ailment returns the node's worst, or the zero value.
+func (s *Store) ailment() (worst ailment) {
 	for w := range watches {
-		if a := s.health.ailments[w].Load(); a != nil && (worst == nil || a.grave && !worst.grave) {
-			worst = a
+		if a := s.health.ailments[w].Load(); a != nil && a.retreat >= worst.retreat {
+			worst = *a
 		}
 	}
 	return worst
 }
 
 // aside reports whether the node is playing dead.
-func (s *Store) aside() bool {
-	a := s.ailment()
-	return a != nil && a.grave
-}
+func (s *Store) aside() bool { return s.ailment().retreat == standAside }
 
 // checkAside returns an error while the node is playing dead.
 func (s *Store) checkAside() *pb.Error {
-	if a := s.ailment(); a != nil && a.grave {
+	if a := s.ailment(); a.retreat == standAside {
 		return pb.Errorf(pb.Code_NOT_LEADER, "node %d %s", s.cfg.Node, a.why)
 	}
 	return nil
+}
+
+// ailing returns what status is to say of the node's health, or nil.
+func (s *Store) ailing() *pb.Problem {
+	switch a := s.ailment(); {
+	case a.why == "":
+		return nil
+	case a.retreat == leadNothing:
+		return &pb.Problem{Kind: pb.Problem_NODE_SLOW, Node: s.cfg.Node, Message: a.why}
+	default:
+		return &pb.Problem{Kind: pb.Problem_NODE_DOWN, Node: s.cfg.Node, Message: a.why}
+	}
 }
 
 // watchDisk has a task to itself, since the loop may be what hangs.
@@ -96,12 +115,12 @@ func (s *Store) watchDisk() {
 	for sched.Sleep(s.ctx, s.rt, lookEvery) {
 		var hung, swamped *ailment
 		if path, looks := s.disk.calls.Look(); time.Duration(looks)*lookEvery >= hungAfter {
-			hung = &ailment{true, fmt.Sprintf("has a disk that does not answer (%s)", path)}
+			hung = &ailment{standAside, fmt.Sprintf("has a disk that does not answer (%s)", path)}
 		}
 		// Every leader waits for a node that is swamped, but none should for one that is slow.
 		pressure, was := s.engine.Pressure(), s.health.ailments[swampedEngine].Load()
 		if s.slow() && pressure >= swampedAt || was != nil && pressure >= 1 {
-			swamped = &ailment{true, "is slow, and has fallen far behind with its writes"}
+			swamped = &ailment{standAside, "is slow, and has fallen far behind with its writes"}
 		}
 		s.ail(hungDisk, hung)
 		s.ail(swampedEngine, swamped)
@@ -113,11 +132,11 @@ func (s *Store) slow() bool { return s.health.ailments[slowness].Load() != nil }
 // checkHealth runs on the loop, once a second.
 func (s *Store) checkHealth() {
 	h := &s.health
-	h.judge.Tick(s.now(), s.disk.syncs.Load(), time.Duration(s.disk.syncTime.Load()))
+	h.judge.Tick(s.now())
 	var found *ailment
 	if why := h.judge.Why(); why != "" {
-		found = &ailment{why: "is slow: " + why}
+		found = &ailment{leadNothing, "is slow: " + why}
 	}
 	s.ail(slowness, found)
-	s.env.Yielding = h.stopping || s.ailment() != nil
+	s.env.Reluctant = h.stopping || s.ailment().retreat >= leadNothing
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +36,8 @@ const (
 
 // linkState is the latest verdict on this node's links.
 type linkState struct {
-	suspect, choked, aside atomic.Bool
-	passed                 atomic.Uint64
+	suspect atomic.Bool
+	passed  atomic.Uint64
 }
 
 // link is what the tests have shown of the way to one node.
@@ -157,7 +156,7 @@ func (s *Store) watchLinks() {
 		s.judgeLinks(w.known)
 		// A neighbour that is choked waits for this node's tests to pass. Those that fail stall a connection, so are rarer.
 		working := slices.DeleteFunc(slices.Clone(w.nodes), func(node uint32) bool { return w.known[node].failures > 0 })
-		if s.links.aside.Load() {
+		if s.aside() {
 			w.start(s.testLink, w.nodes...)
 		} else if len(working) < len(w.nodes) {
 			w.start(s.testLink, working...)
@@ -276,20 +275,13 @@ func (s *Store) judgeLinks(known links) {
 			}
 		})
 	}
-	aside := choked && !needed
 	s.links.suspect.Store(known.mostFailed(1))
-	wasChoked, wasAside := s.links.choked.Swap(choked), s.links.aside.Swap(aside)
-	switch {
-	case aside && !wasAside:
-		s.cfg.Logger.Error("large messages do not reach most neighbours, so the node stands aside until they do; check the MTU")
-		s.refuseWaiting()
-	case choked && needed && (wasAside || !wasChoked):
-		s.cfg.Logger.Error("large messages do not reach most neighbours, but the node serves on while a range has no better one; check the MTU")
-	case wasChoked && !choked:
-		s.cfg.Logger.Info("most links no longer lose large messages")
+	var found *ailment
+	if choked {
+		found = &ailment{serveOn, "exchanges only small messages with most of its neighbours; check the MTU of its network"}
 	}
-}
-
-func (s *Store) whyChoked() string {
-	return fmt.Sprintf("node %d exchanges only small messages with most of its neighbours; check the MTU of its network", s.cfg.Node)
+	if aside := choked && !needed; aside {
+		found.retreat = standAside
+	}
+	s.ail(narrowLinks, found)
 }

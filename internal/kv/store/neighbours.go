@@ -115,6 +115,9 @@ func (s *Store) receive(p *pb.Packet, large bool) {
 		if s.env.Leases.Receive(n.Peer, p.Boot, h) {
 			s.greet(n)
 		}
+		if h.EchoBoot == s.boot && n.Is(p.Boot) && !large {
+			s.health.judge.Hear(n.Node, p.Boot, h, s.now())
+		}
 		if n.Room != room {
 			s.roomChanged()
 		}
@@ -189,8 +192,8 @@ func (s *Store) greet(n *neighbour) bool {
 		return false
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt
-	h.Draining = s.env.Draining
+	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
+	h.Reluctant, h.Pace = s.env.Reluctant, s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
 }

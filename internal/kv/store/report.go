@@ -22,8 +22,8 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: "the disk is full, so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
 			})
 		}
-		if s.links.choked.Load() {
-			state.Problems = append(state.Problems, &pb.Problem{Kind: pb.Problem_NODE_DOWN, Node: s.cfg.Node, Message: s.whyChoked()})
+		if p := s.ailing(); p != nil {
+			state.Problems = append(state.Problems, p)
 		}
 		for r := range s.replicas.all() {
 			r.Count(state)

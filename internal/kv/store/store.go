@@ -108,6 +108,7 @@ type Store struct {
 	admission             admission
 	neighbours            neighbours
 	links                 linkState
+	health                health
 	strays                strays
 	cleanStop             *pb.CleanStop
 	disk                  disk

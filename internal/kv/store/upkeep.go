@@ -42,6 +42,7 @@ type note struct {
 
 // lookOver visits every replica. It does nothing for most, at some nanoseconds each.
 func (s *Store) lookOver() {
+	s.checkHealth()
 	s.checkLog()
 	s.expireSnapshots()
 	s.forgetStrays()
@@ -51,7 +52,7 @@ func (s *Store) lookOver() {
 	for r := range s.replicas.all() {
 		plan, split := r.PlanSplit()
 		r.RaiseThreshold()
-		r.YieldIfCramped()
+		r.HandOverIfUnfit()
 		s.offerSmaller(r)
 		if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
 			host{s}.QueueMaintenance(r)

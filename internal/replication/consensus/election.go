@@ -99,7 +99,7 @@ func (g *Group) scheduleElection(led uint64) {
 	at := func(id uint64) int { return slices.IndexFunc(members, func(m *pb.Member) bool { return ID(m) == id }) }
 	turn := (at(g.id) - at(led) - 1 + len(members)) % len(members)
 	wait := max(lease.Quiet-g.env.Leases.Uptime(), g.env.Leases.Recovering()) + time.Duration(turn)*stagger + g.jitter(stagger/5)
-	if g.env.Draining || g.env.Room != pb.Room_AMPLE {
+	if g.env.Reluctant || g.env.Room != pb.Room_AMPLE {
 		wait += 2 * retryCampaign
 	}
 	g.election.next = g.now() + wait

@@ -40,8 +40,8 @@ type Env struct {
 	Trusted bool
 	// Room is what this node's disk can take.
 	Room pb.Room
-	// Draining makes this node's replicas slow to stand for election.
-	Draining bool
+	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
+	Reluctant bool
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
 	Elections, Handovers uint64
 }

@@ -14,8 +14,8 @@ type Peer struct {
 	// Room, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
 	Room                pb.Room
 	Overloaded, Swamped bool
-	// Draining is its last word on whether it is about to stop.
-	Draining bool
+	// Reluctant is its last word on whether it would rather lead nothing.
+	Reluctant bool
 
 	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
 	boot, previous uint64

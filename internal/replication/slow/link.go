@@ -23,19 +23,14 @@ func (s *series) median() time.Duration {
 	return sorted[len(s)/2]
 }
 
-func (s *series) mean() (sum time.Duration) {
-	for _, d := range s {
-		sum += d
-	}
-	return sum / time.Duration(len(s))
-}
+func (s *series) worst() time.Duration { return slices.Max(s[:]) }
 
 // link is what heartbeats have shown of the way to a neighbour and back.
 type link struct {
 	life uint64
 	// sent is the neighbour's clock in its latest heartbeat, which arrived at heard.
 	sent, heard time.Duration
-	means       []int64
+	worst       []int64
 	// stalled is for how long its heartbeats have been overdue in all.
 	stalled time.Duration
 
@@ -62,7 +57,7 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	if gap := now - l.heard; gap > late {
 		l.stalled += gap - lease.Interval
 	}
-	l.sent, l.heard, l.means = time.Duration(h.Sent), now, h.Pace.GetMeans()
+	l.sent, l.heard, l.worst = time.Duration(h.Sent), now, h.Pace.GetWorst()
 	s := &l.second
 	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
 		took := max(now-returned, 1) // the two clocks' rates differ

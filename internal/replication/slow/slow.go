@@ -1,14 +1,15 @@
 // Package slow judges whether a node's disk or network is much slower than its neighbours'. It has no clock,
 // task or I/O of its own, and no answer's rightness depends on it.
 //
-// A node takes three measures of itself each second, and its heartbeats carry their recent means. It is slow
-// once one of them has, in most recent seconds, been several times that of most neighbours. So a cluster that is
+// A node takes three measures of itself each second, and its heartbeats carry the worst of the last five. It is slow
+// once its median is several times the worst of most neighbours. So a cluster that is
 // evenly slow or overloaded has no slow node, and one long stall makes none.
 package slow
 
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -19,7 +20,7 @@ import (
 type measure int
 
 const (
-	// syncs is the mean time of a sync of the log.
+	// syncs is the time of the sync that a write meets, on average. A throttled disk has many quick ones between the slow.
 	syncs measure = iota
 	// roundTrip is a link's quickest. Waiting for a busy node's loop makes only some of them slower.
 	roundTrip
@@ -35,7 +36,7 @@ var measured = [measures]struct {
 }{
 	syncs:     {20 * time.Millisecond, "its disk takes %v to sync, against %v on its neighbours"},
 	roundTrip: {10 * time.Millisecond, "a round trip to its neighbours takes %v, against %v for them"},
-	stalls:    {150 * time.Millisecond, "its network stalls for %v a second, against %v for its neighbours, as if it lost packets"},
+	stalls:    {80 * time.Millisecond, "its network stalls for %v a second, against %v for its neighbours, as if it lost packets"},
 }
 
 const (
@@ -53,12 +54,11 @@ const (
 // Judge is one node's opinion of itself.
 type Judge struct {
 	disk series
-	// synced and syncTime are the log's totals at the last Tick.
-	synced   uint64
-	syncTime time.Duration
-	links    map[uint32]*link
-	// means is what heartbeats say of this node. It is replaced, and never modified.
-	means []int64
+	// syncTime and syncSquares sum the microseconds of the syncs since the last Tick, and their squares.
+	syncTime, syncSquares atomic.Int64
+	links                 map[uint32]*link
+	// worst is what heartbeats say of this node. It is replaced, and never modified.
+	worst []int64
 	// nearest is the least that the node's round trips have been. One that has always been far away is not slow.
 	nearest time.Duration
 
@@ -67,11 +67,17 @@ type Judge struct {
 	unwell, proof time.Duration
 }
 
-// Tick must be called once a second, with the number of the log's syncs so far and their total time.
-func (j *Judge) Tick(now time.Duration, synced uint64, syncTime time.Duration) {
-	if synced > j.synced {
-		j.disk.add((syncTime - j.syncTime) / time.Duration(synced-j.synced))
-		j.synced, j.syncTime = synced, syncTime
+// Synced takes the time of a sync of the log. It alone may be called from any task.
+func (j *Judge) Synced(took time.Duration) {
+	micros := min(took, time.Minute).Microseconds()
+	j.syncTime.Add(micros)
+	j.syncSquares.Add(micros * micros)
+}
+
+// Tick must be called once a second.
+func (j *Judge) Tick(now time.Duration) {
+	if squares, sum := j.syncSquares.Swap(0), j.syncTime.Swap(0); sum > 0 {
+		j.disk.add(time.Duration(squares/sum) * time.Microsecond)
 	}
 	for node, l := range j.links {
 		if now-l.heard >= forgetAfter {
@@ -79,10 +85,10 @@ func (j *Judge) Tick(now time.Duration, synced uint64, syncTime time.Duration) {
 		}
 	}
 	why, well := "", true
-	j.means = make([]int64, measures)
+	j.worst = make([]int64, measures)
 	for m := range measures {
-		usual, mean := j.own(m, (*series).median), j.own(m, (*series).mean)
-		j.means[m] = int64(mean)
+		usual, worst := j.own(m, (*series).median), j.own(m, (*series).worst)
+		j.worst[m] = int64(worst)
 		others, known := j.neighbours(m)
 		if m == roundTrip {
 			if usual > 0 && (j.nearest == 0 || usual < j.nearest) {
@@ -138,8 +144,8 @@ func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Durat
 func (j *Judge) neighbours(m measure) (figure time.Duration, known bool) {
 	var all []time.Duration
 	for _, l := range j.links {
-		if len(l.means) > int(m) {
-			all = append(all, time.Duration(l.means[m]))
+		if len(l.worst) > int(m) {
+			all = append(all, time.Duration(l.worst[m]))
 		}
 	}
 	if len(all) < 2 {
@@ -158,7 +164,7 @@ func rounded(d time.Duration) time.Duration {
 
 // Tell returns what a heartbeat to a neighbour carries.
 func (j *Judge) Tell(node uint32, now time.Duration) *pb.Pace {
-	pace := &pb.Pace{Means: j.means}
+	pace := &pb.Pace{Worst: j.worst}
 	if l := j.links[node]; l != nil {
 		pace.Returned, pace.Stalled = int64(l.sent+now-l.heard), int64(l.stalled)
 	}

@@ -79,15 +79,18 @@ func (out sink) add(name, help string, value float64, label ...string) {
 	out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ebb_"+name, help, label[:half], nil), kind, value, label[half:]...)
 }
 
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
 func seconds(microseconds int64) float64 { return float64(microseconds) / 1e6 }
 
 func (out sink) process(s State) {
-	var ready float64
-	if s.Ready {
-		ready = 1
-	}
 	out.add("build_info", "The version of Ebb that runs.", 1, "version", s.Version)
-	out.add("ready", "1 if the node has joined a cluster and serves.", ready)
+	out.add("ready", "1 if the node has joined a cluster and serves.", oneIf(s.Ready))
 	out.add("connections", "Open connections from clients and nodes.", float64(s.Connections))
 	out.add("request_memory_bytes", "Memory held by requests in progress and responses not yet sent.", float64(s.HeldBytes))
 	out.add("busy_total", "Times that the node had so much waiting that it told clients to hold requests back.", float64(s.Store.GetBusy()))
@@ -101,6 +104,7 @@ func (out sink) store(s *pb.StoreState) {
 	out.add("replicas", "Replicas on this node.", float64(s.Replicas))
 	out.add("leaders", "Ranges that this node leads.", float64(s.Leaders))
 	out.add("leaderless_replicas", "Replicas on this node that know of no leader.", float64(s.Leaderless))
+	out.add("slow", "1 if the node's disk or network is much slower than its neighbours', so that it gives up its leaderships.", oneIf(s.Has(pb.Problem_NODE_SLOW)))
 	out.add("neighbours", "Nodes that share a range with this one.", float64(s.Neighbours))
 	out.add("data_bytes", "Size of the versions on this node, before compression.", float64(s.Bytes))
 	out.add("disk_used_bytes", "Disk space that this node's data takes.", float64(s.DiskBytes))

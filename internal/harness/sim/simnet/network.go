@@ -49,6 +49,7 @@ type Network struct {
 	cut       map[link]int
 	narrow    map[link]int
 	slow      map[string]time.Duration
+	lossy     map[string]int
 	quietAt   time.Duration
 }
 
@@ -59,6 +60,7 @@ func New(w *world.World, weather Weather) *Network {
 	return &Network{
 		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
 		endpoints: map[string]*Endpoint{}, twins: map[string]twin{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
+		lossy: map[string]int{},
 	}
 }
 
@@ -79,10 +81,17 @@ func (n *Network) Narrow(from, to string, limit int) (mend func()) {
 // Slow delays all that an address sends by d more.
 func (n *Network) Slow(address string, d time.Duration) { n.slow[address] = d }
 
-// Heal mends every cut, narrow and slow link, and leaves of the weather only its latency.
+// Lossy loses one in so many of the messages that an address sends, until the returned function is called.
+func (n *Network) Lossy(address string, odds int) (mend func()) {
+	n.lossy[address] = odds
+	return func() { delete(n.lossy, address) }
+}
+
+// Heal mends every cut, narrow, lossy and slow link, and leaves of the weather only its latency.
 func (n *Network) Heal() {
 	n.cut, n.Divert, n.Lag, n.Weather = map[link]int{}, nil, nil, Weather{Latency: n.Weather.Latency}
 	clear(n.slow)
+	clear(n.lossy)
 	clear(n.narrow)
 }
 
@@ -105,7 +114,7 @@ func (n *Network) launch(from, to string, m message) (data []byte, delay time.Du
 	if limit, narrow := n.narrow[link{from, to}]; narrow && len(data) > limit {
 		lost = true
 	}
-	return data, delay + n.delay(from), lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds)
+	return data, delay + n.delay(from), lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds) || n.world.OneIn(n.lossy[from])
 }
 
 func (n *Network) delay(from string) time.Duration {

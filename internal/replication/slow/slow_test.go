@@ -1,0 +1,116 @@
+package slow
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+const ms = time.Millisecond
+
+// node is a judge, and how its machine behaves.
+type node struct {
+	Judge
+	sync, delay time.Duration
+	// loseEvery loses one in so many of the heartbeats that it sends.
+	loseEvery int
+}
+
+type cluster struct {
+	nodes []*node
+	now   time.Duration
+	beats int
+}
+
+// three returns a cluster that has run well for a while.
+func three() *cluster {
+	c := &cluster{now: time.Hour, nodes: []*node{{sync: ms, delay: ms / 2}, {sync: ms, delay: ms / 2}, {sync: ms, delay: ms / 2}}}
+	c.run(10 * time.Second)
+	return c
+}
+
+// run returns the nodes that were slow at any time, by number.
+func (c *cluster) run(d time.Duration) (slow string) {
+	for end := c.now + d; c.now < end; c.now += lease.Interval {
+		c.beats++
+		for from, a := range c.nodes {
+			at := c.now + time.Duration(from)*lease.Interval/3
+			for to, b := range c.nodes {
+				if a != b && (a.loseEvery == 0 || c.beats%a.loseEvery != 0) {
+					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Pace: a.Tell(uint32(to), at)}, at+a.delay)
+				}
+			}
+			if a.Synced(a.sync); c.beats%10 == 0 {
+				a.Tick(at)
+			}
+			if name := string(rune('0' + from)); a.Why() != "" && !strings.Contains(slow, name) {
+				slow += name
+			}
+		}
+	}
+	return slow
+}
+
+func TestOnlyANodeThatIsSlowerThanTheRestIsSlow(t *testing.T) {
+	for words, harm := range map[string]func(*node){
+		"its disk takes 100ms to sync, against 1ms": func(n *node) { n.sync = 100 * ms },
+		"a round trip to its neighbours takes 3":    func(n *node) { n.delay = 30 * ms },
+		"its network stalls":                        func(n *node) { n.loseEvery = 4 },
+	} {
+		c := three()
+		harm(c.nodes[1])
+		if slow := c.run(5 * time.Second); slow != "1" || !strings.HasPrefix(c.nodes[1].Why(), words) {
+			t.Errorf("%s: the slow nodes are %q, because %q", words, slow, c.nodes[1].Why())
+		}
+		c = three()
+		for _, n := range c.nodes {
+			harm(n)
+		}
+		if slow := c.run(time.Minute); slow != "" {
+			t.Errorf("%s on every node: the slow nodes are %q", words, slow)
+		}
+	}
+}
+
+func TestOneStallMakesNoNodeSlow(t *testing.T) {
+	for length := time.Second / 2; length <= 5*time.Second; length += time.Second / 2 {
+		c := three()
+		c.nodes[1].loseEvery = 1
+		slow := c.run(length)
+		if c.nodes[1].loseEvery = 0; slow+c.run(10*time.Second) != "" {
+			t.Errorf("a stall of %v makes a node slow", length)
+		}
+	}
+}
+
+func TestNodeThatWasAlwaysFarAwayIsNotSlow(t *testing.T) {
+	c := &cluster{now: time.Hour, nodes: []*node{{delay: ms}, {delay: 30 * ms}, {delay: ms}}}
+	if slow := c.run(time.Minute); slow != "" {
+		t.Errorf("the slow nodes are %q", slow)
+	}
+}
+
+func TestEachRelapseDoublesTheProof(t *testing.T) {
+	c := three()
+	n := c.nodes[1]
+	spell := func(proof time.Duration) {
+		t.Helper()
+		n.sync = 100 * ms
+		c.run(5 * time.Second)
+		n.sync = ms
+		if c.run(proof); n.Why() == "" {
+			t.Fatalf("it has recovered within %v", proof)
+		}
+		if c.run(5 * time.Second); n.Why() != "" {
+			t.Fatalf("it has not recovered after %v", proof)
+		}
+	}
+	spell(firstProof)
+	spell(2 * firstProof)
+	spell(4 * firstProof)
+	c.run(longestProof)
+	spell(firstProof)
+}
