@@ -39,7 +39,7 @@ func (t *trial) startEbb(ctx context.Context, dir string, retention time.Duratio
 	var err error
 	if !t.proxied {
 		c.Cluster, err = devcluster.Start(ctx, options)
-	} else if c.proxies, err = faults.Start(ctx, options); err == nil {
+	} else if c.proxies, err = faults.StartOn(ctx, options, t.volumes); err == nil {
 		c.Cluster = c.proxies.Cluster
 	}
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 
 const (
@@ -53,6 +54,8 @@ type trial struct {
 	bySize  *table // for the sizes scenario, whose columns are not systems
 	// proxied puts Ebb's nodes behind proxies, which can cut them off.
 	proxied bool
+	// volumes, if any, hold the data of those nodes.
+	volumes faults.Volumes
 
 	cluster cluster // nil until a scenario needs it
 	data    *dataset.Set

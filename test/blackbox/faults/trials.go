@@ -35,10 +35,11 @@ func trials(all int, volumes bool) []trial {
 		{"all stop cleanly, and one stays down", all, stopAll(1, true)},
 		{"one link drops large packets", 2, (*lane).dropLarge},
 		{"one node's links drop large packets", 1, (*lane).dropLarge},
+		{"one node loses packets", 1, slowNode((*Cluster).LoseFrom)},
 	}
 	if volumes {
 		list = slices.Insert(list, 0, trial{"a full disk", 1, (*lane).fillDisk}, trial{"a hung disk", 1, (*lane).hangDisk},
-			trial{"a failing disk", 1, (*lane).failDisk})
+			trial{"a failing disk", 1, (*lane).failDisk}, trial{"a slow disk", 1, slowNode((*Cluster).SlowDisk)})
 	}
 	return list
 }
