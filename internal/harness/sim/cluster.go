@@ -157,7 +157,7 @@ func (c *cluster) start(m *machine) {
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
-		Usage: func() (float64, uint64) { return 0, 0 }, Fatal: fatal,
+		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal,
 	}
 	l.booting.Go(func() {
 		n, err := node.Start(config)

@@ -77,12 +77,9 @@ func (s *Store) untilDue() time.Duration {
 	if len(s.ready.replicas) > 0 {
 		return 0
 	}
-	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue(), s.admission.due())
+	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue(), s.batchingDue(), s.admission.due())
 	if len(s.awake.replicas) > 0 {
 		due = min(due, s.timers.tick)
-	}
-	if len(s.batching.gathering.replicas) > 0 {
-		due = min(due, s.now()+s.untilProposalBatch())
 	}
 	return max(0, due-s.now())
 }
@@ -115,11 +112,10 @@ func (s *Store) turn(m *mail) {
 		s.timers.heartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
 		s.heartbeat()
 		s.loop.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
-		s.adjustBatchInterval()
 	}
 
 	s.keepSuccession()
-	s.seal()
+	s.sealUnlessEarly()
 	s.flushPackets()
 	s.gets.start()
 	s.scans.start()

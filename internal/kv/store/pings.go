@@ -9,8 +9,8 @@ import (
 
 // An answer that rests on a lease waits for an echo, and a ping costs two packets. So pings go in rounds,
 // each of which serves every answer that is waiting. A lone read gets a round at once. Reads that arrive
-// while a round is out share the next. A node that is short of CPU pings only as it proposes its batches
-// of writes, in the same packets, and the traffic in between confirms many answers before then.
+// while a round is out share the next, and so do all that one beat of the loop brings. A round goes in the
+// same packets as the turn's entries.
 
 // pingGap is how long a round of pings holds up the next, if its echoes have not all come back.
 const pingGap = time.Millisecond
@@ -33,7 +33,7 @@ func (s *Store) sendConfirmed() {
 // sendPings starts a round, if one is due.
 func (s *Store) sendPings() {
 	p := &s.pings
-	if !s.env.Confirming() || s.env.Gather || p.out && s.now() < p.sent+pingGap {
+	if !s.env.Confirming() || p.out && s.now() < p.sent+pingGap {
 		return
 	}
 	if p.out {
@@ -61,12 +61,8 @@ func (s *Store) timeEchoes() {
 
 // pingsDue returns when sendPings may next have work.
 func (s *Store) pingsDue() time.Duration {
-	switch {
-	case !s.env.Confirming():
+	if !s.env.Confirming() {
 		return sched.Forever
-	case s.batching.interval != 0:
-		return s.now() + s.untilProposalBatch()
-	default:
-		return s.pings.sent + pingGap
 	}
+	return s.pings.sent + pingGap
 }

@@ -1,66 +1,44 @@
 package store
 
 import (
-	"runtime"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
-// A packet or an fsync costs far more than the writes in it. So a node that is short of CPU lets
-// writes gather and proposes them in batches. Batches fall on multiples of cluster time, so a follower
-// gets every leader's entries at about the same moment and syncs them together. A node with CPU to
-// spare does not batch, and adds no delay.
+// A packet or a sync costs far more than the writes in it. So while the loop brings its clients' requests on a beat,
+// leaders propose at only every second beat, the same ones on every node. The log is synced a little later, once
+// the neighbours' entries have come too. A loop without a beat adds no delay.
+//
+//	beats    ─┬─────────────────────────────┬─────────────────────────────┬─
+//	reads     ping, echo, answer            ping, echo, answer            ping
+//	writes    propose    sync, ack, answer                                propose
 
 const (
-	minBatchInterval = time.Millisecond
-	maxBatchInterval = 4 * time.Millisecond
-	// The interval doubles while the process uses more than busy of its cores, and halves below calm.
-	busy         = 0.55
-	calm         = 0.35
-	measureEvery = 300 * time.Millisecond
+	proposeEvery = 2 * sched.BeatEvery
+	// syncAfter allows for the neighbours' turns, and for their packets' way.
+	syncAfter = 500 * time.Microsecond
 )
 
 type proposalBatching struct {
-	// interval is 0 for no batching. next is in physical time.
-	interval time.Duration
-	next     int64
+	// batch is the number of the last batch, and syncAt is when the log may be synced after it.
+	batch  int64
+	syncAt time.Duration
 	// gathering have commands for the next batch.
 	gathering worklist
-
-	cpuSeconds float64
-	measured   time.Duration
-}
-
-// adjustBatchInterval follows the process's use of CPU since it was last called.
-func (s *Store) adjustBatchInterval() {
-	b := &s.batching
-	if s.cfg.Simulated {
-		b.interval = minBatchInterval * time.Duration(s.boot>>8%3)
-		return
-	}
-	if s.cfg.Usage == nil || s.now()-b.measured < measureEvery {
-		return
-	}
-	cpuSeconds, _ := s.cfg.Usage()
-	use := (cpuSeconds - b.cpuSeconds) / (s.now() - b.measured).Seconds() / float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
-	b.cpuSeconds, b.measured = cpuSeconds, s.now()
-	if use > busy {
-		b.interval = min(max(2*b.interval, minBatchInterval), maxBatchInterval)
-	} else if use < calm {
-		b.interval = (b.interval / 2).Truncate(minBatchInterval)
-	}
 }
 
 // releaseProposals decides whether this turn proposes what has gathered.
 func (s *Store) releaseProposals() {
-	b, now := &s.batching, s.cfg.Clock.Physical()
-	interval := b.interval.Microseconds()
-	if s.env.Gather = interval != 0 && now < b.next; s.env.Gather {
+	b, beat := &s.batching, s.loop.Beat()
+	batch := int64(beat / proposeEvery)
+	if s.env.Gather = beat != 0 && batch == b.batch; s.env.Gather {
 		return
 	}
-	if interval != 0 {
-		b.next = now - now%interval + interval
+	if b.batch = batch; beat != 0 {
+		since := time.Duration(s.cfg.Clock.Physical())*time.Microsecond - beat
+		b.syncAt = s.now() + syncAfter - max(0, since)
 	}
 	b.gathering.each(func(r *replica.Replica) bool {
 		s.ready.add(r)
@@ -68,6 +46,21 @@ func (s *Store) releaseProposals() {
 	})
 }
 
-func (s *Store) untilProposalBatch() time.Duration {
-	return time.Duration(s.batching.next-s.cfg.Clock.Physical()) * time.Microsecond
+// sealUnlessEarly leaves the log open for the neighbours' entries of the same batch.
+func (s *Store) sealUnlessEarly() {
+	if s.now() >= s.batching.syncAt {
+		s.seal()
+	}
+}
+
+// batchingDue returns when a turn must next come, whether or not a beat brings one.
+func (s *Store) batchingDue() time.Duration {
+	switch b := &s.batching; {
+	case s.disk.unsealed > 0:
+		return b.syncAt
+	case len(b.gathering.replicas) > 0:
+		return s.now() + sched.BeatEvery
+	default:
+		return sched.Forever
+	}
 }
