@@ -88,7 +88,7 @@ func (q *Request) awaitEcho() {
 		c.awaited = true
 		q.endWait(pb.Errorf(pb.Code_OVERLOADED, "too many answers in range %d wait for a majority of its replicas", r.desc.Id))
 	default:
-		if len(r.lead.unconfirmed) == 0 && !slices.Contains(r.env.confirming, r) {
+		if len(r.lead.unconfirmed) == 0 { // if an earlier leadership has left it listed, it is only looked at twice
 			r.env.confirming = append(r.env.confirming, r)
 		}
 		c.awaited, c.turn = true, r.env.Leases.Turn() // which keeps the queue in order
