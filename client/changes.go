@@ -6,7 +6,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -126,17 +125,22 @@ type Summary struct {
 
 // summarize adds up a query's pages.
 func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
-	sum := new(pb.Summary)
-	if s.At, err = total(pages, func(page *pb.PageResult) { rows.AddSummary(sum, page.Summary) }); err != nil {
+	var all rows.Sum
+	if s.At, err = total(pages, func(page *pb.PageResult) { all.AddSummary(page.Summary) }); err != nil {
 		return Summary{}, err
 	}
+	// A node corrects a summary for the transactions that stay, which may leave a tag or a prefix with nothing.
+	sum, none := all.Summary(), func(prefix *pb.PrefixCount) bool { return int64(prefix.Count) <= 0 }
+	s.Tags = slices.Grow(s.Tags, len(sum.Tags))
 	for _, t := range sum.Tags {
-		counts := Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}
-		s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
-		s.Total.add(counts)
+		if counts := (Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}); counts.Keys()+t.Conflicts+t.Discarded > 0 {
+			s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
+			s.Total.add(counts)
+		}
 	}
+	sum.Fallen = slices.DeleteFunc(sum.Fallen, none)
 	sum.Lowered = slices.DeleteFunc(sum.Lowered, func(lowered *pb.PrefixCount) bool {
-		return slices.ContainsFunc(sum.Fallen, func(fallen *pb.PrefixCount) bool { return bytes.Equal(fallen.Prefix, lowered.Prefix) })
+		return none(lowered) || slices.ContainsFunc(sum.Fallen, func(fallen *pb.PrefixCount) bool { return bytes.Equal(fallen.Prefix, lowered.Prefix) })
 	})
 	s.Samples, s.BroughtBack = each(sum.Samples, changeOf), sum.BroughtBack
 	s.Lowered, s.Fallen = each(sum.Lowered, prefixCountOf), each(sum.Fallen, prefixCountOf)
@@ -183,112 +187,4 @@ func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, summa
 			kind: &pb.Page{Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: int64(opts.From), Summary: summary}}},
 		}, err
 	})
-}
-
-// defaultBuckets is the length of an activity chart whose width is not given.
-const defaultBuckets = 60
-
-// ActivityOptions says which time an activity chart covers.
-type ActivityOptions struct {
-	// From is required. A To of 0 means AsOfNow.
-	From, To Timestamp
-	// Width is the time that a bucket covers. 0 gives about 60 buckets.
-	Width time.Duration
-}
-
-// Activity is writes over time, by tag. Bucket i covers the writes after From+i*Width, up to and
-// including From+(i+1)*Width.
-type Activity struct {
-	From, To Timestamp
-	Width    time.Duration
-	Buckets  int
-	// Tags has the busiest first.
-	Tags []TagActivity
-}
-
-// TagActivity is one tag's line in an activity chart.
-type TagActivity struct {
-	Tag string
-	// Writes has a count for each bucket.
-	Writes                []uint64
-	Total                 uint64
-	FirstWrite, LastWrite Timestamp
-	// Users divides Total among those who were logged in, the busiest first. Without logins it has one, with no name.
-	Users []UserActivity
-}
-
-// UserActivity is one user's part of a tag's writes.
-type UserActivity struct {
-	User                  string
-	Total                 uint64
-	FirstWrite, LastWrite Timestamp
-}
-
-func (t *TagActivity) add(b *pb.Bucket) {
-	t.Writes[b.Index] += b.Writes
-	t.Total += b.Writes
-	t.FirstWrite, t.LastWrite = min(t.FirstWrite, Timestamp(b.FirstWrite)), max(t.LastWrite, Timestamp(b.LastWrite))
-	i := slices.IndexFunc(t.Users, func(u UserActivity) bool { return u.User == b.User })
-	if i < 0 {
-		// Buckets come in order of time, so a user's first has its first write.
-		i, t.Users = len(t.Users), append(t.Users, UserActivity{User: b.User, FirstWrite: Timestamp(b.FirstWrite)})
-	}
-	t.Users[i].Total += b.Writes
-	t.Users[i].LastWrite = Timestamp(b.LastWrite)
-}
-
-// Activity counts the writes to spans over time, on the nodes. A bad deploy's FirstWrite is where
-// its damage starts.
-func (c *Client) Activity(ctx context.Context, spans []Span, opts ActivityOptions) (Activity, error) {
-	to, err := c.instant(ctx, spans, opts.To, opts.From)
-	if err != nil {
-		return Activity{}, err
-	}
-	length, width := int64(to-opts.From), opts.Width.Microseconds()
-	if opts.Width == 0 {
-		width = max((length+defaultBuckets-1)/defaultBuckets, 1)
-	}
-	var buckets []*pb.Bucket
-	q := query{spans: spans, at: to, kind: &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(opts.From), Width: width}}}}
-	if _, err := total(c.pages(ctx, q), func(page *pb.PageResult) { buckets = rows.AddBuckets(buckets, page.Buckets) }); err != nil {
-		return Activity{}, err
-	}
-	a := Activity{From: opts.From, To: to, Width: micros(width), Buckets: int((length + width - 1) / width)}
-	return a, a.fill(buckets)
-}
-
-// SomeWrite returns the time of some write to spans after from, up to and including to, or 0 if there
-// was none. It stops at the first that it finds, where Activity reads them all.
-func (c *Client) SomeWrite(ctx context.Context, spans []Span, from, to Timestamp) (Timestamp, error) {
-	kind := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(from), Width: int64(max(to-from, 1))}}}
-	for page, err := range c.pages(ctx, query{spans: spans, at: to, limit: 1, kind: kind}) {
-		if err != nil {
-			return 0, err
-		}
-		if len(page.Buckets) > 0 {
-			return Timestamp(page.Buckets[0].FirstWrite), nil
-		}
-	}
-	return 0, nil
-}
-
-func (a *Activity) fill(buckets []*pb.Bucket) error {
-	lines := map[string]int{}
-	for _, b := range buckets {
-		if int(b.Index) >= a.Buckets {
-			return errorf(nil, "a node counted writes in bucket %d of %d", b.Index, a.Buckets)
-		}
-		i, seen := lines[b.Tag]
-		if !seen {
-			i = len(a.Tags)
-			lines[b.Tag] = i
-			a.Tags = append(a.Tags, TagActivity{Tag: b.Tag, Writes: make([]uint64, a.Buckets), FirstWrite: Timestamp(b.FirstWrite)})
-		}
-		a.Tags[i].add(b)
-	}
-	for _, t := range a.Tags {
-		slices.SortFunc(t.Users, func(x, y UserActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.User, y.User)) })
-	}
-	slices.SortFunc(a.Tags, func(x, y TagActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.Tag, y.Tag)) })
-	return nil
 }

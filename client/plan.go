@@ -148,16 +148,21 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 	}
 }
 
-// chosen counts the writes after from that a filter chooses, and finds the first.
+// chosen counts the writes after from that a filter chooses, and finds the first. With a limit it stops at any.
 func (c *Client) chosen(ctx context.Context, q query, from Timestamp, filter *pb.Filter) (n uint64, first Timestamp, err error) {
 	if from >= q.at {
 		return 0, 0, nil
 	}
 	q.kind = &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(from), Filter: filter}}}
-	_, err = total(c.pages(ctx, q), func(page *pb.PageResult) {
-		n, first = n+page.Count, Timestamp(rows.Earlier(int64(first), page.FirstWrite))
-	})
-	return n, first, err
+	for page, err := range c.pages(ctx, q) {
+		if err != nil {
+			return 0, 0, err
+		}
+		if n, first = n+page.Count, Timestamp(rows.Earlier(int64(first), page.FirstWrite)); first != 0 && q.limit > 0 {
+			break
+		}
+	}
+	return n, first, nil
 }
 
 // rewinding is what a plan or a job does, in the terms of the nodes.

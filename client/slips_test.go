@@ -53,3 +53,16 @@ func TestBeforeTheClusterBeganThereAreNoKeys(t *testing.T) {
 	_, err = s.GetAt(ctx, s.key(0), policy.Began.Add(-time.Second))
 	s.fails(err, client.ErrNotFound)
 }
+
+// A range that answers from a chunk's summary counts many writes at once, even if it was asked for one.
+func TestATagIsFoundInTheIndex(t *testing.T) {
+	s := newSpace(t, c)
+	to, many := s.set("", map[int]string{0: "good"}), map[int]string{}
+	for i := range 3000 { // enough to be sealed
+		many[i] = "x"
+	}
+	s.set("bad/1", many)
+	s.set("bad/2", many)
+	warnings, err := s.CheckPlan(ctx, client.RewindPlan{Spans: s.all(), To: to, Filter: client.Filter{Tags: []string{"bad/1", "bad/2"}}})
+	s.same([]any{warnings, err}, []any{[]client.Warning{}, nil})
+}

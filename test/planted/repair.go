@@ -18,7 +18,7 @@ func init() {
 	faults = append(faults,
 		// The rule.
 		inRule("it decides key by key", "base/pb/rewind.go", "r.Dependents == Rule_CUT ||", "r.Dependents != Rule_UNDO ||"),
-		inRule("a kept transaction holds nothing", "cluster/repair/graph.go", "g.stack = append(g.stack, *g.edges.at(next))", ""),
+		inRule("a kept transaction holds nothing", "cluster/repair/graph.go", "g.stack = append(g.stack, edge{g.edges.at(next).to, e.to, g.edges.at(next).prefix})", ""),
 		inRule("an add builds on what is beneath", ledger, "if w.Kind != chain.Add && w.Role != chain.StaysOff", "if w.Role != chain.StaysOff"),
 		inRule("a transaction is known by its timestamp", "storage/chain/chain.go", "binary.BigEndian.PutUint64(buf[16:], sequence)", ""),
 		inRule("a batch is one transaction", "storage/mvcc/replay.go", "if s.Alone {", "if false {"),
@@ -26,7 +26,7 @@ func init() {
 		inRule("an overflow is not marked", ledger, " || l.magnitude > math.MaxInt64", ""),
 		inRule("a span delete spares absent keys", "storage/query/span_deletes.go", "if !s.reach(key) {", "if true {"),
 		inRule("a put builds on a span delete that found nothing", ledger, "\tif w.Kind == chain.Pass {\n", "\tif w.Kind == chain.Pass && !w.Role.Open() {\n"),
-		inRule("writes outside the spans go unnoticed", "cluster/repair/graph.go", "txn.missing > 0", "false"),
+		inRule("writes outside the spans go unnoticed", "cluster/repair/census.go", "e.missing > 0", "false"),
 		inRule("left keys count as outside", "cluster/repair/plan.go", "if len(p.Leave) == 0 ||", "if true ||"),
 		inRule("a write that is off is not counted", rule, "if w.Counted = true; w.On {", "if w.Counted = w.On; w.On {"),
 		inRule("an undo puts a write back on another base", ledger, "if s.role == chain.Returns && s.moved {", "if s.role == chain.Returns && s.moved && s.kind == chain.Add {"),
@@ -54,7 +54,7 @@ func init() {
 		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
 			{"cluster/rewind/priority.go", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
 		}},
-		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "first = 0", ""),
+		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "p.exceptions.xor(p.told)), p.nodesOf", "nil), p.nodesOf"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
 		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "c.plan.Refusal(c.job.MaxDiscards)", "c.plan.Refusal(nil)"),

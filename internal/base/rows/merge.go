@@ -11,6 +11,17 @@ import (
 // MaxSamples is how many changes a summary keeps as samples.
 const MaxSamples = 10
 
+// Sample cuts a change's values short, and returns it.
+func Sample(change *pb.Change) *pb.Change {
+	const sampleBytes = 1 << 10
+	for _, v := range []*pb.Version{change.Before, change.After, change.Undamaged} {
+		if len(v.GetValue()) > sampleBytes {
+			v.Value = slices.Clone(v.Value[:sampleBytes])
+		}
+	}
+	return change
+}
+
 // MaxPrefixes bounds a summary's list of prefixes.
 const MaxPrefixes = 256
 
@@ -40,23 +51,8 @@ func AddSummary(into, from *pb.Summary) {
 	into.Samples = samples[:min(len(samples), MaxSamples)]
 }
 
-// AddBuckets returns the sum of two lists of buckets, each sorted by index, tag and user.
-func AddBuckets(into, from []*pb.Bucket) []*pb.Bucket {
-	return merge(into, from, CompareBuckets, func(a, b *pb.Bucket) *pb.Bucket {
-		return &pb.Bucket{
-			Index: a.Index, Tag: a.Tag, User: a.User, Writes: a.Writes + b.Writes,
-			FirstWrite: Earlier(a.FirstWrite, b.FirstWrite), LastWrite: max(a.LastWrite, b.LastWrite),
-		}
-	})
-}
-
 // CompareTags is the order of Summary.Tags.
 func CompareTags(a, b *pb.TagSummary) int { return cmp.Compare(a.Tag, b.Tag) }
-
-// CompareBuckets is the order of PageResult.Buckets.
-func CompareBuckets(a, b *pb.Bucket) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.User, b.User))
-}
 
 // Earlier returns the lower of two timestamps, where 0 stands for none.
 func Earlier(a, b int64) int64 {

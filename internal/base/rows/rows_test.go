@@ -3,6 +3,7 @@ package rows
 import (
 	"errors"
 	"reflect"
+	"strconv"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -94,13 +95,19 @@ func TestAddSummary(t *testing.T) {
 	}
 }
 
-func TestAddBuckets(t *testing.T) {
-	got := AddBuckets(
-		[]*pb.Bucket{{Index: 0, Tag: "b", Writes: 1}, {Index: 1, Tag: "a", Writes: 2, FirstWrite: 12, LastWrite: 13}},
-		[]*pb.Bucket{{Index: 0, Tag: "a", Writes: 4}, {Index: 1, Tag: "a", Writes: 8, FirstWrite: 11, LastWrite: 12}},
-	)
-	want := []*pb.Bucket{{Index: 0, Tag: "a", Writes: 4}, {Index: 0, Tag: "b", Writes: 1}, {Index: 1, Tag: "a", Writes: 10, FirstWrite: 11, LastWrite: 13}}
-	if !proto.Equal(&pb.PageResult{Buckets: got}, &pb.PageResult{Buckets: want}) {
+func TestSumOfPages(t *testing.T) {
+	var sum Sum
+	sum.Add(&pb.PageResult{Count: 3, FirstWrite: 12, Buckets: []*pb.Bucket{{Index: 0, Tag: "b", Writes: 1}, {Index: 1, Tag: "a", Writes: 2, FirstWrite: 12, LastWrite: 13}}})
+	sum.Add(&pb.PageResult{Count: 12, FirstWrite: 11, Buckets: []*pb.Bucket{{Index: 0, Tag: "a", Writes: 4}, {Index: 1, Tag: "a", Writes: 8, FirstWrite: 11, LastWrite: 12}}})
+	want := &pb.PageResult{Count: 15, FirstWrite: 11, Summary: new(pb.Summary), Buckets: []*pb.Bucket{
+		{Index: 0, Tag: "b", Writes: 1}, {Index: 1, Tag: "a", Writes: 10, FirstWrite: 11, LastWrite: 13}, {Index: 0, Tag: "a", Writes: 4},
+	}}
+	for i := range 100 {
+		page := &pb.PageResult{Summary: &pb.Summary{Tags: []*pb.TagSummary{{Tag: strconv.Itoa(i % 30), Changed: 1}}}}
+		sum.Add(page)
+		AddSummary(want.Summary, page.Summary)
+	}
+	if got := sum.Page(); !proto.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

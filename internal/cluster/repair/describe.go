@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,44 +16,51 @@ import (
 // The methods here describe a plan that has been advanced once, and solved. The plan knows only transactions, so they
 // ask the ranges what becomes of each key, and send the exceptions along with the question.
 
-// stretches returns the parts of spans in which the rewind concerns some write, in key order.
-func (p *Plan) stretches(spans []*pb.Span) (found [][]*pb.Span) {
-	parts := slices.SortedFunc(slices.Values(p.parts), func(a, b *part) int { return bytes.Compare(a.span.Start, b.span.Start) })
-	rest := keys.All()
-	for _, part := range parts {
-		// Parts overlap in a key whose chain fills several pages.
-		if rest == nil || !keys.Overlap(part.span, rest) {
-			continue
-		}
-		if stretch := keys.Clip(spans, keys.Intersect(part.span, rest)); len(stretch) > 0 {
-			found = append(found, stretch)
-		}
-		if rest = (&pb.Span{Start: part.span.End}); len(rest.Start) == 0 {
-			rest = nil
-		}
-	}
-	return found
+// described is what they work out once.
+type described struct {
+	// concerned has the stretches in which the rewind concerns some write, and excepted the exceptions that each part has.
+	concerned, excepted *atlas[uint32]
+	listing             *listing
 }
 
-// ask returns a query of the rewind for a stretch, with the options of another.
-func (p *Plan) ask(stretch []*pb.Span, options *pb.PlanQuery) *pb.Page {
-	var exceptions []uint64
-	if !options.GetWrites().GetLeft() { // the keys that are left need none, and may lie on both sides of all the others
-		for _, part := range p.parts {
-			exceptions, _ = p.gather(exceptions, nil, part, keys.Hull(stretch), p.exceptions)
+func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
+	p.mu.Lock()
+	concerned, excepted = p.concerned, p.excepted
+	p.mu.Unlock()
+	if concerned != nil {
+		return concerned, excepted
+	}
+	all := make([]sifted[uint32], len(p.parts))
+	for i, part := range p.parts {
+		all[i].span = part.span
+	}
+	concerned, excepted = newAtlas(all), newAtlas(p.nodesOf(p.parts, p.exceptions))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.concerned, p.excepted = concerned, excepted
+	return concerned, excepted
+}
+
+// ask returns a query of the rewind, given the exceptions that it needs. If they are all that it is about, it says when they were made.
+func (p *Plan) ask(exceptions []uint32, onlyThose bool) *pb.PlanQuery {
+	q, txns := &pb.PlanQuery{To: p.To, Rule: p.Rule}, make([]uint64, len(exceptions))
+	for i, n := range exceptions {
+		if txns[i] = p.nodes.at(n).txn; onlyThose {
+			q.Times = append(q.Times, p.nodes.at(n).at)
 		}
 	}
-	return &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
-		To: p.To, Rule: p.Rule, Exceptions: []*pb.Exceptions{{Transactions: chain.List(exceptions)}}, Writes: options.GetWrites(),
-		Summary: options.GetSummary(), ConflictsOnly: options.GetConflictsOnly(), DoubtfulOnly: options.GetDoubtfulOnly(), Discarded: options.GetDiscarded(),
-	}}}
+	slices.Sort(q.Times)
+	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{{Transactions: chain.List(txns)}}
+	return q
 }
 
 // askAll passes every page of some stretches to take, one at a time.
-func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, options *pb.PlanQuery, take func(*pb.PageResult) error) error {
+func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i int, stretch *pb.Span) *pb.PlanQuery, take func(*pb.PageResult) error) error {
 	var mu sync.Mutex
-	return p.parallel(route.Evenly(ctx), len(stretches), readers, func(ctx context.Context, i int) error {
-		query := p.ask(stretches[i], options)
+	// Each stretch of a wide plan has little in it, so its time is a round trip's.
+	width := max(readers, min(len(stretches)/readers, stagers))
+	return p.parallel(route.Evenly(ctx), len(stretches), width, func(ctx context.Context, i int) error {
+		query := &pb.Page{Query: &pb.Page_Plan{Plan: ask(i, keys.Hull(stretches[i]))}}
 		return pass{
 			Plan: p, at: p.At(),
 			query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query },
@@ -68,14 +73,31 @@ func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, options *pb.P
 	})
 }
 
-// Summary totals the rewind's changes.
+// Summary totals the changes of a plan from NewPreview. The ranges did so as they were read, as if there were no
+// exceptions, so only the keys of those are read again.
 func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
-	sum := &pb.PageResult{At: p.At(), Summary: new(pb.Summary)}
-	return sum, p.askAll(ctx, p.stretches(p.Spans), &pb.PlanQuery{Summary: true}, func(page *pb.PageResult) error {
-		sum.Count += page.Count
-		rows.AddSummary(sum.Summary, page.Summary)
+	var sum rows.Sum
+	sum.AddSummary(p.summary.Summary())
+	_, excepted := p.atlases()
+	err := p.askAll(ctx, excepted.stretches(p.Spans), func(_ int, stretch *pb.Span) *pb.PlanQuery {
+		q := p.ask(excepted.within(stretch), true)
+		q.Summary, q.Correction = true, true
+		return q
+	}, func(page *pb.PageResult) error {
+		sum.AddSummary(page.Summary)
 		return nil
 	})
+	result := &pb.PageResult{At: p.At(), Summary: sum.Summary()}
+	for rest, samples := p.Spans, &result.Summary.Samples; err == nil && len(rest) > 0 && len(*samples) < rows.MaxSamples; {
+		var page *pb.PageResult
+		if page, err = p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(*samples))}); err == nil {
+			for _, change := range page.Changes {
+				*samples = append(*samples, rows.Sample(change))
+			}
+			rest = remainder(rest, page)
+		}
+	}
+	return result, err
 }
 
 // errEnough ends a pass that has what it wants.
@@ -83,21 +105,19 @@ var errEnough = errors.New("enough")
 
 // Changes returns the first page of the rewind's changes in the spans of a query.
 func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, error) {
-	result := &pb.PageResult{At: p.At()}
-	stretches := p.stretches(keys.Common(query.Spans, p.Spans))
-	var page *pb.Page
-	for ; len(stretches) > 0; stretches = stretches[1:] {
-		page = p.ask(stretches[0], query.GetPlan())
-		if q := page.GetPlan(); !q.ConflictsOnly || len(q.Exceptions[0].Transactions) > 0 {
-			break
-		}
+	result, options := &pb.PageResult{At: p.At()}, query.GetPlan()
+	where, excepted := p.atlases()
+	if options.GetConflictsOnly() {
+		where = excepted
 	}
-	if len(stretches) == 0 {
+	stretch := where.first(keys.Common(query.Spans, p.Spans))
+	if stretch == nil {
 		return result, nil
 	}
-	page.Limit, page.GetPlan().Summary, page.GetPlan().Writes = query.Limit, false, nil
-	err := p.env.Router.Each(ctx, stretches[0], 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
-		if result, err = p.page(ctx, spans, p.At(), page); err != nil {
+	q := p.ask(excepted.within(keys.Hull(stretch)), options.GetConflictsOnly())
+	q.ConflictsOnly, q.DoubtfulOnly, q.Discarded = options.GetConflictsOnly(), options.GetDoubtfulOnly(), options.GetDiscarded()
+	err := p.env.Router.Each(ctx, stretch, 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
+		if result, err = p.page(ctx, spans, p.At(), &pb.Page{Limit: query.Limit, Query: &pb.Page_Plan{Plan: q}}); err != nil {
 			return err
 		}
 		if end := spans[len(spans)-1].End; !result.More && len(end) > 0 {
@@ -109,92 +129,4 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 		err = nil
 	}
 	return result, err
-}
-
-// Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.
-func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page []*pb.Transaction, more bool, err error) {
-	rest := p.inOrder()
-	rest = rest[min(q.GetSkip(), uint64(len(rest))):]
-	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), p.env.ListingLength), p.env.ListingLength); n > 0; n /= 2 {
-		if page, err = p.withWrites(ctx, rest[:n]); !errors.Is(err, errEnough) {
-			return page, len(page) < len(rest), err
-		}
-	}
-	return nil, false, nil
-}
-
-func (p *Plan) inOrder() []uint32 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.listed == nil && p.Rule.Selective() {
-		p.listed = slices.SortedFunc(p.kept.or(p.cut).all(), func(a, b uint32) int {
-			x, y := p.nodes.at(a), p.nodes.at(b)
-			return cmp.Or(cmp.Compare(x.at, y.at), cmp.Compare(x.txn, y.txn))
-		})
-	}
-	return p.listed
-}
-
-// withWrites lists the first few of some transactions, or fails with errEnough if they are too large together.
-func (p *Plan) withWrites(ctx context.Context, nodes []uint32) ([]*pb.Transaction, error) {
-	page, byTxn, txns := make([]*pb.Transaction, len(nodes)), map[uint64][]*pb.ListedWrite{}, make([]uint64, len(nodes))
-	for i, n := range nodes {
-		txns[i] = p.nodes.at(n).txn &^ chain.Returning
-	}
-	size, first, last, list := 0, p.nodes.at(nodes[0]).at, p.nodes.at(nodes[len(nodes)-1]).at, chain.List(slices.Clone(txns))
-	take := func(result *pb.PageResult) error {
-		if result.FirstWrite != 0 {
-			last = min(last, result.FirstWrite-1)
-		}
-		for _, w := range result.Writes {
-			byTxn[w.Transaction], size = append(byTxn[w.Transaction], w), size+w.SizeVT()
-		}
-		if size > p.env.ListingBytes && len(nodes) > 1 {
-			return errEnough
-		}
-		return nil
-	}
-	var marks []uint64
-	for _, l := range p.ledgers.kept {
-		marks = append(marks, l.marks...)
-	}
-	err := p.askAll(ctx, p.stretches(p.Spans), &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last, Marked: chain.List(marks)}}, take)
-	if err == nil && len(p.Leave) > 0 && p.Rule.GetUndoes() == 0 {
-		err = p.askAll(ctx, [][]*pb.Span{p.Leave}, &pb.PlanQuery{Writes: &pb.WritesQuery{Transactions: list, First: first, Last: last, Left: true}}, take)
-	}
-	for i, n := range nodes {
-		if p.nodes.at(n).at > last {
-			return page[:i], err
-		}
-		page[i] = &pb.Transaction{At: p.nodes.at(n).at, Writes: inKeyOrder(byTxn[txns[i]])}
-		if p.cut.has(n) {
-			page[i].Fate = pb.Transaction_CUT
-		} else if p.discards() {
-			page[i].Fate = pb.Transaction_DISCARDED
-		}
-	}
-	return page, err
-}
-
-// inKeyOrder sorts a transaction's writes, and joins the pieces in which pages have left a span delete.
-func inKeyOrder(writes []*pb.ListedWrite) (sorted []*pb.ListedWrite) {
-	slices.SortFunc(writes, func(a, b *pb.ListedWrite) int {
-		if order := bytes.Compare(a.Key, b.Key); order != 0 || a.Span == b.Span {
-			return order
-		} else if a.Span {
-			return -1
-		}
-		return 1
-	})
-	var span *pb.ListedWrite
-	for _, w := range writes {
-		if w.Span && span != nil && span.On == w.On && bytes.Equal(span.End, w.Key) {
-			span.End = w.End
-			continue
-		}
-		if sorted = append(sorted, w); w.Span {
-			span = w
-		}
-	}
-	return sorted
 }

@@ -162,7 +162,7 @@ func (s *store) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 
 func (s *store) plan(to int64, dependents pb.Rule_Dependents, leave ...*pb.Span) *Plan {
 	rule := &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}, Dependents: dependents}
-	return New(&Env{Runtime: sched.Real, Router: s, Memory: 8 << 30, Limits: NodeLimits}, Spec{Spans: keys.Subtract([]*pb.Span{keys.All()}, leave), Leave: leave, To: to, Rule: rule})
+	return NewPreview(&Env{Runtime: sched.Real, Router: s, Memory: 8 << 30, Limits: NodeLimits}, Spec{Spans: keys.Subtract([]*pb.Span{keys.All()}, leave), Leave: leave, To: to, Rule: rule})
 }
 
 // round brings a plan up to date and tells the ranges, as a coordinator does.
@@ -180,8 +180,7 @@ func (s *store) mark(p *Plan, job uint64) {
 		if v := &s.views[i]; keys.Meet(p.Spans, []*pb.Span{v.Span}) {
 			v.Markers = append(v.Markers, &pb.Marker{Spans: keys.Clip(p.Spans, v.Span), At: s.now, To: p.To, Job: job, Rule: p.Rule})
 			v.Rewound = s.now
-			v.Index.Seal(s.batch, s.now-1, chunkBytes)
-			v.Index.Skip(s.now)
+			v.Index.SkipRewind(s.batch, s.now, chunkBytes)
 		}
 	}
 	s.must(s.batch.Commit())

@@ -20,6 +20,8 @@ type ledger struct {
 	base  chain.Value
 	steps []step
 	long  bool
+	// put says that it has a write that is no add.
+	put bool
 	// gone says that one of its writes is surely switched off.
 	gone bool
 	// moved says that the writes so far are surely not those that a returning put above them was made on.
@@ -86,7 +88,7 @@ func (ls *ledgers) close(l *ledger) {
 		switch {
 		case kept != nil:
 			ls.bytes -= int64(cap(kept.steps) * stepBytes)
-		case l.long || l.numeric && (l.gone || len(l.steps) > 0) && !l.sound():
+		case l.long || l.numeric && (l.gone || len(l.steps) > 0):
 			if ls.byKey == nil {
 				ls.byKey = map[string]*ledger{}
 			}
@@ -108,11 +110,13 @@ func (ls *ledgers) close(l *ledger) {
 
 func (ls *ledgers) sortedLong() []*ledger {
 	if ls.unsorted {
-		ls.long = slices.SortedFunc(slices.Values(ls.long), func(a, b *ledger) int { return bytes.Compare(a.key, b.key) })
+		ls.long = slices.SortedFunc(slices.Values(ls.long), byKey)
 		ls.unsorted = false
 	}
 	return ls.long
 }
+
+func byKey(a, b *ledger) int { return bytes.Compare(a.key, b.key) }
 
 // within returns those of a sorted list that are in a span.
 func within(sorted []*ledger, span *pb.Span) []*ledger {
@@ -133,6 +137,7 @@ func (l *ledger) note(kind chain.Kind, number int64) {
 // follow takes a key's next write, whose fate node n decides. Unless it is new, the graph has its edges already.
 func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	s := step{at: w.At, number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
+	l.put = l.put || w.Kind != chain.Add
 	if w.Kind != chain.Add && w.Role != chain.StaysOff && w.Role != chain.Goes && isNew {
 		from := l.sinceOn
 		if w.Role == chain.Returns {
@@ -199,20 +204,6 @@ func (p *Plan) prefixOf(l *ledger) uint32 {
 		l.prefix = p.prefixes.of(l.key)
 	}
 	return l.prefix
-}
-
-// sound reports whether a key stays a number of at least zero, with something beneath its adds, whichever of them stay.
-func (l *ledger) sound() bool {
-	lowest := l.base.Number
-	for _, s := range l.steps {
-		if s.kind != chain.Add {
-			return false
-		}
-		if s.role == chain.StaysOn || s.number < 0 {
-			lowest += s.number
-		}
-	}
-	return lowest >= 0 && l.base.Kind == chain.Number && !l.base.AddsOnly && !l.fragile()
 }
 
 // fragile reports whether an add could fail to replay.

@@ -2,7 +2,7 @@ package repair
 
 import (
 	"context"
-	"math"
+	"iter"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -16,11 +16,15 @@ import (
 
 // outside is what searches have found.
 type outside struct {
-	// found has the prefix of each write.
-	found []edge
+	found []foundWrite
 	// searched says that the transactions without a count have been looked for, and unsearched why that failed.
 	searched   bool
 	unsearched error
+}
+
+type foundWrite struct {
+	transaction
+	prefix uint32
 }
 
 const (
@@ -36,9 +40,9 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	if p.Rule.GetUndoes() != 0 || p.Rule.UndoesFormat1() {
 		return nil
 	}
-	if first, last := p.window(p.concerned.and(p.uncounted)); last != 0 && !p.searched {
+	if uncounted := p.census.totals().uncounted; uncounted.last != 0 && !p.searched {
 		p.searched = true
-		if err := p.search(ctx, first, last); pb.Is(err, pb.Code_TOO_OLD) {
+		if err := p.search(ctx, uncounted); pb.Is(err, pb.Code_TOO_OLD) {
 			p.unsearched = err
 		} else if err != nil {
 			return err
@@ -46,26 +50,36 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	}
 	// The left keys are not fenced, and a read there may wait for a transaction that waits for the fence. So they are
 	// read only if it matters.
-	_, last := p.window(p.going().and(p.short))
-	if err := p.readLeft(ctx, last); err != nil {
+	if err := p.readLeft(ctx, p.whenOutside().last); err != nil {
 		return err
 	}
-	a, outside := p.account, p.going().and(p.short)
-	if a.Outside = outside.count(); p.cuts {
-		p.cut = p.cut.or(outside)
-		a.Undone, a.Cut = a.Undone+a.Cut-p.cut.count(), p.cut.count()
+	a := p.account
+	for t := range p.wroteOutside() {
+		if _, listed := p.fates[t]; p.cuts && !listed {
+			a.Undone, a.Cut = a.Undone-1, a.Cut+1
+		}
+		a.Outside++
 	}
-	p.nameOutside(outside)
+	p.nameOutside()
 	return nil
 }
 
-// window returns the first and last timestamps of some transactions. last is 0 if there are none.
-func (p *Plan) window(nodes bitset) (first, last int64) {
-	first = math.MaxInt64
-	for n := range nodes.all() {
-		first, last = min(first, p.nodes.at(n).at), max(last, p.nodes.at(n).at)
+// wroteOutside yields the transactions that are taken back, and of which the plan has not seen every write.
+func (p *Plan) wroteOutside() iter.Seq[transaction] {
+	return func(yield func(transaction) bool) {
+		for t := range p.census.short() {
+			if p.goes(t) && !yield(t) {
+				return
+			}
+		}
 	}
-	return first, last
+}
+
+func (p *Plan) whenOutside() (when period) {
+	for t := range p.wroteOutside() {
+		when.include(period{t.at, t.at})
+	}
+	return when
 }
 
 // Locate tries to add to the account where its transactions wrote outside the spans.
@@ -75,36 +89,34 @@ func (p *Plan) Locate(ctx context.Context) {
 	}
 	ctx, cancel := p.env.Runtime.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	outside := p.going().and(p.short)
-	first, last := p.window(outside)
-	_ = p.search(ctx, first, min(last, first+locateWindow)) // what it has found by then is still true
-	p.nameOutside(outside)
+	when := p.whenOutside()
+	_ = p.search(ctx, period{when.first, min(when.last, when.first+locateWindow)}) // what it has found by then is still true
+	p.nameOutside()
 }
 
-func (p *Plan) nameOutside(outside bitset) {
+func (p *Plan) nameOutside() {
 	counts := make([]uint64, len(p.prefixes.names)+1)
 	for _, write := range p.found {
-		if outside.has(write.to) {
+		if p.census.entry(write.transaction).short() && p.goes(write.transaction) {
 			counts[write.prefix]++
 		}
 	}
 	p.account.OutsidePrefixes = p.prefixes.top(counts)
 }
 
-// search reads the other keys for the writes of the plan's transactions, from first to last.
-func (p *Plan) search(ctx context.Context, first, last int64) error {
+// search reads the other keys for the writes of the plan's transactions in a period.
+func (p *Plan) search(ctx context.Context, when period) error {
 	others := keys.Subtract(keys.Subtract([]*pb.Span{keys.All()}, p.Spans), p.Leave)
 	if len(others) == 0 {
 		return nil
 	}
-	return p.readChains(ctx, Reading{others, last}, &pb.ChainsQuery{To: first - 1, Tally: true}, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+	q := &pb.ChainsQuery{To: when.first - 1, Tally: true, Locate: true}
+	return p.readChains(ctx, Reading{others, when.last}, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
 		start := 0
 		for _, head := range page.Chains {
 			for _, w := range page.Writes[start:head.End] {
-				if n, _ := p.find(w.Txn, w.At); n != root {
-					if p.short.set(n, true); len(p.found) < maxFound {
-						p.found = append(p.found, edge{to: n, prefix: p.prefixes.of(head.Key)})
-					}
+				if t := (transaction{w.Txn, w.At}); p.census.found(t) && len(p.found) < maxFound {
+					p.found = append(p.found, foundWrite{t, p.prefixes.of(head.Key)})
 				}
 			}
 			start = head.End

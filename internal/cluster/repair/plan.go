@@ -8,10 +8,12 @@
 //	index/7     bad put (B) ── bad put (A)        A builds on B, so B is kept too
 //	acct/1      bad add (A) ── bad add (C)        adds build on nothing, so C is taken back
 //
-// A Plan reads the chains of every range, and turns them into a graph with a node for each transaction and an
-// edge for each "if this is an exception, so is that". The exceptions are what can be reached from the writes
-// that stay whatever happens. Later writes only add to the graph, so a plan follows live traffic at the cost of
-// that traffic, and the last step, inside the rewind's fence, is short however large the damage is.
+// Each range finds in its index the keys that the rewind concerns, and reads their chains. Nearly all are inert, like
+// acct/1, and of those a Plan gets only a census: enough to count the transactions, and to know where each wrote.
+// It turns the other chains into a graph with a node for each transaction and an edge for each "if this is an
+// exception, so is that". The exceptions are what can be reached from the writes that stay whatever happens.
+// Later writes only add to the graph, so a plan follows live traffic at the cost of that traffic, and the last
+// step, inside the rewind's fence, is short however large the damage is.
 //
 // A plan lives in one node's memory. It depends only on history, so any node can make it again.
 package repair
@@ -24,15 +26,21 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
-	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // Router reaches the ranges. *route.Router is one.
 type Router interface {
 	Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	Each(ctx context.Context, spans []*pb.Span, width int, f func(ctx context.Context, rg *pb.Range, part []*pb.Span) error) error
+}
+
+// wideRouter is a Router that can ask each node once for all its ranges. *route.Router is one too.
+type wideRouter interface {
+	Divide(ctx context.Context, spans []*pb.Span) (*route.Division, error)
+	Ask(ctx context.Context, d *route.Division, q route.Question) error
 }
 
 // Env is what a node's plans share.
@@ -56,12 +64,14 @@ type Limits struct {
 	ListingBytes  int
 	// MaxUntold is how many transactions may change sides inside the fence. One late put can hold a chain of millions.
 	MaxUntold uint64
+	// FewRanges is the most that a pass asks one by one, sharing the work among all their replicas. Of more it asks each leader once.
+	FewRanges int
 }
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
-	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 4096, ListingBytes: 12 << 20, MaxUntold: 50_000}
-	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4}
+	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 50_000, FewRanges: 512}
+	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3}
 )
 
 // Spec is a rewind, as far as its plan goes.
@@ -87,39 +97,40 @@ type Plan struct {
 	read     []Reading
 	leftRead int64
 
-	// One page is unpacked, under unpacking, while the other is taken in, under mu.
-	unpacking sync.Mutex
-	unpacked  [2]chain.Page
-	turn      int
+	census census
 
 	mu sync.Mutex
 	graph
 	ledgers
-	parts       []*part
-	nodesOfPart []uint32
-	// held is the bytes counted in Env.used, and located those of the parts.
+	// summary, if it is wanted, is what the rewind would change if there were no exceptions.
+	summary *rows.Sum
+	// parts are those of Spans, and leftParts those of Leave.
+	parts, leftParts []*part
+	// held is the bytes counted in Env.used, and located those of the parts and the summary.
 	held, located int64
 	outside
 
-	// exceptions and account are as of the last Solve.
+	// exceptions, account and fates are as of the last Solve. If the rewind cuts, fates has the transactions that stay, whole or in part.
 	exceptions bitset
 	account    *pb.Account
-	kept, cut  bitset
-	listed     []uint32
+	fates      map[transaction]pb.Transaction_Fate
+	described
 	staging
-}
-
-// part is a stretch of keys that one page covered, and in which the rewind concerns some write.
-type part struct {
-	span *pb.Span
-	// nodes has the transactions whose fate the stretch needs to know.
-	nodes []uint32
 }
 
 // New returns a plan that has read nothing.
 func New(env *Env, spec Spec) *Plan {
 	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
 	p.init(spec.Rule.ByKey())
+	return p
+}
+
+// NewPreview returns one that can also give a Summary, if the rewind is selective.
+func NewPreview(env *Env, spec Spec) *Plan {
+	p := New(env, spec)
+	if spec.Rule.Selective() {
+		p.summary = new(rows.Sum)
+	}
 	return p
 }
 
@@ -138,7 +149,8 @@ func (p *Plan) At() (at int64) {
 }
 
 // readers is how many pages a long reading has under way. It is enough for the cores of several nodes.
-const readers = 48
+// wideReaders is how many nodes it asks at once for all their ranges.
+const readers, wideReaders = 48, 64
 
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
@@ -148,7 +160,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
 		}
-		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At}, p.take)
+		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At, Summary: p.summary != nil && old[i].At == 0}, p.take)
 	})
 }
 

@@ -41,30 +41,13 @@ func (b bitset) all() iter.Seq[uint32] {
 	}
 }
 
-// with returns a new set, as long as b, by combining it word by word with another.
-func (b bitset) with(other bitset, op func(a, b uint64) uint64) bitset {
-	result := make(bitset, len(b))
-	for i := range b {
-		var word uint64
-		if i < len(other) {
-			word = other[i]
-		}
-		result[i] = op(b[i], word)
+// xor returns a new set, as long as b, of the nodes that are in b or in another but not in both.
+func (b bitset) xor(other bitset) bitset {
+	result := slices.Clone(b)
+	for i := range min(len(b), len(other)) {
+		result[i] ^= other[i]
 	}
 	return result
-}
-
-func (b bitset) and(other bitset) bitset {
-	return b.with(other, func(a, b uint64) uint64 { return a & b })
-}
-func (b bitset) or(other bitset) bitset {
-	return b.with(other, func(a, b uint64) uint64 { return a | b })
-}
-func (b bitset) xor(other bitset) bitset {
-	return b.with(other, func(a, b uint64) uint64 { return a ^ b })
-}
-func (b bitset) minus(other bitset) bitset {
-	return b.with(other, func(a, b uint64) uint64 { return a &^ b })
 }
 
 // list is a slice that grows without being copied, which would double the plan's memory for a moment.

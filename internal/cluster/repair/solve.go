@@ -22,8 +22,8 @@ const (
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
 	holding := slices.Clone(p.holding)
-	p.unpacked, p.scratch = [2]chain.Page{}, ledger{} // a long chain may have made them large
-	p.exceptions, p.account, p.listed = slices.Clone(p.firm), &pb.Account{LastChosen: p.lastChosen}, nil
+	p.scratch = ledger{} // a long chain may have made it large
+	p.exceptions, p.account, p.described = slices.Clone(p.firm), new(pb.Account), described{}
 	if err := p.markAdds(&holding); err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 				}
 				l.marks = append(l.marks, chain.Mark(l.key, l.steps[stuck].at, role))
 				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {
-					switch e := (edge{to: to.node, prefix: p.prefixOf(l)}); {
+					switch e := (edge{to: to.node, next: from, prefix: p.prefixOf(l)}); {
 					case to.role != role:
 					case p.exceptions.has(from):
 						reached = append(reached, e)
@@ -119,43 +119,57 @@ func nameKey(named [][]byte, key []byte) [][]byte {
 
 func (p *Plan) discards() bool { return p.Rule.GetDependents() == pb.Rule_UNDO }
 
-// countTransactions sorts the transactions by fate. kept stands for the discarded too, since no rewind has both.
+// countTransactions totals the transactions by fate.
 func (p *Plan) countTransactions() {
-	a := p.account
-	p.kept, p.cut = p.concerned.and(p.exceptions), make(bitset, len(p.concerned))
+	a, all := p.account, p.census.totals()
+	a.LastChosen, p.fates = all.lastChosen, nil
 	switch {
 	case !p.Rule.Selective():
 	case p.discards():
-		a.Undone, a.Discarded = p.concerned.minus(p.returning).count(), p.kept.count()
+		a.Undone, a.Discarded = all.concerned-all.returning, p.exceptions.count()
+	case p.cuts:
+		p.findCuts()
+		a.Undone = all.concerned - a.Kept - a.Cut
 	default:
-		if p.cuts {
-			p.findCuts()
-		}
-		a.Kept, a.Cut = p.kept.count(), p.cut.count()
-		a.Undone = p.concerned.count() - a.Kept - a.Cut
+		a.Kept = p.exceptions.count()
+		a.Undone = all.concerned - a.Kept
 	}
 }
 
 // findCuts goes from the writes that stay to their transactions. A span delete decides only for one that has no others.
 func (p *Plan) findCuts() {
-	for n := range slices.Clone(p.kept).all() {
-		p.kept.set(n, *p.owner.at(n) == 0)
+	staying := make(map[transaction]uint32, p.exceptions.count())
+	for n := range p.exceptions.all() {
+		t := p.nodes.at(n).transaction
+		if owner := *p.owner.at(n); owner != 0 {
+			staying[transaction{owner, t.at}]++
+		} else if p.census.switches(t) == 0 {
+			staying[t] = 0
+		}
 	}
-	staying := make([]uint32, p.nodes.len)
-	for write := range p.exceptions.minus(p.concerned).all() {
-		n := *p.owner.at(write)
-		staying[n]++
-		p.kept.set(n, staying[n] == *p.owner.at(n))
-		p.cut.set(n, !p.kept.has(n))
+	p.fates = make(map[transaction]pb.Transaction_Fate, len(staying))
+	for t, writes := range staying {
+		if writes == p.census.switches(t) {
+			p.fates[t] = pb.Transaction_KEPT
+			p.account.Kept++
+		} else {
+			p.fates[t] = pb.Transaction_CUT
+			p.account.Cut++
+		}
 	}
 }
 
-// going returns the transactions of which a rewind that is no undo takes anything back.
-func (p *Plan) going() bitset {
-	if p.discards() {
-		return p.concerned.minus(p.returning).or(p.kept)
+// goes reports whether a rewind that is no undo takes back any of a transaction that it concerns.
+func (p *Plan) goes(t transaction) bool {
+	if p.cuts {
+		fate, listed := p.fates[t]
+		return !listed || fate == pb.Transaction_CUT
 	}
-	return p.concerned.minus(p.kept)
+	n, _ := p.find(t)
+	if p.discards() {
+		return t.txn&chain.Returning == 0 || p.exceptions.has(n)
+	}
+	return !p.exceptions.has(n)
 }
 
 // Refusal says why the rewind must not commit as last solved, or returns nil. maxDiscards may be nil.

@@ -13,9 +13,9 @@ import (
 // staging is what the ranges have been told in one attempt at the rewind.
 type staging struct {
 	told bitset
-	// toldParts and toldNodes are how many the plan had then.
-	toldParts, toldNodes int
-	sequence             atomic.Uint64
+	// toldParts is how many the plan had then.
+	toldParts int
+	sequence  atomic.Uint64
 }
 
 // stagers is how many ranges are told at once.
@@ -23,7 +23,7 @@ const stagers = 1024
 
 // Restart forgets what the ranges have been told, for a new attempt.
 func (p *Plan) Restart() {
-	p.told, p.toldParts, p.toldNodes = nil, 0, 0
+	p.told, p.toldParts = nil, 0
 	for _, l := range p.long {
 		l.staged = nil
 	}
@@ -32,27 +32,30 @@ func (p *Plan) Restart() {
 // Untold returns how many transactions have changed sides since the ranges were last told.
 func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
 
-// Stage has each range log what has changed since it was last told. attempt gives the pieces their job, attempt and expiry.
+// Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
 // After an error the plan is still good, but the attempt is not.
 func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
-	changed, first := p.exceptions.xor(p.told), p.toldParts
-	for n := range changed.all() {
-		if int(n) < p.toldNodes { // otherwise no earlier part can have it
-			first = 0
-		}
-		break
-	}
+	// A part that is new has been told nothing.
+	untold := append(p.nodesOf(p.parts[:p.toldParts], p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], p.exceptions)...)
 	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 	})
-	err := p.env.Router.Each(ctx, p.Spans, stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	var spans []*pb.Span
+	for _, part := range untold {
+		spans = append(spans, part.span)
+	}
+	for _, l := range values {
+		spans = append(spans, keys.Point(l.key))
+	}
+	nodes := newAtlas(untold)
+	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []uint64
-		for i := first; i < len(p.parts); i++ {
-			if i < p.toldParts {
-				added, withdrawn = p.gather(added, withdrawn, p.parts[i], hull, changed)
+		for _, n := range nodes.within(hull) {
+			if p.exceptions.has(n) {
+				added = append(added, p.nodes.at(n).txn)
 			} else {
-				added, _ = p.gather(added, nil, p.parts[i], hull, p.exceptions)
+				withdrawn = append(withdrawn, p.nodes.at(n).txn)
 			}
 		}
 		for _, piece := range p.env.pieces(chain.List(added), chain.List(withdrawn), within(values, hull)) {
@@ -64,28 +67,11 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 		}
 		return nil
 	})
-	p.told, p.toldParts, p.toldNodes = p.exceptions, len(p.parts), p.nodes.len
+	p.told, p.toldParts = p.exceptions, len(p.parts)
 	for _, l := range values {
 		l.staged = l.result
 	}
 	return err
-}
-
-// gather adds those of some transactions that a part has, if it reaches into a span: the exceptions to one list, and the others to another.
-func (p *Plan) gather(exceptions, others []uint64, part *part, span *pb.Span, among bitset) (_, _ []uint64) {
-	if !keys.Overlap(part.span, span) {
-		return exceptions, others
-	}
-	for _, n := range part.nodes {
-		switch {
-		case !among.has(n):
-		case p.exceptions.has(n):
-			exceptions = append(exceptions, p.nodes.at(n).txn)
-		default:
-			others = append(others, p.nodes.at(n).txn)
-		}
-	}
-	return exceptions, others
 }
 
 // pieces divides what one range is to be told.

@@ -126,7 +126,8 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 	case req.GetPage() != nil: // it has a key, and a write that any filter chooses
 		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}, FirstWrite: 1}
 		if q := req.GetPage().GetChains(); q != nil && c.chains != nil {
-			page.Chains = chain.Append(nil, 0, nil, chain.Value{}, c.chains(r), q.To)
+			page.Census = new(pb.Census)
+			chain.Enter(page.Census, c.chains(r), q.To)
 		}
 		return &pb.Response{Result: &pb.Response_Page{Page: page}}, nil
 	case req.GetResolve() != nil:

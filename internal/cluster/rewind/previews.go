@@ -133,7 +133,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		if kept.plan != nil {
 			return kept.plan, nil
 		}
-		plan := repair.New(p.plans, spec)
+		plan := repair.NewPreview(p.plans, spec)
 		err := plan.Advance(ctx, req.At)
 		if err == nil {
 			err = plan.Solve(ctx)

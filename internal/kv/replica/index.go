@@ -83,8 +83,14 @@ func (r *Replica) seal(final int64) {
 
 // indexRewind leaves a rewind's versions to a rebuild. They have been noted as written.
 func (r *Replica) indexRewind(at int64) {
-	r.seal(min(r.finalTime(), at-1))
-	r.changes.Skip(r.applied.LastWrite)
+	// The versions of a rewind of format 1 count as writes.
+	old := slices.ContainsFunc(r.markers, func(m *pb.Marker) bool { return m.At == at && m.Rule == nil })
+	if final := r.finalTime(); final >= at && !old {
+		r.changes.SkipRewind(r.env.Batch, at, r.env.ChunkBytes)
+	} else {
+		r.seal(min(final, at-1))
+		r.changes.Skip(r.applied.LastWrite)
+	}
 	r.changes.unsealable = 0
 }
 

@@ -43,11 +43,7 @@ type scan struct {
 
 func (s *scan) reverse() bool { return s.query.GetRows().GetReverse() }
 
-// totals reports whether the query's pages are added up, and hold no list of items.
-func (s *scan) totals() bool {
-	q := s.query
-	return q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil || q.GetChosen() != nil && q.Limit == 0
-}
+func (s *scan) totals() bool { return rows.Totals(s.query) }
 
 // oldest returns the earliest timestamp that the query reads, or 0 if that is the one yet to be picked.
 func (s *scan) oldest() int64 {
@@ -91,6 +87,9 @@ func (s *scan) run(ctx context.Context) error {
 	if first != nil && !s.deliver(first) {
 		return nil
 	}
+	if s.totals() && s.opts.Replica == 0 && !s.opts.Narrow {
+		return s.addUp(ctx, spans)
+	}
 	return s.stream(ctx, spans)
 }
 
@@ -101,11 +100,20 @@ func (s *scan) pickInstant(ctx context.Context) (err error) {
 	return err
 }
 
+func (s *scan) pinned() bool { return s.opts.Pinned || s.pin.Held() }
+
+// page returns the query for some spans. A search for any write keeps its limit, with which a range stops at the first.
+func (s *scan) page(spans []*pb.Span, at int64, limit uint64) *pb.Page {
+	if s.query.GetActivity() != nil || s.query.GetChosen() != nil {
+		limit = s.query.Limit
+	}
+	return &pb.Page{Spans: spans, At: at, Limit: limit, Query: s.query.Query}
+}
+
 // ask reads one page of spans that should be in one range.
 func (s *scan) ask(ctx context.Context, spans []*pb.Span, at int64, limit uint64) (*pb.PageResult, error) {
 	c := call{r: s.r, ctx: ctx}
-	c.req.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: at, Limit: limit, Query: s.query.Query}}
-	c.req.Pinned = s.opts.Pinned || s.pin.Held()
+	c.req.Op, c.req.Pinned = &pb.Request_Page{Page: s.page(spans, at, limit)}, s.pinned()
 	c.begin()
 	resp, err := c.toReplica(s.opts.Replica, &s.load)
 	if err != nil {

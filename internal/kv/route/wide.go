@@ -100,7 +100,7 @@ type Answer struct {
 	// Spans are the range's part, and Range is a hint. Neither is set for several ranges.
 	Spans []*pb.Span
 	Range *pb.Range
-	// Response is nil if Err is set, and has only At, the highest, for several ranges.
+	// Response is nil if Err is set. For several ranges it has only At, the highest, and the sum of any pages of totals.
 	Response *pb.Response
 	// Err is a refusal, or says that the range did not answer before the context ended.
 	Err error
@@ -185,7 +185,11 @@ func (a asking) take(asked []*pb.Span, at int64, result *pb.WideResult) (missed 
 	}
 	a.r.dir.Learn(routes...)
 	if result.Quiet > 0 {
-		err = a.Take(Answer{Response: &pb.Response{At: at}, Ranges: int(result.Quiet), Stamped: int(result.Stamped)})
+		several := &pb.Response{At: at}
+		if result.Sum != nil {
+			several.Result = &pb.Response_Page{Page: result.Sum}
+		}
+		err = a.Take(Answer{Response: several, Ranges: int(result.Quiet), Stamped: int(result.Stamped)})
 	}
 	return missed, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
@@ -67,7 +68,9 @@ type spread struct {
 	mu       sync.Mutex
 	response *pb.Response
 	result   *pb.WideResult
-	bytes    int
+	// sum has the pages that only hold totals, and bytes is the size of the other answers.
+	sum   rows.Sum
+	bytes int
 	// waiting counts the ranges under way. stepping says that a step is running or queued, and ended that none will be.
 	waiting         int
 	stepping, ended bool
@@ -91,7 +94,7 @@ func (w *spread) step() {
 	for started := 0; ; started++ {
 		w.mu.Lock()
 		begun := w.from != nil
-		w.ended = len(w.rest) == 0 || begun && (w.bytes >= room || w.now() >= w.deadline || w.ctx.Err() != nil)
+		w.ended = len(w.rest) == 0 || begun && (w.bytes+w.sum.Bytes() >= room || w.now() >= w.deadline || w.ctx.Err() != nil)
 		if w.ended || started == limit || w.waiting >= w.window {
 			w.stepping = false
 			w.proceed()
@@ -141,11 +144,20 @@ func (w *spread) take(bounds *pb.Span, response *pb.Response) {
 	w.mu.Lock()
 	if w.waiting--; fold(w.response, response) {
 		w.result.Quiet++
+	} else if page := response.GetPage(); w.addsUp(page) {
+		w.result.Quiet++
+		w.sum.Add(page)
 	} else {
 		w.result.Parts = append(w.result.Parts, &pb.WideResult_Part{Bounds: bounds, Response: response})
 		w.bytes += response.SizeVT() + len(bounds.Start) + len(bounds.End)
 	}
 	w.proceed()
+}
+
+// addsUp reports whether a page can go in the sum. One with very many tags would gain nothing by it.
+func (w *spread) addsUp(page *pb.PageResult) bool {
+	const manyTags = 4096
+	return page != nil && !page.More && rows.Totals(w.request.GetPage()) && len(page.Buckets)+len(page.Summary.GetTags()) < manyTags
 }
 
 // fold adds a range's answer to that of a wide request, unless the caller must see it by itself.
@@ -176,6 +188,9 @@ func (w *spread) proceed() {
 	}
 	if len(w.rest) > 0 {
 		w.result.Resume = w.key()
+	}
+	if w.result.Sum = w.sum.Page(); w.result.Sum.SizeVT() == 0 {
+		w.result.Sum = nil
 	}
 	slices.SortFunc(w.result.Parts, func(a, b *pb.WideResult_Part) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
 	w.request.Done(w.response)

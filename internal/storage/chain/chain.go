@@ -59,6 +59,10 @@ type Writer struct{ Tag, User string }
 // Unknown is the Count of a write whose transaction did not record one.
 const Unknown = -1
 
+// Short is the most writes since its To that a selective rewind leaves a reader to replay. Of a longer chain, either the
+// planner has logged the value, or the rewind switches nothing. Markers rely on that, so it is part of the disk format.
+const Short = 256
+
 // Write is one link of a chain.
 type Write struct {
 	At int64
@@ -71,6 +75,8 @@ type Write struct {
 	Count int32
 	Kind  Kind
 	On    bool
+	// Alone says that it is known to be all of its transaction.
+	Alone bool
 
 	// Assign sets the rest, for the rewind in hand.
 	Role Role

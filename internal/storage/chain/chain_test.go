@@ -27,8 +27,8 @@ func TestTransactionsKeepTheirNames(t *testing.T) {
 }
 
 func FuzzUnpack(f *testing.F) {
-	f.Add(Append(nil, Named|Long, []byte("key"), Value{From: 5, Number: -3, Kind: Number}, []Write{
-		{At: 9, Txn: 6, Number: -1, Count: Unknown, Kind: Add, Role: Returns, Counted: true}, {At: 12, Kind: Text, Role: StaysOn, Moved: true},
+	f.Add(Append(nil, Long, []byte("key"), Value{From: 5, Number: -3, Kind: Number}, []Write{
+		{At: 9, Txn: 6, Number: -1, Kind: Add, Role: Returns, Counted: true}, {At: 12, Kind: Text, Role: StaysOn, Moved: true},
 	}, 7))
 	f.Add([]byte{0, 0xff, 0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, packed []byte) {

@@ -150,6 +150,9 @@ func Mark(key []byte, at int64, towards Role) uint64 {
 	return Alone(TxnOf(at, 0, uint64(towards)), key)
 }
 
+// OnlyAdded names, in a list of marks, a key that has nothing but adds and none of them marked.
+func OnlyAdded(key []byte) uint64 { return Mark(key, 0, StaysOn) }
+
 // Ends reports whether a write with this role is on after the rewind.
 func (r Role) Ends(exception bool) (on bool) {
 	return r == StaysOn || r == Leaves && exception || r == Returns && !exception

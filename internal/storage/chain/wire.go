@@ -8,23 +8,21 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-// A planner reads millions of chains, so a page carries them in one byte string. A chain is
+// A planner may read millions of chains, so a page carries them in one byte string. A chain is
 //
-//	Form | if Named: uvarint length, key | base's kind, varint from, varint number | uvarint writes | the writes
+//	Form | uvarint length, key | base's kind, varint from, varint number | uvarint writes | the writes
 //
 // and a write is
 //
-//	kind, role, moved, counted (1 byte) | varint step in time | if it has a say: txn (8 bytes), varint count | if it has one: varint number
+//	kind, role, moved, counted (1 byte) | varint step in time | if it has a say: txn (8 bytes) | if it has one: varint number
 
 // Form says how a packed chain relates to what the planner has.
 type Form uint8
 
 // The bits of a Form.
 const (
-	// Named chains have their key and their base. The others are a single write that no value depends on.
-	Named Form = 1 << iota
 	// Long chains are those that a reader must not have to replay.
-	Long
+	Long Form = 1 << iota
 	// Continued chains have only the writes that follow those already sent, and no base.
 	Continued
 	// Stale says that another rewind has switched writes since the planner read them.
@@ -46,10 +44,8 @@ func (w *Write) hasNumber() bool { return w.Kind == Number || w.Kind == Add }
 
 // Append packs a chain at the end of buf. Timestamps are counted from origin.
 func Append(buf []byte, form Form, key []byte, base Value, writes []Write, origin int64) []byte {
-	if buf = append(buf, byte(form)); form&Named != 0 {
-		buf = append(rows.AppendField(buf, key), byte(base.Kind))
-		buf = binary.AppendVarint(binary.AppendVarint(buf, base.From-origin), base.Number)
-	}
+	buf = append(rows.AppendField(append(buf, byte(form)), key), byte(base.Kind))
+	buf = binary.AppendVarint(binary.AppendVarint(buf, base.From-origin), base.Number)
 	buf = binary.AppendUvarint(buf, uint64(len(writes)))
 	for i := range writes {
 		w := &writes[i]
@@ -62,7 +58,7 @@ func Append(buf []byte, form Form, key []byte, base Value, writes []Write, origi
 		}
 		buf, origin = binary.AppendVarint(append(buf, head), w.At-origin), w.At
 		if w.HasTxn() {
-			buf = binary.AppendVarint(binary.LittleEndian.AppendUint64(buf, w.Txn), int64(w.Count))
+			buf = binary.LittleEndian.AppendUint64(buf, w.Txn)
 		}
 		if w.hasNumber() {
 			buf = binary.AppendVarint(buf, w.Number)
@@ -91,10 +87,7 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 	p.Chains, p.Writes = p.Chains[:0], p.Writes[:0]
 	in := rows.Fields{Rest: packed}
 	for len(in.Rest) > 0 && !in.Malformed {
-		head := Head{Form: Form(in.Fixed(1)[0])}
-		if head.Form&Named != 0 {
-			head.Key, head.Base = in.Bytes(), Value{Kind: Kind(in.Fixed(1)[0]), From: origin + in.Varint(), Number: in.Varint()}
-		}
+		head := Head{Form: Form(in.Fixed(1)[0]), Key: in.Bytes(), Base: Value{Kind: Kind(in.Fixed(1)[0]), From: origin + in.Varint(), Number: in.Varint()}}
 		left := in.Uvarint()
 		p.Writes = slices.Grow(p.Writes, int(min(left, uint64(len(in.Rest)))))
 		for at := origin; left > 0 && !in.Malformed; left-- {
@@ -103,7 +96,7 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 			p.Writes = append(p.Writes, Write{At: at, Kind: Kind(bits & 7), Role: Role(bits >> roleShift & 7), Moved: bits&movedBit != 0, Counted: bits&countedBit != 0})
 			w := &p.Writes[len(p.Writes)-1]
 			if w.HasTxn() {
-				w.Txn, w.Count = binary.LittleEndian.Uint64(in.Fixed(8)), int32(in.Varint())
+				w.Txn = binary.LittleEndian.Uint64(in.Fixed(8))
 			}
 			if w.hasNumber() {
 				w.Number = in.Varint()

@@ -21,6 +21,8 @@ type Walk struct {
 	After, UpTo int64
 	SeesLater   bool
 	Reverse     bool
+	// Only lets the pass leave out a key, if for one of these it has no version that is selected. After must not be 0.
+	Only []Selection
 	// Live leaves out the keys that do not exist as of UpTo. After must be 0.
 	Live bool
 	// Budget ends the pass early, after about this many steps from one stored version to the next.

@@ -16,7 +16,7 @@ import (
 // Writes gather in the tail. Once no more can come at or below some time, those up to it are sealed into chunks.
 // The gap is time whose changes were not gathered: the tail's after a crash, all of it after a snapshot or in the
 // new half of a split, and the moment of a rewind, whose versions nobody has listed. A query that overlaps the gap
-// scans, and a Rebuild closes it. Only whole is recorded, in the batch that has the chunks up to it.
+// scans, unless it wants only writes and the gap has them, and a Rebuild closes it. Only whole is recorded, in the batch that has the chunks up to it.
 
 // IndexRecord is the key of the record that holds whole. A snapshot leaves it behind.
 const IndexRecord = "i"
@@ -28,6 +28,8 @@ type Index struct {
 	whole, resumed, sealed int64
 	// tail has every change after sealed. It is only appended to, or replaced.
 	tail changeList
+	// onlyRewinds says that the gap has its writes, in chunks, and lacks only the versions that rewinds have made.
+	onlyRewinds bool
 }
 
 // OpenIndex returns a replica's index, given its IndexRecord or nil, its threshold, and its last write or rewind.
@@ -58,7 +60,13 @@ func (x *Index) TailBytes() int { return len(x.tail) }
 
 // Seal stores the tail's changes up to closed. No version may be written at or below that afterwards.
 func (x *Index) Seal(b *Batch, closed int64, chunkBytes int) {
-	if closed <= x.sealed || len(x.tail) == 0 {
+	if len(x.tail) > 0 {
+		x.seal(b, closed, chunkBytes)
+	}
+}
+
+func (x *Index) seal(b *Batch, closed int64, chunkBytes int) {
+	if closed <= x.sealed {
 		return
 	}
 	var due []change
@@ -87,7 +95,15 @@ func (x *Index) advance(b *Batch, to int64) {
 // Skip leaves every change that is not in a chunk of whole time to a Rebuild, given the latest of them.
 func (x *Index) Skip(latest int64) {
 	x.resumed = max(x.sealed, latest)
-	x.sealed, x.tail = x.resumed, nil
+	x.sealed, x.tail, x.onlyRewinds = x.resumed, nil, false
+}
+
+// SkipRewind leaves to a Rebuild the versions that a rewind of format 2 makes. No write may come at or below its timestamp afterwards.
+func (x *Index) SkipRewind(b *Batch, at int64, chunkBytes int) {
+	x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed
+	x.seal(b, at-1, chunkBytes)
+	x.resumed = max(x.resumed, at)
+	x.seal(b, at, chunkBytes)
 }
 
 // Gap returns the end of the gap, if there is one.
@@ -113,7 +129,10 @@ type Rebuild struct {
 const chunksPerRun = 64
 
 // NewRebuild returns the pass for the present gap. No more versions may be written in that.
-func (x *Index) NewRebuild() *Rebuild { return &Rebuild{after: x.whole, upTo: x.resumed} }
+func (x *Index) NewRebuild() *Rebuild {
+	x.onlyRewinds = false // the pass starts by dropping the gap's chunks
+	return &Rebuild{after: x.whole, upTo: x.resumed}
+}
 
 // Rebuild takes one step of a pass, which reads about budget stored versions. Its edits must be applied before the next.
 func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {

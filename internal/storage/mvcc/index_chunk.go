@@ -144,18 +144,19 @@ func encodeChunk(changes []change) (summary, body []byte) {
 
 // Run is some versions that have one writer.
 type Run struct {
-	Tag, User string
+	// Tag and User are valid only during the call that is given the run.
+	Tag, User []byte
 	// Rewound says that a rewind of format 2 made them.
 	Rewound     bool
 	Count       uint64
 	First, Last int64
 }
 
-func readWriter(f *rows.Fields, like Run) Run {
-	return Run{Tag: f.Text(like.Tag), User: f.Text(like.User), Rewound: f.Uvarint() != 0}
+func readWriter(f *rows.Fields) Run {
+	return Run{Tag: f.Bytes(), User: f.Bytes(), Rewound: f.Uvarint() != 0}
 }
 
-// summary is a decoded one. Its keys are valid only until the next is read.
+// summary is a decoded one. It is valid only until the next is read.
 type summary struct {
 	key, firstKey, lastKey []byte
 	earliest, latest       int64
@@ -166,12 +167,8 @@ type summary struct {
 func (s *summary) decode(key, value []byte) bool {
 	in := rows.Fields{Rest: value}
 	*s = summary{key: key, earliest: int64(in.Uvarint()), firstKey: in.Bytes(), lastKey: in.Bytes(), runs: s.runs[:0]}
-	for like := s.runs[:cap(s.runs)]; len(in.Rest) > 0 && !in.Malformed; {
-		var run Run
-		if len(s.runs) < len(like) {
-			run = like[len(s.runs)]
-		}
-		run = readWriter(&in, run)
+	for len(in.Rest) > 0 && !in.Malformed {
+		run := readWriter(&in)
 		run.Count, run.First, run.Last = in.Uvarint(), s.earliest+int64(in.Uvarint()), s.earliest+int64(in.Uvarint())
 		s.runs, s.count, s.latest = append(s.runs, run), s.count+int(run.Count), max(s.latest, run.Last)
 	}

@@ -72,7 +72,7 @@ func (f *fixture) tally(x *Index, after, upTo int64) (versions uint64, runs int,
 	f.view.Index = *x
 	f.read(func(r *Reader) {
 		var err error
-		whole, err = r.Tally(everything, after, upTo, func(int64, int64) bool { return true }, func(run Run) bool {
+		whole, err = r.Tally(everything, after, upTo, false, func(int64, int64) bool { return true }, func(run Run) bool {
 			versions, runs = versions+run.Count, runs+1
 			return true
 		})

@@ -34,10 +34,28 @@ type foundSwitch struct {
 
 // judge reports whether a selective marker switches any of the key's writes, and leaves the new value in its memo.
 func (h *History) judge(i int, stored, upTo int64) bool {
-	if !h.known(i, stored) {
-		h.replay(h.view.Markers[i].To, upTo, 0)
+	if to := h.view.Markers[i].To; !h.known(i, stored) && !h.replay(to, upTo, chain.Short) {
+		// The planner logs the value of every longer chain that it may switch, and does not look at the others.
+		for j, m := range h.view.Markers[:i+1] {
+			if m.Rule.Selective() && h.covered(j) && !h.known(j, math.MaxInt64) && h.wroteOver(chain.Short, m.To, m.At) {
+				h.memos[j].judged, h.memos[j].switched = true, false
+			}
+		}
+		if !h.known(i, stored) {
+			h.replay(to, upTo, 0)
+		}
 	}
 	return h.memos[i].judged && h.memos[i].switched
+}
+
+// wroteOver reports whether the key has more than so many writes in (after, upTo].
+func (h *History) wroteOver(writes int, after, upTo int64) bool {
+	for at := h.find(upTo); at > after && writes >= 0 && h.decode(); at = h.leave(at) {
+		if h.decoded.RewoundTo == 0 {
+			writes--
+		}
+	}
+	return writes < 0
 }
 
 // known judges a marker that covers the key if that takes no replay. Either the planner has logged the key's value, or
@@ -59,6 +77,9 @@ func (h *History) known(i int, stored int64) bool {
 	memo.judged, memo.switched = stored <= to, false
 	return memo.judged
 }
+
+// spares reports whether the marker is known to switch none of the key's writes.
+func (m *memo) spares() bool { return m.judged && !m.switched }
 
 func (h *History) exceptions(i int) chain.Exceptions {
 	memo := &h.memos[i]
@@ -83,7 +104,9 @@ func (v *View) exceptions(m *pb.Marker) chain.Exceptions {
 // is valid until the history moves to another key, or is asked about a time outside it.
 func (h *History) Chain(after, upTo int64) *chain.Chain {
 	if p := h.replayer; p == nil || p.serial != h.serial || p.upTo != upTo || p.Base.From > after {
-		h.replay(after, upTo, h.longestChain)
+		if !h.replay(after, upTo, h.longestChain) {
+			h.tooLong()
+		}
 	}
 	p := h.replayer
 	p.serial = 0
@@ -99,8 +122,9 @@ func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
 		} else if f.Matches(s.Tag, s.User, v.At) {
-			c.Writes = append(c.Writes, h.writeOf(v.At, s))
-			h.checkLength(len(c.Writes), h.longestChain)
+			if c.Writes = append(c.Writes, h.writeOf(v.At, s)); len(c.Writes) == h.longestChain+1 && h.longestChain > 0 {
+				h.tooLong()
+			}
 		}
 	}
 	slices.Reverse(c.Writes)
@@ -109,7 +133,8 @@ func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 }
 
 // replay builds the chain in one walk down the key's stored versions, and judges every marker that it passes.
-func (h *History) replay(after, upTo int64, longest int) {
+// It gives up, leaves an empty chain and returns false if there are more than longest writes, unless that is 0.
+func (h *History) replay(after, upTo int64, longest int) bool {
 	old := h.format1Versions(upTo)
 	p := h.scratch()
 	p.versions, p.switches, p.switched = p.versions[:0], p.switches[:0], p.switched[:0]
@@ -121,7 +146,7 @@ func (h *History) replay(after, upTo int64, longest int) {
 			next = old[0].At
 		}
 		for ; marker >= 0 && h.view.Markers[marker].At >= next; marker-- {
-			if m := h.view.Markers[marker]; m.Rule != nil && next < m.At && m.At <= upTo && h.covered(marker) {
+			if m := h.view.Markers[marker]; m.Rule != nil && next < m.At && m.At <= upTo && h.covered(marker) && !h.memos[marker].spares() {
 				p.switches, floor = append(p.switches, foundSwitch{at: m.At, to: m.To, marker: marker + 1}), min(floor, m.To)
 			}
 		}
@@ -144,25 +169,28 @@ func (h *History) replay(after, upTo int64, longest int) {
 			p.Reset(h.Key(), chain.Value{From: floor, Kind: w.Kind, Number: w.Number})
 			break
 		}
-		if p.versions = append(p.versions, w); !isOld {
-			h.checkLength(len(p.versions), longest)
+		if p.versions = append(p.versions, w); longest > 0 && len(p.versions) > longest {
+			p.Reset(h.Key(), chain.Value{From: after})
+			p.serial = 0
+			return false
+		}
+		if !isOld {
 			at = h.leave(at)
 		}
 	}
 	h.forward()
 	p.serial, p.upTo = h.serial, upTo
+	return true
 }
 
 // longestChain returns how many writes of one key a query may hold in an engine with so much memory. A chain takes
 // about 110 bytes a write while it grows. The most keeps the version that settles it within a snapshot's packet.
 func longestChain(memory int64) int { return int(min(max(memory/64, 2_000_000), 20_000_000)) }
 
-// checkLength ends the history once a chain has more than longest writes, unless that is 0.
-func (h *History) checkLength(writes, longest int) {
-	if longest > 0 && writes > longest {
-		h.fail(pb.Errorf(pb.Code_LIMIT, "%.200q has had more than %d writes since that time, which is the most that a node of this size can replay: "+
-			"go back less far, or use a rewind without a filter", h.Key(), longest))
-	}
+// tooLong ends the history at a chain of more than longestChain writes.
+func (h *History) tooLong() {
+	h.fail(pb.Errorf(pb.Code_LIMIT, "%.200q has had more than %d writes since that time, which is the most that a node of this size can replay: "+
+		"go back less far, or use a rewind without a filter", h.Key(), h.longestChain))
 }
 
 // leave moves on from the stored version at a timestamp to the one before, and returns its timestamp.
@@ -221,7 +249,7 @@ func (h *History) scratch() *replayer {
 func (h *History) writeOf(at int64, s *Stored) chain.Write {
 	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), By: h.scratch().writer(s), Count: countOf(s), On: true}
 	if s.Alone {
-		w.Txn = chain.Alone(w.Txn, h.Key())
+		w.Txn, w.Alone = chain.Alone(w.Txn, h.Key()), w.Count == 1
 	}
 	if w.Kind, w.Number = chain.Add, s.Amount; !s.Added {
 		w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)

@@ -10,9 +10,10 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// chainsPage packs, for a rewind's planner, the chains that have a say in the rewind.
+// chainsPage packs, for a rewind's planner, a census of the writes that count towards its transactions, and the chains
+// that are not inert.
 //
-// The planner reads everything once, and then again and again what has been written since. It is then given a
+// The planner reads all that the rewind concerns once, and then again and again what has been written since. It is then given a
 // short chain whole, so that it need not remember millions of keys, and of a long one only the new writes.
 type chainsPage struct {
 	*page
@@ -22,6 +23,8 @@ type chainsPage struct {
 	writes []chain.Write
 	begun  bool
 	older  *bool // hasSpanDeletes, once it is known
+	// totals is set if the planner wants a summary.
+	totals *changes
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {
@@ -29,6 +32,11 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		return err
 	}
 	c := &chainsPage{page: p, query: q, known: q.Known}
+	p.result.Census = new(pb.Census)
+	defer c.finish()
+	if c.skipKnown(p.request.Spans[0].Start); q.Summary {
+		c.totals = p.newChanges(true)
+	}
 	if c.countsOnly() {
 		return c.walk(nil)
 	}
@@ -55,23 +63,57 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range open {
 		if p.covered(d.Spans[0].Start) {
-			c.pack(0, d.Chain)
+			c.count(d.Writes)
 		}
 	}
 	return err
 }
 
+// finish leaves the page of a range that has nothing to say empty.
+func (c *chainsPage) finish() {
+	if c.totals != nil {
+		c.totals.finish()
+	}
+	if c.result.Census.SizeVT() == 0 {
+		c.result.Census = nil
+	}
+	if c.result.Summary.SizeVT() == 0 {
+		c.result.Summary = nil
+	}
+}
+
+func (c *chainsPage) skipKnown(key []byte) {
+	for len(c.known) > 0 && bytes.Compare(c.known[0], key) < 0 {
+		c.known = c.known[1:]
+	}
+}
+
+// only returns what tells the keys that the rewind concerns from the others, unless the planner needs those too.
+func (c *chainsPage) only() []mvcc.Selection {
+	q := c.query
+	switch {
+	case !q.Rule.Selective():
+	case q.Skip > 0 || len(c.known) > 0 && keys.Contains(keys.Hull(c.request.Spans), c.known[0]): // it must miss no write of a chain that it continues
+	case q.Rule.Undoes != 0 && (q.Since != 0 || c.passes != nil && c.passes.returning): // a span delete that comes back rests on every key in its span
+	case q.Tally:
+		return []mvcc.Selection{mvcc.SwitchedBy(q.Rule, max(q.To, q.Since), c.request.At)}
+	default:
+		return []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, c.request.At)}
+	}
+	return nil
+}
+
 // walk visits the keys written since the planner last read, and within erased all those written since To.
 func (c *chainsPage) walk(erased []*pb.Span) (err error) {
-	q := c.query
+	q, only := c.query, c.only()
 	if q.Since == 0 || len(erased) == 0 {
-		return c.each(mvcc.Walk{After: max(q.To, q.Since)}, c.visit)
+		return c.each(mvcc.Walk{After: max(q.To, q.Since), Only: only}, c.visit)
 	}
 	erased = keys.Normalize(erased)
 	stretches := slices.Concat(erased, keys.Subtract([]*pb.Span{keys.Hull(c.request.Spans)}, erased))
 	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	for _, stretch := range stretches {
-		w := mvcc.Walk{Spans: keys.Clip(c.request.Spans, stretch), After: q.Since, UpTo: c.request.At, Budget: c.Work}
+		w := mvcc.Walk{Spans: keys.Clip(c.request.Spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work}
 		if keys.Has(erased, stretch.Start) {
 			w.After = q.To
 		}
@@ -94,6 +136,12 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.pack(chain.Stale, &chain.Chain{})
 		return true
 	}
+	// One key's writes may fill several pages.
+	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)
+	if c.totals != nil && !resumed {
+		writes.Decide(q.Rule, nil)
+		c.totals.summarize(writes, q, 1)
+	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly()
 	if c.gather(writes, form); long {
 		form |= chain.Long
@@ -101,19 +149,25 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if form == 0 && !slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.HasTxn() }) {
 		return true
 	}
-	if form != 0 || q.Tally || !simple(writes.Base, c.writes) {
-		form |= chain.Named
-	}
-	// One key's writes may fill several pages.
 	var skip int
-	if q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start) {
+	if resumed {
 		skip, form = int(min(q.Skip, uint64(len(c.writes)))), form|chain.Continued
 	}
 	end := min(len(c.writes), skip+max(c.Bytes, c.LongChain+1))
 	if end < len(c.writes) || skip > 0 {
-		form |= chain.Long | chain.Named
+		form |= chain.Long
 	}
-	c.pack(form, &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]})
+	part := &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]}
+	if !q.Locate {
+		c.count(part.Writes)
+	}
+	switch {
+	case c.countsOnly() && !q.Locate:
+	case q.Locate || form != 0 || !chain.Inert(part.Base, part.Writes, q.To):
+		c.pack(form, part)
+	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
+		c.pack(0, &chain.Chain{Key: part.Key})
+	}
 	if end < len(c.writes) {
 		c.result.Count = uint64(end)
 	}
@@ -123,14 +177,11 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 // read returns as much of the present key's chain as the planner needs, with roles.
 func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.Chain) {
 	q, at := c.query, c.request.At
-	for len(c.known) > 0 && bytes.Compare(c.known[0], cursor.Key()) < 0 {
-		c.known = c.known[1:]
-	}
-	switch {
+	switch c.skipKnown(cursor.Key()); {
 	case q.Tally && q.Rule.GetDependents() == pb.Rule_UNDO:
 		writes = cursor.Since(max(q.To, q.Since), at, nil)
 	case q.Tally: // a counter that is left may have had far more writes than are chosen
-		writes = cursor.Since(max(q.To, q.Since), at, q.Rule.GetFilter())
+		writes = cursor.Since(max(q.To, q.Since), min(at, cursor.LastSelected()), q.Rule.GetFilter())
 	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
 		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at, nil)
 	default:
@@ -181,12 +232,15 @@ func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 // countsOnly reports whether the planner wants to know only which transactions wrote, and not what builds on what.
 func (c *chainsPage) countsOnly() bool { return c.query.Tally || !c.query.Rule.Selective() }
 
-// simple reports whether the planner can do without a chain's key and base.
-func simple(base chain.Value, writes []chain.Write) bool {
-	return len(writes) == 1 && writes[0].Kind != chain.Add && writes[0].Number >= 0 && !base.Negative()
+func (c *chainsPage) count(writes []chain.Write) {
+	census := c.result.Census
+	c.size -= len(census.Writes) + 4*len(census.Alone)
+	chain.Enter(census, writes, c.query.To)
+	c.size += len(census.Writes) + 4*len(census.Alone)
 }
 
 func (c *chainsPage) pack(form chain.Form, writes *chain.Chain) {
+	c.size -= len(c.result.Chains)
 	c.result.Chains = chain.Append(c.result.Chains, form, writes.Key, writes.Base, writes.Writes, c.query.To)
-	c.size = len(c.result.Chains)
+	c.size += len(c.result.Chains)
 }

@@ -10,12 +10,8 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-const (
-	// sampleBytes is how much of a value a summary's sample keeps.
-	sampleBytes = 1 << 10
-	// discardedPages is how many pages' worth of one key's discarded versions a change may list.
-	discardedPages = 4
-)
+// discardedPages is how many pages' worth of one key's discarded versions a change may list.
+const discardedPages = 4
 
 // changes gathers the result of a diff or a plan: a list, or else a summary.
 type changes struct {
@@ -40,12 +36,7 @@ func (c *changes) wantsChange() bool {
 
 func (c *changes) add(change *pb.Change) {
 	if c.summary != nil {
-		for _, v := range []*pb.Version{change.Before, change.After, change.Undamaged} {
-			if len(v.GetValue()) > sampleBytes {
-				v.Value = slices.Clone(v.Value[:sampleBytes])
-			}
-		}
-		c.summary.Samples = append(c.summary.Samples, change)
+		c.summary.Samples = append(c.summary.Samples, rows.Sample(change))
 		return
 	}
 	c.result.Changes = append(c.result.Changes, change)
@@ -60,18 +51,18 @@ func (c *changes) add(change *pb.Change) {
 func (c *changes) count(tag string, at int64, before, after bool) {
 	c.result.Count++
 	if c.summary != nil {
-		c.countKind(tag, at, before, after)
+		c.countKind(tag, at, before, after, 1)
 	}
 }
 
-func (c *changes) countKind(tag string, at int64, before, after bool) {
+func (c *changes) countKind(tag string, at int64, before, after bool, n uint64) {
 	switch t := c.written(tag, at); {
 	case before == after:
-		t.Changed++
+		t.Changed += n
 	case after:
-		t.Created++
+		t.Created += n
 	default:
-		t.Deleted++
+		t.Deleted += n
 	}
 }
 
@@ -93,12 +84,12 @@ func (c *changes) listDiscarded(change *pb.Change, cursor *mvcc.Cursor, v mvcc.V
 	return listed + versionBytes(discarded)
 }
 
-// countUnder adds a key to a list of prefixes. Keys come in order.
-func countUnder(list []*pb.PrefixCount, prefix []byte) []*pb.PrefixCount {
+// countUnder adds a key, n times, to a list of prefixes. Keys come in order.
+func countUnder(list []*pb.PrefixCount, prefix []byte, n uint64) []*pb.PrefixCount {
 	if len(list) > 0 && bytes.Equal(list[len(list)-1].Prefix, prefix) {
-		list[len(list)-1].Count++
+		list[len(list)-1].Count += n
 	} else if len(list) < rows.MaxPrefixes {
-		list = rows.AddPrefixes(list, []*pb.PrefixCount{{Prefix: bytes.Clone(prefix), Count: 1}})
+		list = rows.AddPrefixes(list, []*pb.PrefixCount{{Prefix: bytes.Clone(prefix), Count: n}})
 	}
 	return list
 }

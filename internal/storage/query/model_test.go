@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -188,6 +189,18 @@ func (a modelAnswer) activity(list []version, q *pb.ActivityQuery) {
 			index++
 		}
 		a.Count++
-		a.Buckets = rows.AddBuckets(a.Buckets, []*pb.Bucket{{Index: uint32(index), Tag: v.tag, Writes: 1, FirstWrite: v.at, LastWrite: v.at}})
+		a.Buckets = addBuckets(a.Buckets, &pb.Bucket{Index: uint32(index), Tag: v.tag, Writes: 1, FirstWrite: v.at, LastWrite: v.at})
 	}
+}
+
+// addBuckets keeps a list in order of time and tag.
+func addBuckets(list []*pb.Bucket, more ...*pb.Bucket) []*pb.Bucket {
+	for _, b := range more {
+		i, found := slices.BinarySearchFunc(list, b, func(x, y *pb.Bucket) int { return cmp.Or(cmp.Compare(x.Index, y.Index), cmp.Compare(x.Tag, y.Tag)) })
+		if !found {
+			list = slices.Insert(list, i, &pb.Bucket{Index: b.Index, Tag: b.Tag, FirstWrite: b.FirstWrite})
+		}
+		list[i].Writes, list[i].FirstWrite, list[i].LastWrite = list[i].Writes+b.Writes, min(list[i].FirstWrite, b.FirstWrite), max(list[i].LastWrite, b.LastWrite)
+	}
+	return list
 }

@@ -174,7 +174,7 @@ func (w *world) randomPage() *pb.Page {
 	case 4:
 		p.Query = &pb.Page_Plan{Plan: &pb.PlanQuery{To: older, OnlyTag: w.filter(), Summary: w.coin(), ConflictsOnly: w.IntN(5) == 0, Discarded: w.coin()}}
 	default:
-		p.Query = &pb.Page_Activity{Activity: &pb.ActivityQuery{From: older, Width: pick[int64](w, 1, 7, 1000)}}
+		p.Limit, p.Query = 0, &pb.Page_Activity{Activity: &pb.ActivityQuery{From: older, Width: pick[int64](w, 1, 7, 1000)}}
 	}
 	return p
 }
@@ -202,7 +202,7 @@ func (w *world) pages(n *node, whole *pb.Page) *pb.PageResult {
 				page, err = query.Run(reader, p, limits)
 				w.must(err)
 			})
-			if count > 10_000 || p.Limit > 0 && page.Count > p.Limit && p.GetActivity() == nil {
+			if count > 10_000 || p.Limit > 0 && page.Count > p.Limit {
 				w.t.Fatalf("page %d of %v has %d items", count, p, page.Count)
 			}
 			addPage(sum, page)
@@ -217,7 +217,7 @@ func addPage(sum, page *pb.PageResult) {
 	sum.Rows = append(sum.Rows, page.Rows...)
 	sum.Versions = append(sum.Versions, page.Versions...)
 	sum.Changes = append(sum.Changes, page.Changes...)
-	sum.Buckets = rows.AddBuckets(sum.Buckets, page.Buckets)
+	sum.Buckets = addBuckets(sum.Buckets, page.Buckets...)
 	if page.Summary != nil {
 		rows.AddSummary(sum.Summary, page.Summary)
 	}

@@ -6,6 +6,7 @@ package query
 
 import (
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -16,11 +17,12 @@ type Limits struct {
 	// Work is in steps from one stored version to the next, each a few tenths of a microsecond.
 	Work int
 	// LongChain is the number of writes past which a rewind's planner works out a key's new value, so that no reader has to.
+	// It is at most chain.Short.
 	LongChain int
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
-var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000, LongChain: 256}
+var NodeLimits = Limits{Bytes: 1 << 20, Work: 60_000, LongChain: chain.Short}
 
 // page is a query in progress.
 type page struct {
@@ -80,10 +82,10 @@ func (p *page) each(w mvcc.Walk, visit func(*mvcc.Cursor) bool) (err error) {
 	return err
 }
 
-// eachWritten visits the keys that have a version after the given time.
-func (p *page) eachWritten(after int64, visit func(*mvcc.Cursor) bool) error {
+// eachWritten visits the keys that have a version after the given time, or at least those that only names.
+func (p *page) eachWritten(after int64, visit func(*mvcc.Cursor) bool, only ...mvcc.Selection) error {
 	if err := p.reader.Readable(after); err != nil {
 		return err
 	}
-	return p.each(mvcc.Walk{After: after}, visit)
+	return p.each(mvcc.Walk{After: after, Only: only}, visit)
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -21,8 +22,30 @@ type repair struct {
 func (p *page) repair(q *pb.PlanQuery) error {
 	r := &repair{page: p, out: p.newChanges(q.Summary), query: q, exceptions: chain.ExceptionsOf(q.Exceptions)}
 	defer r.out.finish()
-	return p.eachWritten(q.To, r.visit)
+	only := []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, p.request.At)}
+	if len(q.Times) > 0 {
+		only = append(only, mvcc.WrittenAt(q.Times))
+	}
+	if q.Correction && q.Summary {
+		return p.eachWritten(q.To, r.correct, only...)
+	}
+	return p.eachWritten(q.To, r.visit, only...)
 }
+
+// correct adds to the summary what the exceptions change in a key's share of it.
+func (r *repair) correct(c *mvcc.Cursor) bool {
+	if r.full() {
+		return false
+	}
+	q, writes := r.query, r.decide(c)
+	r.out.summarize(writes, q, 1)
+	writes.Decide(q.Rule, nil)
+	r.out.summarize(writes, q, minusOne)
+	return true
+}
+
+// minusOne is what a count wraps around to.
+const minusOne = math.MaxUint64
 
 // decide returns the present key's chain as it is just before the rewind, with Flips set.
 func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
@@ -38,13 +61,13 @@ func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
 }
 
 // stays reports whether the rewind set out to switch a write, and does not.
-func stays(w chain.Write, rule *pb.Rule) bool {
+func stays(w *chain.Write, rule *pb.Rule) bool {
 	return !w.Flips && (w.Role == chain.Leaves || w.Role == chain.Returns && rule.Undoes != 0)
 }
 
 func (r *repair) visit(c *mvcc.Cursor) bool {
 	q, writes := r.query, r.decide(c)
-	staying := slices.IndexFunc(writes.Writes, func(w chain.Write) bool { return stays(w, q.Rule) })
+	staying := slices.IndexFunc(writes.Writes, func(w chain.Write) bool { return stays(&w, q.Rule) })
 	rewound := slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Flips })
 	value := writes.Replay(q.To)
 	negative, addsOnly := rewound && value.Negative(), rewound && value.AddsOnly
@@ -55,7 +78,7 @@ func (r *repair) visit(c *mvcc.Cursor) bool {
 		return false
 	}
 	if r.result.Count++; q.Summary {
-		r.summarize(writes, value, staying >= 0)
+		r.out.summarize(writes, q, 1)
 	}
 	if !r.out.wantsChange() {
 		return true
@@ -100,11 +123,19 @@ func (r *repair) listDiscarded(change *pb.Change, c *mvcc.Cursor, writes *chain.
 	}
 }
 
-// summarize counts a changed key under the tag of the newest write switched, since good adds may lie above that, and a
-// conflict under that of the newest write. It uses only the chain: going back to a version would cost a seek.
-func (r *repair) summarize(writes *chain.Chain, after chain.Value, conflict bool) {
+// rewind is a query about one.
+type rewind interface {
+	GetTo() int64
+	GetRule() *pb.Rule
+}
+
+// summarize adds a decided chain to the summary, n times. It counts a changed key under the tag of the newest write switched, since
+// good adds may lie above that, and a conflict under that of the newest write. It uses only the chain: going back to a version would cost a seek.
+//
+// A tag's first and last times cannot be taken back, so they include every write that would be switched without exceptions.
+func (c *changes) summarize(writes *chain.Chain, q rewind, n uint64) {
 	var newest, switched *chain.Write
-	existed := writes.Base.Kind != chain.Absent
+	rule, conflict, existed := q.GetRule(), false, writes.Base.Kind != chain.Absent
 	for i := range writes.Writes {
 		w := &writes.Writes[i]
 		if w.On {
@@ -113,24 +144,31 @@ func (r *repair) summarize(writes *chain.Chain, after chain.Value, conflict bool
 		if newest = w; w.Flips {
 			switched = w
 		}
-		if w.Flips && w.On {
-			r.out.written(w.By.Tag, w.At).Discarded++
+		if w.Flips || stays(w, rule) {
+			if t := c.written(w.By.Tag, w.At); w.Flips && w.On {
+				t.Discarded += n
+			}
+			conflict = conflict || !w.Flips
 		}
 	}
-	if conflict {
-		r.out.written(newest.By.Tag, newest.At).Conflicts++
-	}
-	if switched != nil {
-		r.out.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent)
-	}
-	if r.query.Rule.Undoes != 0 || switched == nil && !conflict {
+	if switched == nil && !conflict {
 		return
 	}
-	switch s, t := r.out.summary, trendOf(writes); {
+	after := writes.Replay(q.GetTo())
+	if conflict {
+		c.written(newest.By.Tag, newest.At).Conflicts += n
+	}
+	if switched != nil {
+		c.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent, n)
+	}
+	if rule.Undoes != 0 {
+		return
+	}
+	switch s, t := c.summary, trendOf(writes); {
 	case t.fell:
-		s.Fallen = countUnder(s.Fallen, chain.Prefix(writes.Key))
+		s.Fallen = countUnder(s.Fallen, chain.Prefix(writes.Key), n)
 	case switched != nil && t.steady && t.rises > 1 && after.Number < t.last:
-		s.Lowered = countUnder(s.Lowered, chain.Prefix(writes.Key))
+		s.Lowered = countUnder(s.Lowered, chain.Prefix(writes.Key), n)
 	}
 }
 

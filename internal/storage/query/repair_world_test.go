@@ -273,7 +273,7 @@ func (l *ledger) rewind(nested bool) error {
 	defer func(pinned int64) { l.pinned = pinned }(l.pinned)
 	l.pinned, l.attempts = min(l.pinned, spec.To), l.attempts+1
 	attempt := &pb.Stage{Job: 1, Attempt: l.attempts}
-	plan := repair.New(l.env, spec)
+	plan := repair.NewPreview(l.env, spec)
 	defer plan.Close()
 	err := l.follow(plan, p, attempt, nested)
 	if errors.Is(err, repair.ErrStale) {

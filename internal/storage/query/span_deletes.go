@@ -118,7 +118,7 @@ func (s *spanDeletes) buildingOn(key []byte, writes []chain.Write, since int64) 
 	}
 }
 
-// covering merges into a decided chain's writes, above each, the first span delete that is on afterwards.
+// covering merges into a decided chain's writes, above each, the first span delete that is on afterwards and does not return.
 func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
 	if !s.reach(c.Key) {
 		return c.Writes
@@ -127,10 +127,11 @@ func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
 	for i, w := range c.Writes {
 		merged = append(merged, w)
 		s.between(c.Key, w.At, c.Writes[i+1:], func(pass chain.Write) bool {
-			if pass.On != pass.Flips {
+			builds := pass.On != pass.Flips && pass.Role != chain.Returns
+			if builds {
 				merged = append(merged, pass)
 			}
-			return pass.On == pass.Flips
+			return !builds
 		})
 	}
 	return merged

@@ -16,20 +16,25 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 		return err
 	}
 	enough := func() bool { return p.request.Limit > 0 && p.result.Count > 0 }
-	note := func(run mvcc.Run) bool {
-		if !run.Rewound && chain.Chooses(q.Filter, &chain.Writer{Tag: run.Tag, User: run.User}, run.First) {
-			p.result.Count += run.Count
-			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, run.First)
+	note := func(by *chain.Writer, first int64, count uint64) {
+		if chain.Chooses(q.Filter, by, first) {
+			p.result.Count += count
+			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, first)
 		}
-		return !enough()
 	}
 	until := q.Filter.GetUntil()
-	whole, err := p.reader.Tally(p.request.Spans, q.From, p.request.At, func(first, last int64) bool { return last <= until || until < first }, note)
+	whole, err := p.reader.Tally(p.request.Spans, q.From, p.request.At, true, func(first, last int64) bool { return last <= until || until < first }, func(run mvcc.Run) bool {
+		if !run.Rewound {
+			note(&chain.Writer{Tag: string(run.Tag), User: string(run.User)}, run.First, run.Count)
+		}
+		return !enough()
+	})
 	if err == nil && !whole && !enough() {
 		err = p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
 			for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
-				s := c.Load(v)
-				note(mvcc.Run{Tag: s.Tag, User: s.User, Rewound: s.RewoundTo != 0, Count: 1, First: v.At, Last: v.At})
+				if s := c.Load(v); s.RewoundTo == 0 {
+					note(&chain.Writer{Tag: s.Tag, User: s.User}, v.At, 1)
+				}
 			}
 			return !enough()
 		})

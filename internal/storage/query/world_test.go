@@ -242,7 +242,11 @@ func (w *world) mark(m *pb.Marker) {
 			if r.markers = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span)); m.Rule != nil {
 				r.rewound = m.At
 			}
-			if r.index != nil && w.fault != indexMissesARewind {
+			switch {
+			case r.index == nil || w.fault == indexMissesARewind:
+			case m.Rule != nil && w.IntN(4) > 0:
+				w.commit(n, func(b *mvcc.Batch) { r.index.SkipRewind(b, m.At, pick(w, 1, 10_000)) })
+			default:
 				r.index.Skip(m.At)
 			}
 		}

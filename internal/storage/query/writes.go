@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -37,11 +38,20 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if walk.After < q.To {
 		walk.After, walk.UpTo = q.To, p.request.At
 	}
+	unswitched := sync.OnceValue(func() bool { return wanted.First > q.To && p.reader.NoRewind(p.request.Spans, q.To, p.request.At) })
+	if len(q.Times) > 0 {
+		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
+	}
 	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
 			return false
 		}
-		writes := c.Chain(q.To, p.request.At)
+		var writes *chain.Chain
+		if (wanted.Left || chain.Listed(wanted.Marked, chain.OnlyAdded(c.Key()))) && unswitched() {
+			writes = c.Since(wanted.First-1, min(wanted.Last, p.request.At), nil) // no other write says anything of these
+		} else {
+			writes = c.Chain(q.To, p.request.At)
+		}
 		if !slices.ContainsFunc(writes.Writes, isWanted) {
 			return true
 		}
@@ -95,6 +105,8 @@ func versionOf(w chain.Write) *pb.Version {
 // causes returns, for each write of a decided chain, another that makes its transaction an exception, or nil.
 // That is a put or delete above it that is on, or else, for a put or delete, a write beneath that has moved.
 // An add that the planner has marked counts as a put.
+//
+// The chain may have been decided with only some of the exceptions, so it names no write that would be otherwise if it were one.
 func causes(key []byte, writes []chain.Write, marked []byte) []*chain.Write {
 	builds := func(w *chain.Write, towards chain.Role) bool {
 		return w.Kind != chain.Add || len(marked) > 0 && chain.Listed(marked, chain.Mark(key, w.At, towards))
@@ -118,7 +130,7 @@ func causes(key []byte, writes []chain.Write, marked []byte) []*chain.Write {
 			found[i] = builder
 		}
 		for _, role := range [...]chain.Role{chain.Leaves, chain.Returns} {
-			if on && builds(w, role) {
+			if on && w.Role != chain.Returns && builds(w, role) {
 				builders[role] = w
 			}
 		}

@@ -1,0 +1,186 @@
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// listing is what a plan needs to list its transactions. Each page asks only the ranges that its own transactions wrote in,
+// and those read only their keys, so all the pages together go over the listed writes once.
+type listing struct {
+	// listed and exceptions are in commit order.
+	listed     []transaction
+	exceptions []uint32
+	// marked has in order the ledgers with adds that build on others, and the long ones in which nothing does.
+	marked []*ledger
+}
+
+func (p *Plan) list() *listing {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listing != nil {
+		return p.listing
+	}
+	l := &listing{exceptions: slices.SortedFunc(p.exceptions.all(), func(a, b uint32) int {
+		return inCommitOrder(p.nodes.at(a).transaction, p.nodes.at(b).transaction)
+	})}
+	if p.cuts {
+		if l.listed = slices.Collect(maps.Keys(p.fates)); p.account.Outside > 0 {
+			l.listed = slices.AppendSeq(l.listed, p.wroteOutside())
+		}
+		slices.SortFunc(l.listed, inCommitOrder)
+		l.listed = slices.Compact(l.listed)
+	} else {
+		for _, n := range l.exceptions {
+			l.listed = append(l.listed, p.nodes.at(n).transaction)
+		}
+	}
+	l.marked = slices.DeleteFunc(slices.Clone(p.ledgers.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
+	slices.SortFunc(l.marked, byKey)
+	p.listing = l
+	return l
+}
+
+// Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.
+func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page []*pb.Transaction, more bool, err error) {
+	rest := p.list().listed
+	rest = rest[min(q.GetSkip(), uint64(len(rest))):]
+	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), p.env.ListingLength), p.env.ListingLength); n > 0; n /= 2 {
+		if page, err = p.withWrites(ctx, rest[:n]); !errors.Is(err, errEnough) {
+			return page, len(page) < len(rest), err
+		}
+	}
+	return nil, false, nil
+}
+
+// named is a transaction that a page lists, or else an exception that the ranges must know of.
+type named struct {
+	transaction
+	exception bool
+}
+
+// whereabouts returns what the parts of the spans, and those of the keys left, must be told to list some transactions.
+// The exceptions are those of the same time, and for each the one that made it so, which may be its cause.
+func (p *Plan) whereabouts(page []transaction) (switched, left *atlas[named]) {
+	all, s := map[uint32][]named{}, newSieve(3*uint64(len(page)))
+	name := func(t transaction, exception bool) {
+		if print := chain.Fingerprint(t.txn); !slices.Contains(all[print], named{t, exception}) {
+			s.add(t.txn)
+			all[print] = append(all[print], named{t, exception})
+		}
+	}
+	for _, t := range page {
+		name(t, false)
+	}
+	exceptions := p.list().exceptions
+	for _, n := range exceptions[sort.Search(len(exceptions), func(i int) bool { return p.nodes.at(exceptions[i]).at >= page[0].at }):] {
+		node := p.nodes.at(n)
+		if node.at > page[len(page)-1].at {
+			break
+		}
+		if name(node.transaction, true); node.by != root {
+			name(p.nodes.at(node.by).transaction, true)
+		}
+	}
+	where := func(parts []*part) *atlas[named] {
+		return newAtlas(sift(p.env.Runtime, parts, s, func(list []named, print uint32) []named { return append(list, all[print]...) }))
+	}
+	return where(p.parts), where(p.leftParts)
+}
+
+// askWrites returns the query for the listed transactions of a stretch.
+func (p *Plan) askWrites(stretch *pb.Span, found []named, left bool) *pb.PlanQuery {
+	var listed, exceptions, marks []uint64
+	q := &pb.PlanQuery{To: p.To, Rule: p.Rule}
+	for _, n := range found {
+		if n.exception {
+			exceptions = append(exceptions, n.txn)
+		} else {
+			listed, q.Times = append(listed, n.txn&^chain.Returning), append(q.Times, n.at)
+		}
+	}
+	for _, l := range within(p.list().marked, stretch) {
+		if marks = append(marks, l.marks...); len(l.marks) == 0 {
+			marks = append(marks, chain.OnlyAdded(l.key))
+		}
+	}
+	slices.Sort(q.Times)
+	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{{Transactions: chain.List(exceptions)}}
+	q.Writes = &pb.WritesQuery{Transactions: chain.List(listed), First: q.Times[0], Last: q.Times[len(q.Times)-1], Left: left, Marked: chain.List(marks)}
+	return q
+}
+
+// withWrites lists the first few of some transactions, or fails with errEnough if they are too large together.
+func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Transaction, error) {
+	byTxn, size, last := make(map[uint64][]*pb.ListedWrite, len(listed)), 0, listed[len(listed)-1].at
+	switched, left := p.whereabouts(listed)
+	wanted := func(a *atlas[named], spans []*pb.Span) [][]*pb.Span {
+		return slices.DeleteFunc(a.stretches(spans), func(stretch []*pb.Span) bool {
+			return !slices.ContainsFunc(a.within(keys.Hull(stretch)), func(n named) bool { return !n.exception })
+		})
+	}
+	inSpans := wanted(switched, p.Spans)
+	err := p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.Leave)), func(i int, stretch *pb.Span) *pb.PlanQuery {
+		if i < len(inSpans) {
+			return p.askWrites(stretch, switched.within(stretch), false)
+		}
+		return p.askWrites(stretch, left.within(stretch), true)
+	}, func(result *pb.PageResult) error {
+		if result.FirstWrite != 0 {
+			last = min(last, result.FirstWrite-1)
+		}
+		for _, w := range result.Writes {
+			byTxn[w.Transaction], size = append(byTxn[w.Transaction], w), size+w.SizeVT()
+		}
+		if size > p.env.ListingBytes && len(listed) > 1 {
+			return errEnough
+		}
+		return nil
+	})
+	page := make([]*pb.Transaction, 0, len(listed))
+	for _, t := range listed {
+		if t.at > last {
+			break
+		}
+		fate, stays := p.fates[t]
+		if p.discards() {
+			fate = pb.Transaction_DISCARDED
+		} else if p.cuts && !stays {
+			fate = pb.Transaction_CUT
+		}
+		page = append(page, &pb.Transaction{At: t.at, Fate: fate, Writes: inKeyOrder(byTxn[t.txn&^chain.Returning])})
+	}
+	return page, err
+}
+
+// inKeyOrder sorts a transaction's writes, and joins the pieces in which pages have left a span delete.
+func inKeyOrder(writes []*pb.ListedWrite) (sorted []*pb.ListedWrite) {
+	slices.SortFunc(writes, func(a, b *pb.ListedWrite) int {
+		if order := bytes.Compare(a.Key, b.Key); order != 0 || a.Span == b.Span {
+			return order
+		} else if a.Span {
+			return -1
+		}
+		return 1
+	})
+	var span *pb.ListedWrite
+	for _, w := range writes {
+		if w.Span && span != nil && span.On == w.On && bytes.Equal(span.End, w.Key) {
+			span.End = w.End
+			continue
+		}
+		if sorted = append(sorted, w); w.Span {
+			span = w
+		}
+	}
+	return sorted
+}

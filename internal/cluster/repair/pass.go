@@ -1,0 +1,146 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// pass reads a query's pages to the end, from several ranges at once.
+type pass struct {
+	*Plan
+	at int64
+	// query returns the query for some spans. last is the page that ended where they start, or nil.
+	query func(rest []*pb.Span, last *pb.PageResult) *pb.Page
+	// take is given each page once, with the stretch that it covers, from many tasks at once. It may be spared the empty ones.
+	take func(*pb.Span, *pb.PageResult) error
+}
+
+// all asks very many ranges through their leaders, so that those with nothing to say cost nothing, and goes on with those that have more.
+func (s pass) all(ctx context.Context, spans []*pb.Span) error {
+	router, ok := s.env.Router.(wideRouter)
+	if !ok || s.at == 0 {
+		return s.run(ctx, spans, nil)
+	}
+	watched, alive, stop := s.env.watch(ctx)
+	defer stop()
+	division, err := router.Divide(watched, spans)
+	if err != nil {
+		return err
+	} else if division.Ranges <= s.env.FewRanges {
+		return s.run(ctx, spans, nil)
+	}
+	type unfinished struct {
+		rest []*pb.Span
+		last *pb.PageResult
+	}
+	var mu sync.Mutex
+	var more []unfinished
+	err = router.Ask(watched, division, route.Question{
+		Width:   wideReaders,
+		Request: func(spans []*pb.Span) *pb.Request { return pageRequest(spans, s.at, s.query(spans, nil)) },
+		Take: func(a route.Answer) error {
+			page := a.Response.GetPage()
+			if alive(); page == nil {
+				return a.Err
+			}
+			if page.More {
+				mu.Lock()
+				more = append(more, unfinished{remainder(a.Spans, page), &pb.PageResult{Count: page.Count}})
+				mu.Unlock()
+			}
+			return s.take(covered(a.Spans, page), page)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return s.parallel(ctx, len(more), readers, func(ctx context.Context, i int) error { return s.run(ctx, more[i].rest, more[i].last) })
+}
+
+// watch returns a context that ends once alive has not been called for rangePatience.
+func (e *Env) watch(ctx context.Context) (_ context.Context, alive, stop func()) {
+	ctx, cancel := e.Runtime.WithCancel(ctx)
+	var heard atomic.Bool
+	watcher := sched.NewGroup(e.Runtime)
+	watcher.Go(func() {
+		defer cancel()
+		for going := true; going; {
+			going = sched.Sleep(ctx, e.Runtime, rangePatience) && heard.Swap(false)
+		}
+	})
+	return ctx, func() { heard.Store(true) }, func() { cancel(); watcher.Wait() }
+}
+
+// run asks each range by itself.
+func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) error {
+	return s.env.Router.Each(ctx, spans, readers, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+		last := last
+		if !bytes.Equal(part[0].Start, spans[0].Start) {
+			last = nil
+		}
+		for rest, begun := part, false; len(rest) > 0; begun = true {
+			page, err := s.page(ctx, rest, s.at, s.query(rest, last))
+			if begun && pb.Is(err, pb.Code_WRONG_RANGE) {
+				return s.run(ctx, rest, last) // Each would start the part again
+			}
+			if err != nil {
+				return err
+			}
+			if err := s.take(covered(rest, page), page); err != nil {
+				return err
+			}
+			rest, last = remainder(rest, page), page
+		}
+		return nil
+	})
+}
+
+// covered returns the stretch of spans that a page answers for, or nil for the sum of several ranges' pages.
+func covered(spans []*pb.Span, page *pb.PageResult) *pb.Span {
+	switch {
+	case len(spans) == 0:
+		return nil
+	case page.More:
+		return &pb.Span{Start: spans[0].Start, End: page.Resume}
+	}
+	return &pb.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}
+}
+
+// remainder returns what a page of spans leaves unanswered.
+func remainder(spans []*pb.Span, page *pb.PageResult) []*pb.Span {
+	if !page.More {
+		return nil
+	}
+	return keys.Clip(spans, &pb.Span{Start: page.Resume})
+}
+
+// pageRequest says that its history is pinned, since whoever wants the plan holds it.
+func pageRequest(spans []*pb.Span, at int64, query *pb.Page) *pb.Request {
+	return &pb.Request{Pinned: true, Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: at, Limit: query.Limit, Query: query.Query}}}
+}
+
+// page reads one page of spans that should be in one range.
+func (p *Plan) page(ctx context.Context, spans []*pb.Span, at int64, query *pb.Page) (*pb.PageResult, error) {
+	resp, err := p.env.do(ctx, pageRequest(spans, at, query))
+	if err == nil && resp.GetPage() == nil {
+		err = pb.Errorf(pb.Code_INTERNAL, "a range answered without a page")
+	}
+	return resp.GetPage(), err
+}
+
+// rangePatience is how long a range may take to answer: several elections.
+const rangePatience = 20 * time.Second
+
+func (e *Env) do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	ctx, cancel := e.Runtime.WithTimeout(ctx, rangePatience)
+	defer cancel()
+	return e.Router.Do(ctx, req)
+}

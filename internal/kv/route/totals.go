@@ -1,0 +1,53 @@
+package route
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// addUp answers a query of totals with a request for each node, which adds up its own ranges' pages. The index of changes
+// answers for most ranges in one page. What is left of the others is read as any scan is.
+func (s *scan) addUp(ctx context.Context, spans []*pb.Span) error {
+	division, err := s.r.Divide(ctx, spans)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var rest []*pb.Span
+	pages := []*pb.PageResult{{At: s.at}} // in case no range has anything to say
+	err = s.r.Ask(ctx, division, Question{
+		Request: func(spans []*pb.Span) *pb.Request {
+			return &pb.Request{Pinned: s.pinned(), Op: &pb.Request_Page{Page: s.page(spans, s.at, 0)}}
+		},
+		Take: func(a Answer) error {
+			page := a.Response.GetPage()
+			switch {
+			case page == nil:
+				return a.Err
+			case a.Spans == nil:
+				page.At = s.at
+			case page.At != s.at || page.More && bytes.Compare(page.Resume, a.Spans[0].Start) <= 0:
+				return pb.Errorf(pb.Code_INTERNAL, "a page as of %d was answered as of %d, or made no progress", s.at, page.At)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if pages = append(pages, page); page.More {
+				rest = append(rest, keys.Clip(a.Spans, &pb.Span{Start: page.Resume})...)
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	for _, page := range pages {
+		if !s.deliver(page) {
+			return nil
+		}
+	}
+	return s.stream(ctx, keys.Normalize(rest))
+}

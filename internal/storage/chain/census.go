@@ -1,0 +1,110 @@
+package chain
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
+
+// Nearly every chain that a rewind concerns is inert: it holds no transaction, and its value needs no watching. The planner
+// is not sent those. It only has to count their transactions, and to know which ranges to tell if one becomes an exception.
+// So each write that counts goes in the page's census, packed as
+//
+//	txn (8 bytes) | varint time | uvarint of: its transaction's count of writes + 1, a bit for a span delete, a bit for Concerned
+
+// Inert reports whether the planner can do without some writes that have been assigned their roles, and the value beneath them.
+// Then none builds on one that may be switched, and whichever are switched, the key is left with no add that fails, not below
+// zero, and not existing only through adds.
+func Inert(base Value, writes []Write, to int64) bool {
+	// moving says that a write so far may be switched or has moved, and open that base lacks one that may stay.
+	moving, open, numeric, safe := false, false, base.Negative(), true
+	var rises, falls uint64
+	for i := range writes {
+		w := &writes[i]
+		on := w.Role != StaysOff && w.Role != Goes
+		if w.Kind == Pass || on && moving && w.Kind != Add {
+			return false
+		}
+		if moving = moving || w.Moved || w.Role >= Goes; !on {
+			continue
+		}
+		numeric, open = numeric || w.Kind == Add || w.Number < 0, open || w.Role != StaysOn
+		switch {
+		case !open:
+			safe = base.Apply(w.Kind, w.At, w.Number, w.At > to) && safe
+		case w.Kind != Add:
+			safe = false
+		case w.Number < 0:
+			falls += uint64(-w.Number)
+		default:
+			rises += uint64(w.Number)
+		}
+		safe = safe && max(rises, falls) <= math.MaxInt64
+	}
+	if !numeric {
+		return true
+	}
+	safe = safe && base.Kind == Number && !base.AddsOnly && base.Number >= 0 && rises <= uint64(math.MaxInt64-base.Number)
+	return safe && (falls <= uint64(base.Number) || falls-uint64(base.Number) <= staying(writes))
+}
+
+// staying sums the amounts above zero that stay on whatever happens, above the first write whose fate is open.
+func staying(writes []Write) (sum uint64) {
+	open := false
+	for i := range writes {
+		if w := &writes[i]; open && w.Role == StaysOn && w.Number > 0 {
+			sum += uint64(w.Number)
+		} else {
+			open = open || w.Role.Open()
+		}
+	}
+	return sum
+}
+
+// Fingerprint is enough of a transaction to tell most stretches of keys that it did not write.
+func Fingerprint(txn uint64) uint32 { return uint32(txn >> 32) }
+
+// Counted is a write in a census.
+type Counted struct {
+	Txn uint64
+	At  int64
+	// Count is as in Write.
+	Count int32
+	// Pass marks the deletion of a span, which Count leaves out. Concerned says that the rewind sets out to switch the write.
+	Pass, Concerned bool
+}
+
+// Enter adds to a census those of some writes that count. Timestamps are counted from origin.
+func Enter(c *pb.Census, writes []Write, origin int64) {
+	for i := range writes {
+		w := &writes[i]
+		if !w.Counted {
+			continue
+		}
+		var concerned, pass uint64
+		if w.Role >= Goes {
+			if concerned = 1; w.Role != Returns {
+				c.LastChosen = max(c.LastChosen, w.At)
+			}
+		}
+		if w.Alone {
+			c.Alone, c.Concerned, c.Returning = append(c.Alone, Fingerprint(w.Txn)), c.Concerned+concerned, c.Returning+concerned&w.Txn&Returning
+			continue
+		}
+		if w.Kind == Pass {
+			pass = 2
+		}
+		c.Writes = binary.AppendVarint(binary.LittleEndian.AppendUint64(c.Writes, w.Txn), w.At-origin)
+		c.Writes = binary.AppendUvarint(c.Writes, uint64(int64(w.Count)-Unknown)<<2|pass|concerned)
+	}
+}
+
+// NextCounted unpacks the next write of a census.
+func NextCounted(in *rows.Fields, origin int64) Counted {
+	c := Counted{Txn: binary.LittleEndian.Uint64(in.Fixed(8)), At: origin + in.Varint()}
+	bits := in.Uvarint()
+	c.Count, c.Pass, c.Concerned = int32(int64(bits>>2)+Unknown), bits&2 != 0, bits&1 != 0
+	return c
+}

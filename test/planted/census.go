@@ -1,0 +1,43 @@
+package main
+
+// Faults in finding damage from the index of changes, and in sending the planner only what it needs.
+func init() {
+	const (
+		chains, census, listing = "storage/query/chains.go", "storage/chain/census.go", "cluster/repair/listing.go"
+		index, walk, replay     = "storage/mvcc/index.go", "storage/mvcc/index_walk.go", "storage/mvcc/replay.go"
+	)
+	faults = append(faults,
+		// Choosing the keys.
+		inRule("the index selects by a chunk's first writer", walk, "b.writers[b.writer])", "b.writers[0])"),
+		inRule("discarding looks only at the bad keys", walk, " && rule.Dependents != pb.Rule_UNDO {", " {"),
+		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.Markers[i].Rule, v.Markers[i].To, s.After)", "return s, true"),
+		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // the pass", "// the pass"),
+		inRule("a crash's gap is taken to have its writes", index, "x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed", "x.onlyRewinds = true"),
+		inRule("a chain that is continued loses a page", chains, "case q.Skip > 0 || len(", "case len("),
+		inRule("a chain that is continued loses a round", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),
+		inRule("a span delete returns over keys that nobody read", chains, "c.passes != nil && c.passes.returning", "false"),
+		inRule("the count of left keys stops early", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
+		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
+			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
+
+		// The census.
+		inRule("a put over a bad write is inert", census, "on && moving && w.Kind != Add", "false"),
+		inRule("a key that may fall below zero is inert", census, "return safe && (falls", "return safe || (falls"),
+		inRule("a key that has become inert keeps its old value", chains, "case q.Since != 0 && len(part.Writes) > 1:", "case false:"),
+		inRule("a batch's writes are not counted", census, "c.Concerned+concerned,", "c.Concerned,"),
+		inRule("a batch's exceptions are not told", "cluster/repair/census.go", "page.GetAlone()...)", "[]uint32{}...)"),
+
+		// Describing.
+		inRule("a summary is not corrected", "storage/query/repair.go", "r.out.summarize(writes, q, minusOne)", ""),
+		inRule("a key of several pages is summarized twice", chains, "c.totals != nil && !resumed", "c.totals != nil"),
+		inRule("a listing forgets what holds a transaction", listing, "node.by != root {", "false {"),
+		inRule("a listing does not name a marked add", listing, "marks = append(marks, l.marks...)", "marks = marks[:0]"),
+		fault{name: "a node's sum of pages loses those that have more", edits: []edit{{"kv/store/wide.go", " && !page.More && rows.Totals", " && rows.Totals"}}},
+	)
+}
+
+// and adds an edit to a fault.
+func (f fault) and(file, old, replacement string) fault {
+	f.edits = append(f.edits, edit{file, old, replacement})
+	return f
+}
