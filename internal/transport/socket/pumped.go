@@ -20,9 +20,9 @@ const (
 
 // pumped is a connection with a goroutine for each direction.
 type pumped struct {
-	conn     net.Conn
-	raw      syscall.RawConn // nil if conn has no descriptor
-	protocol Protocol
+	conn, quiet net.Conn
+	raw         syscall.RawConn // nil if conn has no descriptor
+	protocol    Protocol
 
 	paused           atomic.Bool
 	resumed, flushed chan struct{}
@@ -38,14 +38,14 @@ type pumped struct {
 
 func newPumped(conn net.Conn, protocol Protocol) *pumped {
 	c := &pumped{
-		conn: conn, protocol: protocol,
+		conn: conn, quiet: Quiet(conn), protocol: protocol,
 		resumed: make(chan struct{}, 1), flushed: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		c.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
 	}
 	c.tryWrite = func(fd uintptr) bool {
-		n, _ := syscall.Write(int(fd), c.unsent) // the writer meets any error again
+		n, _ := writeQuietly(int(fd), c.unsent) // the writer meets any error again
 		c.unsent = c.unsent[max(n, 0):]
 		return true
 	}
@@ -102,7 +102,7 @@ func (c *pumped) read() error {
 				}
 			}
 		}
-		n, err := c.conn.Read(buf)
+		n, err := c.quiet.Read(buf)
 		if n > 0 {
 			if err := c.protocol.Receive(buf[:n]); err != nil {
 				return err
@@ -151,7 +151,7 @@ func (c *pumped) write() {
 		runtime.Gosched() // those who are about to add to the output go first
 		c.writing.Lock()
 		for c.next() {
-			if _, err := c.conn.Write(c.unsent); err != nil {
+			if _, err := c.quiet.Write(c.unsent); err != nil {
 				c.Close(err)
 				break
 			}

@@ -1,6 +1,11 @@
 package socket
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
+
+var writeQuietly = syscall.Write
 
 // Quiet changes nothing here, where system calls must go through the C library.
 func Quiet(conn net.Conn) net.Conn { return conn }

@@ -6,14 +6,14 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
+
+	"github.com/ebbkv/ebb/internal/base/kernel"
 )
 
 // Quiet returns conn with reads and writes that do not tell Go's scheduler about their system calls.
 //
-// An ordinary call wakes the runtime's monitor thread if the process was idle, and that thread then
-// polls every 20 µs. These calls cannot block, so they have no use for it. Only nodes may do this:
-// the monitor also preempts goroutines, and a node's timers wake it often enough for that.
+// An ordinary call wakes the runtime's monitor thread if the process was idle (see package kernel). That thread also
+// preempts goroutines, so something else must wake it: a node's timers do, and so do those of a client's calls.
 func Quiet(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -23,8 +23,10 @@ func Quiet(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &quietConn{Conn: conn, read: newTransfer(syscall.SYS_READ, raw.Read), write: newTransfer(syscall.SYS_WRITE, raw.Write)}
+	return &quietConn{Conn: conn, read: newTransfer(kernel.Read, raw.Read), write: newTransfer(kernel.Write, raw.Write)}
 }
+
+var writeQuietly = kernel.Write
 
 type quietConn struct {
 	net.Conn
@@ -32,8 +34,11 @@ type quietConn struct {
 }
 
 func (c *quietConn) Read(buf []byte) (int, error) {
+	if len(buf) == 0 {
+		return 0, nil
+	}
 	n, err := c.read.do(buf)
-	if n == 0 && err == nil && len(buf) > 0 {
+	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return n, err
@@ -54,16 +59,14 @@ type transfer struct {
 	wait  func(try func(fd uintptr) bool) error
 	try   func(fd uintptr) bool
 	buf   []byte
-	n     uintptr
+	n     int
 	errno syscall.Errno
 }
 
-func newTransfer(call uintptr, wait func(func(uintptr) bool) error) *transfer {
+func newTransfer(call func(int, []byte) (int, syscall.Errno), wait func(func(uintptr) bool) error) *transfer {
 	t := &transfer{wait: wait}
 	t.try = func(fd uintptr) bool {
-		for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
-			t.n, _, t.errno = syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buf))), uintptr(len(t.buf)))
-		}
+		t.n, t.errno = call(int(fd), t.buf)
 		return t.errno != syscall.EAGAIN
 	}
 	return t
@@ -81,5 +84,5 @@ func (t *transfer) do(buf []byte) (int, error) {
 	case t.errno != 0:
 		return 0, os.NewSyscallError("tcp", t.errno)
 	}
-	return int(t.n), nil
+	return t.n, nil
 }
