@@ -25,15 +25,9 @@ const (
 
 // claimCores moves this process off the cores in list, and divides those among the nodes.
 func claimCores(list string) (nodeCores []string, err error) {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	all, err := ownCores()
+	if err != nil {
 		return nil, err
-	}
-	var all []string
-	for core := range maxCores {
-		if allowed.IsSet(core) {
-			all = append(all, strconv.Itoa(core))
-		}
 	}
 	servers := all[:min(len(all), nodes*coresPerNode)]
 	if list != "" {
@@ -45,14 +39,34 @@ func claimCores(list string) (nodeCores []string, err error) {
 	if len(servers) != nodes*coresPerNode || len(rest) != len(all)-len(servers) || len(rest) < 2 {
 		return nil, fmt.Errorf("the nodes need six different cores, and the generator two more, out of %s", strings.Join(all, ","))
 	}
-	if out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(rest, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("taskset: %w: %s", err, out)
-	}
-	runtime.GOMAXPROCS(len(rest))
 	for pair := range slices.Chunk(servers, coresPerNode) {
 		nodeCores = append(nodeCores, strings.Join(pair, ","))
 	}
-	return nodeCores, nil
+	return nodeCores, keepTo(rest)
+}
+
+// ownCores returns the cores that this process may use.
+func ownCores() ([]string, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var all []string
+	for core := range maxCores {
+		if allowed.IsSet(core) {
+			all = append(all, strconv.Itoa(core))
+		}
+	}
+	return all, nil
+}
+
+// keepTo makes this process use only some cores.
+func keepTo(cores []string) error {
+	if out, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, out)
+	}
+	runtime.GOMAXPROCS(len(cores))
+	return nil
 }
 
 // parseCores reads a list such as 0-3,8,9.

@@ -55,7 +55,7 @@ func (t *trial) runFloor(ctx context.Context, chosen []string) error {
 		return floorClients(conns), closeAll, err
 	})
 	for _, s := range rates.Scenarios {
-		if slices.Contains(chosen, s.Name) && s.Name != "shared" { // its connections carry one request at a time
+		if slices.Contains(chosen, s.Name) && s.Name != "shared" && s.Name != "few" { // its connections carry one request at a time
 			err = errors.Join(err, s.Run(target, ctx))
 		}
 	}

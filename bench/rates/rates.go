@@ -28,9 +28,9 @@ const (
 	Independent = 256
 	// everyday is a rate at which nothing is saved by batching.
 	everyday = 12_000
-	// The closed loop has sharers clients, and callers goroutines between them.
-	sharers, callers = 5, 1024
-	requestTimeout   = 5 * time.Second
+	// The closed loop has sharers clients, and manyCallers goroutines between them.
+	sharers, manyCallers = 5, 1024
+	requestTimeout       = 5 * time.Second
 	// holdBackOff is the share of a rate that is tried next, when it could not be held.
 	holdBackOff = 0.85
 )
@@ -67,6 +67,12 @@ var Scenarios = []Scenario{
 		return t.Held(ctx, "Plain mix held", traffic.Plain)
 	}},
 	{"shared", "the plain mix in a closed loop, from 1,024 callers on five clients", (*Target).shared},
+	{"few", "the same from 1, 16 and 128 callers, whom any wait slows down", func(t *Target, ctx context.Context) (err error) {
+		for _, callers := range []int{1, 16, 128} {
+			err = errors.Join(err, t.Closed(ctx, fmt.Sprintf("Closed loop of %d", callers), sharers, callers))
+		}
+		return err
+	}},
 }
 
 // CPUSeconds returns the CPU time of some processes, as the kernel counts it.
@@ -202,7 +208,12 @@ func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
 }
 
 func (t *Target) shared(ctx context.Context) error {
-	s, closeAll, err := t.connect(ctx, sharers, traffic.Plain)
+	return t.Closed(ctx, "Five shared clients", sharers, manyCallers)
+}
+
+// Closed measures the plain mix from callers that each send a request as soon as their last is answered.
+func (t *Target) Closed(ctx context.Context, what string, clients, callers int) error {
+	s, closeAll, err := t.connect(ctx, clients, traffic.Plain)
 	if err != nil {
 		return err
 	}
@@ -239,7 +250,7 @@ func (t *Target) shared(ctx context.Context) error {
 	}
 	stats.Ended = stats.Served()
 	step := traffic.NewStep(0, &stats, to-from, cpu)
-	t.Report("Five shared clients: ops/s", step.Served)
-	t.reportStep("Five shared clients", step, &stats)
+	t.Report(what+": ops/s", step.Served)
+	t.reportStep(what, step, &stats)
 	return nil
 }
