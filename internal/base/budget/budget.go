@@ -3,8 +3,8 @@
 // Work that is long or that can wait goes in steps, pays for each, and pauses while it is in the red.
 // There are two accounts that it may draw on:
 //
-//   - The spare time is common to all. Its rate, the level, rises for as long as requests are served promptly,
-//     and falls when they are late while such work runs. The more urgent classes have first call on it.
+//   - The spare time is common to all. Its rate, the level, rises while requests are about as prompt as they are
+//     without such work, and falls when they are later. The more urgent classes have first call on it.
 //   - Each class also has a floor, which does not depend on requests. It rises with the class's debt, so work
 //     that was put off is never put off for good. What is done on the floor leaves that much less to spare.
 //
@@ -21,16 +21,6 @@ import (
 )
 
 const (
-	// tolerance is the share of the time for which a core's worth of work may leave requests late.
-	tolerance = 0.01
-	// riseTime is how long the level takes to grow e-fold while none is late.
-	riseTime = 300 * time.Millisecond
-	// lowestLevel is in cores. The highest is twice what there are, since a step's time includes its waits for the disk.
-	lowestLevel = 0.02
-	// With fewer requests a second than fullTraffic, their lateness counts for less in proportion.
-	fullTraffic = 200
-	// memory is how far back the traffic and the use of the budget are averaged.
-	memory = 100 * time.Millisecond
 	// An account saves for at most savingTime, which makes up for a sleep that has run over.
 	savingTime = 2 * time.Millisecond
 	// overdraft bounds what an account can owe. A step that took longer has been waiting, not working.
@@ -58,12 +48,11 @@ type Budget struct {
 	// behind is set while some debt is over 1.
 	behind atomic.Bool
 
-	mu      sync.Mutex
-	updated time.Duration
-	// level and use are in cores, and traffic in requests a second.
-	level, use, traffic float64
-	spare, writes       account
-	classes             [Classes]class
+	mu            sync.Mutex
+	updated       time.Duration
+	level         level
+	spare, writes account
+	classes       [Classes]class
 }
 
 type class struct {
@@ -77,12 +66,18 @@ type class struct {
 
 // New returns a budget. Nothing waits for it once ctx has ended.
 func New(ctx context.Context, c Config) *Budget {
-	b := &Budget{Config: c, ctx: ctx, updated: c.Runtime.Mono()}
-	b.level = b.highestLevel()
-	return b
+	return &Budget{Config: c, ctx: ctx, updated: c.Runtime.Mono(), level: newLevel(c.Cores)}
 }
 
-func (b *Budget) highestLevel() float64 { return 2 * b.Cores }
+// Served counts requests that other work should give way to.
+func (b *Budget) Served(requests int) { b.requests.Add(int64(requests)) }
+
+// Late says that for so long, a request that came would have had to wait more than it should.
+func (b *Budget) Late(by time.Duration) {
+	b.lock()
+	defer b.mu.Unlock()
+	b.level.late(by)
+}
 
 // account is a token bucket of processor time.
 type account struct{ balance time.Duration }
@@ -111,31 +106,12 @@ func (b *Budget) lock() {
 		return
 	}
 	b.updated += elapsed
-	b.spare.earn(b.level, elapsed)
+	b.spare.earn(b.level.cores, elapsed)
 	b.writes.earn(b.writeRate(), elapsed)
 	for c := range Classes {
 		b.classes[c].floor.earn(b.floor(c), elapsed)
 	}
-	fade := 1 + float64(elapsed)/float64(memory)
-	b.use /= fade
-	b.traffic = (b.traffic + float64(b.requests.Swap(0))/memory.Seconds()) / fade
-	b.level = min(b.level*(1+float64(elapsed)/float64(riseTime)), b.highestLevel())
-}
-
-// Served counts requests that other work should give way to.
-func (b *Budget) Served(requests int) { b.requests.Add(int64(requests)) }
-
-// Late says that for so long, a request that came would have had to wait more than it should.
-//
-// The work is blamed in proportion to how much of it there is. So the level settles where the share of the time
-// that requests are late, times the cores in use, is the tolerance. A node that is now and then late by itself still
-// gets work done, and one that is always late leaves only the floors.
-func (b *Budget) Late(by time.Duration) {
-	b.lock()
-	defer b.mu.Unlock()
-	harm := float64(by) * min(b.use, 1) * min(b.traffic/fullTraffic, 1)
-	// One stall, however long, says no more than that the level should be halved.
-	b.level = max(b.level/(1+min(harm/(tolerance*float64(riseTime)), 1)), min(lowestLevel, b.highestLevel()))
+	b.level.pass(elapsed, b.requests.Swap(0))
 }
 
 // SetDebt says how far behind a class is. At 0 it can wait. From 1 it has no limit, and from there to 2 writes slow to a stop.
@@ -165,7 +141,7 @@ func (b *Budget) floor(c Class) float64 {
 // writeRate returns the cores that writes may use. It falls steeply, so that the debt settles well short of 2 on any machine.
 func (b *Budget) writeRate() float64 {
 	left := min(max(2-b.deepestDebt(), 0), 1)
-	return max(left*left*left*b.highestLevel(), lowestLevel)
+	return max(left*left*left*b.level.highest, lowestLevel)
 }
 
 // Behind reports whether small writes must ask for a Pause too.
@@ -191,7 +167,7 @@ func (b *Budget) spend(c Class, cost time.Duration) {
 		own.floor.pay(cost)
 	}
 	b.spare.pay(cost)
-	b.use += float64(min(cost, overdraft)) / float64(memory)
+	b.level.spent(min(cost, overdraft))
 }
 
 // Pause returns how long a class must wait before it asks again, or 0 if it may go on.
@@ -203,7 +179,7 @@ func (b *Budget) Pause(c Class) time.Duration {
 
 func (b *Budget) pause(c Class) (pause time.Duration) {
 	if own := &b.classes[c]; c != Write && own.debt < 1 {
-		spare := b.spare.due(b.level)
+		spare := b.spare.due(b.level.cores)
 		for other := range Classes {
 			if terms[other].rank < terms[c].rank {
 				spare = max(spare, b.classes[other].claims-b.updated)
@@ -231,7 +207,7 @@ type Report struct {
 func (b *Budget) Report() Report {
 	b.lock()
 	defer b.mu.Unlock()
-	r := Report{Level: min(b.level, b.Cores)}
+	r := Report{Level: min(b.level.cores, b.Cores)}
 	for c := range Classes {
 		r.Debt[c], r.Spent[c] = b.classes[c].debt, b.classes[c].spent
 	}

@@ -32,7 +32,7 @@ var terms = [Classes]struct {
 	floor float64
 }{
 	Repair:      {"repair", 0, 0.25},
-	Scan:        {"scan", 1, 0.05},
+	Scan:        {"scan", 1, 0.1},
 	Batch:       {"batch", 2, 0.02},
 	Snapshot:    {"snapshot", 2, 0.05},
 	Flush:       {"flush", 2, 0.01},

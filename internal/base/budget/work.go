@@ -108,7 +108,7 @@ type seats struct {
 	line  []sched.Signal
 }
 
-func (b *Budget) seats() int { return int(math.Ceil(min(b.level, b.Cores))) }
+func (b *Budget) seats() int { return int(math.Ceil(min(b.level.cores, b.Cores))) }
 
 // takeSeat is called with mu held, and lets go of it while it waits. A read that is out of time takes one too many.
 func (w *Work) takeSeat() {

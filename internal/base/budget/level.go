@@ -1,0 +1,69 @@
+package budget
+
+import "time"
+
+// Lateness is the share of the time in which a request that came would have waited more than it should. Every node has
+// some of its own, from its load and its disk, which less work would not cure. The level settles where lateness is a
+// little above that.
+
+const (
+	// Lateness may be leeway times the node's own, plus tolerance.
+	leeway, tolerance = 1.5, 0.01
+	// The node's own is what it has had over ownMemory of using under quietShare of its cores for other work.
+	ownMemory  = 2 * time.Second
+	quietShare = 0.15
+	// No more than mostOwn is excused. A node that is later than that is overloaded, and has nothing to spare.
+	mostOwn = 0.5
+	// A stall says no more for lasting over longestLate.
+	longestLate = 25 * time.Millisecond
+	// riseTime is how long the level takes to grow e-fold while nothing is late.
+	riseTime = 300 * time.Millisecond
+	// lowestLevel is in cores.
+	lowestLevel = 0.02
+	// With fewer requests a second than fullTraffic, lateness counts for less in proportion.
+	fullTraffic = 200
+	// memory is how far back the traffic and the use of the budget are averaged.
+	memory = 100 * time.Millisecond
+)
+
+// level is the rate of the spare time.
+type level struct {
+	// cores is the level, and use what has lately been spent. Under quiet, that is too little to be felt.
+	cores, highest, use, quiet float64
+	// traffic is in requests a second.
+	traffic float64
+	// own is the node's own lateness.
+	own float64
+}
+
+// newLevel starts with no limit. That is twice the cores, since a step's time includes its waits for the disk.
+func newLevel(cores float64) level {
+	return level{cores: 2 * cores, highest: 2 * cores, quiet: quietShare * cores}
+}
+
+// weight is how much the present counts, from 0 with no requests to 1.
+func (l *level) weight() float64 { return min(l.traffic/fullTraffic, 1) }
+
+// pass moves on by some time, in which so many requests came.
+func (l *level) pass(elapsed time.Duration, requests int64) {
+	fade := 1 + ratio(elapsed, memory)
+	l.use /= fade
+	l.traffic = (l.traffic + float64(requests)/memory.Seconds()) / fade
+	if l.use < l.quiet {
+		l.own /= 1 + l.weight()*ratio(elapsed, ownMemory)
+	}
+	l.cores = min(l.cores*(1+ratio(elapsed, riseTime)), l.highest)
+}
+
+func (l *level) spent(cost time.Duration) { l.use += ratio(cost, memory) }
+
+func (l *level) late(by time.Duration) {
+	by = scale(min(by, longestLate), l.weight())
+	if l.use < l.quiet {
+		l.own = min(l.own+ratio(by, ownMemory), mostOwn)
+	}
+	fall := 1 + min(ratio(by, riseTime)/(leeway*l.own+tolerance), 1)
+	l.cores = max(l.cores/fall, min(lowestLevel, l.highest))
+}
+
+func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }
