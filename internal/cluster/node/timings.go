@@ -1,11 +1,17 @@
 package node
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
 
-// Timings returns the node's histograms of latency. It has none until it is a member.
-func (n *Node) Timings() []prometheus.Collector {
-	if m, err := n.active(); err == nil {
-		return m.store.Timings()
+	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/kv/store"
+)
+
+// Timings returns the node's histograms of latency, and the state of its budget. They are blank until it is a member.
+func (n *Node) Timings() ([]prometheus.Collector, *budget.Report) {
+	m, err := n.active()
+	if err != nil {
+		return store.BlankTimings(), new(budget.Report)
 	}
-	return nil
+	return m.store.Timings(), new(m.store.Budget().Report())
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -160,7 +161,7 @@ func (h *testHost) Republish(*Replica)            {}
 func (h *testHost) Remove(*Replica, *pb.Range)    {}
 func (h *testHost) SendSnapshot(*Replica, uint64) {}
 func (h *testHost) QueueMaintenance(*Replica)     {}
-func (h *testHost) Rewinding()                    {}
+func (h *testHost) Budget() *budget.Budget        { return nil }
 
 // Run answers with what it was told. Push and Finish never end: the script plays the other ranges.
 func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Duration, answer func(*pb.Response)) {

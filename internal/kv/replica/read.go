@@ -100,7 +100,6 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if r.tooManyMarkers(p.Spans) {
 		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
 	}
-	r.env.Host.Rewinding()
 	if !r.env.Clock.Observe(p.Arm) {
 		return r.awaitClock(q, p.Arm)
 	}
@@ -198,7 +197,9 @@ func (r *Replica) offload(q *Request, lane Lane, read func(*mvcc.Reader) (*pb.Re
 	q.awaitEcho()
 	host := r.env.Host
 	accepted := host.Offload(lane, func() {
+		work := q.pace(host.Budget(), lane, reader)
 		response, err := read(reader)
+		work.End()
 		reader.Close()
 		if err == nil {
 			q.reply(response)

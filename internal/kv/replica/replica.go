@@ -14,6 +14,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
@@ -58,7 +59,7 @@ type Env struct {
 	confirming []*Replica
 }
 
-// Host is the store, as its replicas see it. Only Later and Soon may be called from outside the loop.
+// Host is the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
 type Host interface {
 	// Wake asks for Advance in this turn, and for Tick until that returns false.
 	Wake(*Replica)
@@ -70,6 +71,8 @@ type Host interface {
 	Reader(mvcc.View) (*mvcc.Reader, error)
 	// Offload runs a read outside the loop, or reports that too many are waiting.
 	Offload(lane Lane, read func()) bool
+	// Budget paces long reads. It may be nil.
+	Budget() *budget.Budget
 	// Later runs f on the loop, some time.
 	Later(f func())
 	// Soon is Later, and starts a turn for it.
@@ -83,8 +86,6 @@ type Host interface {
 	SendSnapshot(r *Replica, to uint64)
 	// QueueMaintenance says that the replica has markers to settle or history to collect.
 	QueueMaintenance(*Replica)
-	// Rewinding says that a rewind has taken a step in some range, and that its next is expected.
-	Rewinding()
 	// Fatal stops the node.
 	Fatal(error)
 }

@@ -75,7 +75,6 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	if r.lead != nil && f.Rule != nil {
 		r.env.rewinds.note(f.Job, at, l.Spans, nil, r.env.Clock.Now())
 	}
-	r.env.Host.Rewinding()
 	r.checkMaintenance()
 }
 

@@ -42,8 +42,6 @@ func (h host) Offload(lane replica.Lane, read func()) bool {
 	}
 }
 
-func (h host) Rewinding() {}
-
 func (h host) Born(r *replica.Replica) {
 	h.replicas.add(r)
 	h.cfg.Router.Directory().Learn(r.Route())

@@ -7,7 +7,7 @@ import (
 )
 
 // lane runs reads on a fixed set of tasks. Gets, scans and rewinds' plans have a lane each, so that none waits
-// behind the next kind. Scans and plans may use every core, because they yield to all other work as they go.
+// behind the next kind. Scans and plans spend from the budget as they go.
 type lane struct {
 	limit int
 	// slow says that each read is worth a worker of its own.

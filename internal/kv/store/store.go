@@ -205,7 +205,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
 	}
 	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
-	s.scans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	s.scans = s.newLane(s.sizes.pagers, &lane{limit: 256, slow: true})
 	s.plans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
 	if measured, ok := s.measureRoom(); ok {
 		s.setRoom(measured)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
@@ -63,8 +64,14 @@ func newTimings() *timings {
 	return t
 }
 
+// BlankTimings returns the histograms of a store that has done nothing.
+func BlankTimings() []prometheus.Collector { return newTimings().all }
+
 // Timings returns the store's histograms of latency.
 func (s *Store) Timings() []prometheus.Collector { return s.timings.all }
+
+// Budget returns what background work and long reads spend from.
+func (s *Store) Budget() *budget.Budget { return s.budget }
 
 // timed returns a request whose answer is recorded on its way to done.
 func (s *Store) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -30,6 +31,7 @@ type State struct {
 	HeldBytes   int64
 	Refused     uint64
 	CertExpires time.Time
+	Budget      *budget.Report
 	Timings     []prometheus.Collector
 }
 
@@ -52,6 +54,9 @@ func (read collector) Collect(metrics chan<- prometheus.Metric) {
 	out.process(s)
 	for _, c := range s.Timings {
 		c.Collect(metrics)
+	}
+	if s.Budget != nil {
+		out.budget(s.Budget)
 	}
 	if s.Store != nil {
 		out.store(s.Store)
@@ -123,6 +128,14 @@ func (out sink) store(s *pb.StoreState) {
 	out.add("log_syncs_total", "Syncs of the Raft log.", float64(s.LogSyncs))
 	out.add("snapshots_total", "Snapshots installed on this node.", float64(s.Snapshots))
 	out.add("collected_bytes_total", "Bytes of expired versions collected.", float64(s.CollectedBytes))
+}
+
+func (out sink) budget(r *budget.Report) {
+	out.add("budget_cores", "Cores that requests can spare for background work and long reads.", r.Level)
+	for c := range budget.Classes {
+		out.add("budget_spent_seconds_total", "Time taken by each class of that work.", r.Spent[c].Seconds(), "class", c.String())
+		out.add("budget_debt", "How far behind a class is. From 1 it has no limit, and above that writes are slowed.", r.Debt[c], "class", c.String())
+	}
 }
 
 func (out sink) cluster(s *pb.Status) {

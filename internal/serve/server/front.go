@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -29,6 +31,7 @@ type backend interface {
 	Ready() bool
 	Users() []*pb.User
 	Status(ctx context.Context) (*pb.NodeStatus, error)
+	Timings() ([]prometheus.Collector, *budget.Report)
 }
 
 type frontConfig struct {

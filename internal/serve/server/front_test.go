@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -25,7 +26,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
@@ -67,6 +70,8 @@ func (stubNode) Users() []*pb.User {
 func (stubNode) Status(context.Context) (*pb.NodeStatus, error) {
 	return &pb.NodeStatus{Node: &pb.Node{Id: 1}, Store: &pb.StoreState{Earliest: 1}}, nil
 }
+
+func (stubNode) Timings() ([]prometheus.Collector, *budget.Report) { return new(node.Node).Timings() }
 
 // credentialSet is the output of `ebb certs`.
 type credentialSet struct {
@@ -377,8 +382,8 @@ func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 			t.Errorf("no node reports %s", name)
 		}
 	}
-	for _, name := range metric.FindAllString(page, -1) {
-		if !strings.Contains(manual, name) {
+	for _, line := range regexp.MustCompile(`# TYPE (ebb_[a-z_]+)`).FindAllStringSubmatch(page, -1) {
+		if name := line[1]; !strings.Contains(manual, name) {
 			t.Errorf("docs/monitoring.md does not list %s", name)
 		}
 	}

@@ -106,6 +106,7 @@ func (f *front) measure(ctx context.Context) metrics.State {
 		Version: f.version, Ready: f.ready(),
 		Connections: f.port.open.Load(), HeldBytes: f.native.Memory.Held(), Refused: f.native.Memory.Refused(),
 	}
+	state.Timings, state.Budget = f.node.Timings()
 	if f.certs != nil {
 		state.CertExpires = f.certs.Expires()
 	}
