@@ -34,7 +34,9 @@ func newRig(t testing.TB, options devcluster.Options) *rig {
 	if testing.Short() {
 		t.Skip("it only drives other processes")
 	}
-	options.Wrap = func(int) []string { return []string{"env", "GOMAXPROCS=2"} }
+	if options.Wrap == nil {
+		options.Wrap = func(int) []string { return []string{"env", "GOMAXPROCS=2"} }
+	}
 	r := &rig{TB: t, Cluster: devtest.Start(t, options)}
 	var err error
 	r.Client, err = client.Open(client.Options{Endpoints: r.Endpoints(), Timeout: 20 * time.Second})

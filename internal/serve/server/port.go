@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/ebbkv/ebb/internal/base/descriptors"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
@@ -21,8 +22,7 @@ import (
 
 const (
 	// greetTimeout is how long a new connection has to finish TLS and show its protocol.
-	greetTimeout   = 10 * time.Second
-	maxConnections = 8192
+	greetTimeout = 10 * time.Second
 
 	tlsHandshakeRecord = 0x16
 	http2Preface       = "PRI"
@@ -47,6 +47,7 @@ func newPort(listener net.Listener, secure *tls.Config, native *transport.Servic
 
 // serve runs until the listener is closed.
 func (p *port) serve() {
+	maxConnections := int64(descriptors.OfProcess().Connections)
 	for {
 		conn, err := p.listener.Accept()
 		switch {

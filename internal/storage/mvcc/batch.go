@@ -13,7 +13,7 @@ import (
 type Batch struct {
 	engine    *Engine
 	batch     *pebble.Batch
-	dead      []garbageSpan
+	freed     uint64     // the bytes that its deletions cover
 	replaced  []*pb.Span // of users' keys, in which no dead span may stay
 	scratch   []byte
 	committed int64 // bytes
@@ -87,7 +87,7 @@ func (b *Batch) replace(s Space, span *pb.Span) {
 
 func (b *Batch) clearVersions(lower, upper []byte) {
 	b.check(b.batch.DeleteRange(lower, upper, nil))
-	b.dead = append(b.dead, garbageSpan{lower: lower, upper: upper, cleared: true})
+	b.freed += minReclaim // or however much it is
 }
 
 // Apply adds the changes of a step of settling or collection.
@@ -96,9 +96,7 @@ func (b *Batch) Apply(edits *Edits) {
 		return
 	}
 	b.check(b.batch.Apply(&edits.batch, nil))
-	if edits.Freed > 0 {
-		b.dead = append(b.dead, garbageSpan{lower: edits.lower, upper: edits.upper, bytes: edits.Freed})
-	}
+	b.freed += edits.Freed
 }
 
 // Empty reports whether Commit has nothing to do.
@@ -118,9 +116,9 @@ func (b *Batch) commit(unless func() bool) error {
 		err = b.engine.dead.commit(b.batch, b.replaced, unless)
 		b.committed += int64(size)
 		b.engine.commits.Add(1)
-		b.engine.upkeep.committed(size, b.dead)
+		b.engine.upkeep.committed(size, b.freed)
 	}
 	b.batch.Reset()
-	b.dead, b.replaced, b.err = b.dead[:0], nil, nil
+	b.freed, b.replaced, b.err = 0, nil, nil
 	return err
 }

@@ -31,7 +31,6 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 		return nil, nil, err
 	}
 	edits = &Edits{}
-	edits.lower, edits.upper = r.view.Space.bounds(r.view.Span)
 	k := collector{edits: edits}
 	var stopped place
 	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget, storedOnly: true}

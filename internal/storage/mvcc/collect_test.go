@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -148,7 +147,7 @@ func TestSpaceComesBackWithoutFurtherWrites(t *testing.T) {
 		f.must(engine.compactAll())
 		before := engine.db.Metrics().Total().TablesSize
 		remove(f)
-		f.must(engine.upkeep.reclaim(context.Background()))
+		f.reclaim(func() bool { return engine.db.Metrics().Total().TablesSize <= before/20 })
 		if after := engine.db.Metrics().Total().TablesSize; before < 10e6 || after > before/20 {
 			t.Errorf("%s: tables went from %d to %d bytes", name, before, after)
 		}
@@ -174,4 +173,25 @@ func TestEditsAreVoidOnceTheirKeysAreReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The deletions share a table that reaches over all the other data.
+func TestSpaceOfTwoDistantSpansComesBack(t *testing.T) {
+	engine, err := Open(Options{FS: vfs.NewMem(), Dir: "data", Memory: 64 << 20})
+	f := &fixture{t: t, engine: engine}
+	f.must(err)
+	for _, prefix := range "abcdefghijklmnopqrstuvwxyz" {
+		f.fill(string(prefix), 400, 10, 10_000)
+	}
+	f.must(engine.compactAll())
+	size := func() int64 { return engine.db.Metrics().Total().TablesSize }
+	before := size()
+	f.commit(func(b *Batch) {
+		b.Clear(2, User, keys.Prefix([]byte("b")))
+		b.Clear(3, User, keys.Prefix([]byte("y")))
+	})
+	if f.reclaim(func() bool { return size() < before-7e6 }); size() >= before-7e6 {
+		t.Errorf("tables went from %d to %d bytes", before, size())
+	}
+	f.must(engine.Close())
 }

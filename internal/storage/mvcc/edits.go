@@ -15,8 +15,7 @@ type Edits struct {
 	Change
 	batch pebble.Batch
 	// standalone says that the edits are only of users' versions.
-	standalone   bool
-	lower, upper []byte // the replica's bounds
+	standalone bool
 }
 
 // Change sums up some edits.

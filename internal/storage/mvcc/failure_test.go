@@ -130,7 +130,7 @@ func TestDeletedDataIsReclaimedAfterARestartOnceThereIsRoomToCompact(t *testing.
 
 	f, _ = openFragile(t, fs, "data")
 	f.engine.SetRoom(1<<20, true)
-	if time.Sleep(2 * shortEvery); size() < before {
+	if time.Sleep(2 * reclaimEvery); size() < before {
 		t.Errorf("a compaction took the last of the disk: the tables went from %d bytes to %d", before, size())
 	}
 	fs.free.Store(2 << 20)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,6 +128,14 @@ func (f *fixture) throughSettling(check func()) {
 
 func (f *fixture) collect(since, upTo int64, budget int, afterStep func()) (steps int) {
 	return f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) { return r.Collect(from, since, upTo, budget) }, afterStep)
+}
+
+// reclaim waits for garbage to go, for a while at most. The engine is told that it is short of room, or it would wait to see whether it is quiet.
+func (f *fixture) reclaim(gone func() bool) {
+	f.engine.SetRoom(0, true)
+	for began := time.Now(); !gone() && time.Since(began) < 20*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // stored counts the versions on disk.

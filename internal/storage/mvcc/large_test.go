@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,7 +88,7 @@ func TestSpaceOfLargeValuesComesBack(t *testing.T) {
 		}
 		before := size()
 		remove(f)
-		f.must(engine.upkeep.reclaim(context.Background()))
+		f.reclaim(func() bool { return size() <= before/20 })
 		if after := size(); before < 10e6 || after > before/20 {
 			t.Errorf("%s: the files went from %d to %d bytes", name, before, after)
 		}

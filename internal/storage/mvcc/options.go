@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/descriptors"
 )
 
 // Options configures an Engine.
@@ -22,7 +24,9 @@ type Options struct {
 	Dir string
 	// Memory is the budget for the block cache and the memtables together. It is used only as needed.
 	Memory int64
-	Logger *slog.Logger
+	// OpenTables bounds the descriptors that are kept for reading tables. The default is the process's share.
+	OpenTables int
+	Logger     *slog.Logger
 	// ManualFlush is for the simulator: the engine flushes and compacts only inside the calls that say so.
 	ManualFlush bool
 	// Budget, if set, paces flushes and compactions, and is told how far behind they are.
@@ -35,6 +39,8 @@ type Options struct {
 
 const (
 	minMemory = 16 << 20
+	// An open table takes about 1.5 KiB outside the block cache, which has its index and its filter.
+	memoryPerOpenTable = 8 << 10
 	// largeValue is the size from which a value goes in a blob file.
 	largeValue = 512 << 10
 	// Writers are held back at the soft limits. Pebble itself, which would block the caller of
@@ -56,6 +62,7 @@ func (o Options) withDefaults() Options {
 		o.Fatal = func(err error) { o.Logger.Error("storage", "error", err) }
 	}
 	o.Memory = max(o.Memory, minMemory)
+	o.OpenTables = min(cmp.Or(o.OpenTables, descriptors.OfProcess().Tables), int(o.Memory/memoryPerOpenTable))
 	return o
 }
 
@@ -80,7 +87,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               4 * memtable,
 		TargetByteDeletionRate:      deletionRate,
-		MaxOpenFiles:                10000,
+		MaxOpenFiles:                o.OpenTables,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, compactions },
 	}
 	// A table's writer keeps every old version's value until the table ends, in buffers of twice the size.
@@ -89,7 +96,8 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 	for level := range p.TargetFileSizes {
 		p.TargetFileSizes[level] = min(8<<20<<level, largest)
 	}
-	p.Experimental.LevelMultiplier = 4
+	// The levels above the last hold the deletions on their way down, so their share bounds the garbage.
+	p.Experimental.LevelMultiplier = 8
 	p.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,
 		IndexBlockSize: 64 << 10,

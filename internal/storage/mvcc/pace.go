@@ -59,6 +59,8 @@ func (u *upkeep) setDebts(m *pebble.Metrics, waiting float64) {
 		flush = min(2*float64(u.written.Load()-u.flushBegan.Load())/float64(u.memtable), 1)
 	}
 	compaction := float64(m.Levels[0].Sublevels-easySublevels) / (hardSublevels - easySublevels)
+	garbage, allowed := u.measureGarbage(m)
+	compaction = max(compaction, min(garbage/allowed, 1)) // it is no reason to slow writes
 	if u.awaitingRoom.Load() || u.short.Load() {
 		compaction = max(compaction, 1)
 	}

@@ -1,166 +1,157 @@
 package mvcc
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"slices"
-	"sync"
+	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// Collection only writes deletions. The space comes back when a compaction carries them down to what they delete. Pebble's
+// own do that best, but only as writes push them along. So the engine watches Pebble's estimate of the garbage that its tables'
+// deletions cover. It hurries compactions as that grows, and adds its own when there is too much, or it has nothing else to do.
+
 const (
+	reclaimEvery  = time.Second
+	estimateTakes = 20 * time.Millisecond
 	// The engine is quiet when it takes less than quietBytes of writes in upkeepEvery.
 	quietBytes = 4 << 20
-	// shortEvery is how often a disk that is short of room is looked at, quiet or not.
-	shortEvery = time.Second
-	// A span is compacted when at least minReclaim bytes, and one part in reclaimRatio, are dead.
-	minReclaim   = 1 << 20
-	reclaimRatio = 8
-	// Small spans share files, so neighbours are compacted together, up to about this size.
-	joinBytes = 64 << 20
+	// Under traffic, garbage may be one part in busyRatio of the tables. Pebble's own compactions hold a steady flow
+	// to about half of that, and journal/collection.md has what it costs to ask for less.
+	busyRatio = 5
+	// A table is compacted only if its deletions cover minReclaim bytes, and one part in reclaimRatio of what that rewrites.
+	// A disk that is short goes further, since its reserve is only a fiftieth of the data.
+	reclaimRatio, shortRatio = 8, 64
+	minReclaim               = 1 << 20
 )
 
-// garbageSpan is a span of Pebble keys in which data has been deleted, but may still be on disk.
-type garbageSpan struct {
-	lower, upper []byte
-	bytes        uint64
-	cleared      bool // everything in it was deleted, however much that was
+// reclaimer is what upkeep knows of garbage.
+type reclaimer struct {
+	// unflushed is the bytes that the deletions in the memtable cover.
+	unflushed atomic.Uint64
+	// working is set from a deletion until a look has found nothing worth compacting.
+	working atomic.Bool
+	// fruitless is the estimate at the last look that found nothing, under fruitlessRatio.
+	fruitless      float64
+	fruitlessRatio uint64
 }
 
-func (d *garbageSpan) absorb(other garbageSpan) {
-	d.bytes += other.bytes
-	d.cleared = d.cleared || other.cleared
-	if compare(d.upper, other.upper) < 0 {
-		d.upper = other.upper
+// deleted notes committed deletions.
+func (r *reclaimer) deleted(bytes uint64) {
+	if bytes > 0 {
+		r.unflushed.Add(bytes)
+		r.working.Store(true)
 	}
 }
 
-// garbageSpans is the spans that have not been compacted since their deletions.
-type garbageSpans struct {
-	mu      sync.Mutex
-	byLower map[string]garbageSpan
-	changed bool // since they were last taken
-}
-
-func (s *garbageSpans) add(spans []garbageSpan, changed bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.byLower == nil {
-		s.byLower = map[string]garbageSpan{}
-	}
-	for _, d := range spans {
-		if old, ok := s.byLower[string(d.lower)]; ok {
-			d.absorb(old)
-		}
-		s.byLower[string(d.lower)] = d
-	}
-	s.changed = s.changed || changed
-}
-
-func (s *garbageSpans) pending() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.changed
-}
-
-// take removes and returns the spans in order, if they are worth another look.
-func (s *garbageSpans) take() []garbageSpan {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.changed {
-		return nil
-	}
-	spans := slices.SortedFunc(maps.Values(s.byLower), func(a, b garbageSpan) int { return compare(a.lower, b.lower) })
-	s.byLower, s.changed = nil, false
-	return spans
-}
-
-// keepReclaiming returns deleted data's space. Under a stream of writes Pebble's own compactions do that, but
-// in their own time; without one, the deletions would wait in the memtable and the upper levels for ever.
 func (u *upkeep) keepReclaiming(ctx context.Context) {
-	var recovered bool
-	for before, since := u.written.Load(), time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(shortEvery):
-		}
-		var err error
-		short, due := u.short.Load(), time.Since(since) >= upkeepEvery
-		if short && !recovered {
-			recovered, err = true, u.recoverDead()
-		}
-		if short || due && u.written.Load()-before < quietBytes {
-			err = errors.Join(err, u.reclaim(ctx))
-		}
-		if err != nil && ctx.Err() == nil {
+	// The last few looks' counts of the bytes written tell whether the engine is quiet.
+	written := slices.Repeat([]uint64{u.written.Load() - quietBytes}, int(upkeepEvery/reclaimEvery))
+	for sleep(ctx, reclaimEvery) {
+		before := written[0]
+		written = append(written[1:], u.written.Load())
+		eager := func() bool { return u.short.Load() || u.written.Load()-before < quietBytes }
+		if err := u.reclaim(ctx, eager); err != nil && ctx.Err() == nil {
 			u.backgroundError(err)
 		}
-		if due {
-			before, since = u.written.Load(), time.Now()
+	}
+}
+
+// reclaim takes tables with deletions down a level at a time, for as long as it is eager or there is too much garbage.
+func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
+	g := &u.garbage
+	for {
+		garbage, allowed := u.measureGarbage(u.db.Metrics())
+		if unflushed := float64(g.unflushed.Load()); unflushed >= minReclaim && (eager() || unflushed >= allowed) {
+			g.unflushed.Store(0)
+			return u.flush() // and Pebble's estimate follows by the next look
+		}
+		ratio := uint64(reclaimRatio)
+		if u.short.Load() {
+			ratio = shortRatio
+		}
+		if garbage < minReclaim || garbage == g.fruitless && ratio == g.fruitlessRatio || garbage < allowed && !eager() {
+			g.working.Store(false)
+			return nil
+		}
+		levels, err := u.db.SSTables()
+		if err != nil {
+			return err
+		}
+		tables := worthCompacting(levels, ratio)
+		if g.working.Store(len(tables) > 0); len(tables) == 0 {
+			g.fruitless, g.fruitlessRatio = garbage, ratio
+			return nil
+		}
+		if err := u.compactFirst(ctx, tables); outOfSpace(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		// The new tables have no estimate yet.
+		if !sleep(ctx, estimateTakes) {
+			return nil
 		}
 	}
 }
 
-// recoverDead finds the deletions that an earlier life of the node left in tables.
-func (u *upkeep) recoverDead() error {
-	levels, err := u.db.SSTables(pebble.WithProperties())
-	for _, table := range slices.Concat(levels...) {
-		lower, upper, p := table.Smallest.UserKey, table.Largest.UserKey, table.Properties
-		if bytes := p.RawPointTombstoneKeySize + p.RawPointTombstoneValueSize + table.TableStats.RangeDeletionsBytesEstimate; bytes > 0 && compare(lower, upper) < 0 {
-			u.dead.add([]garbageSpan{{lower: slices.Clone(lower), upper: slices.Clone(upper), bytes: bytes}}, true)
+// compactFirst compacts the first of some tables for which there is room. That may make room for the others.
+func (u *upkeep) compactFirst(ctx context.Context, tables []candidate) (err error) {
+	for _, t := range tables {
+		// Pebble takes whole tables, in every level. Given the table's whole span, it might rewrite most of the disk at once.
+		if err = u.db.Compact(ctx, t.first, comparer.ImmediateSuccessor(nil, t.first[:split(t.first)]), false); !outOfSpace(err) {
+			break
 		}
 	}
 	return err
 }
 
-// reclaim compacts the spans that hold enough deleted data, until writes resume on a disk with room.
-// A span whose compaction does not fit is passed over, since the others may make room for it.
-func (u *upkeep) reclaim(ctx context.Context) error {
-	u.reclaiming.Store(true)
-	defer u.reclaiming.Store(false)
-	spans, before := u.dead.take(), u.written.Load()
-	defer func() { u.dead.add(spans, len(spans) > 0) }()
-	for len(spans) > 0 && (u.short.Load() || u.written.Load()-before < quietBytes) {
-		joined, size, count, err := u.join(spans)
-		if err != nil {
-			return err
-		}
-		if joined.bytes < max(minReclaim, size/reclaimRatio) {
-			u.dead.add(spans[:count], false)
-		} else if err := u.db.Compact(ctx, joined.lower, joined.upper, false); outOfSpace(err) {
-			u.dead.add(spans[:count], true)
-		} else if err != nil {
-			return err
-		}
-		spans = spans[count:]
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
-	return nil
 }
 
-// join merges the first span with those that follow it closely on disk. It returns the result,
-// its size on disk and the number of spans in it.
-func (u *upkeep) join(spans []garbageSpan) (joined garbageSpan, size uint64, count int, err error) {
-	joined = garbageSpan{lower: spans[0].lower, upper: spans[0].upper}
-	for _, d := range spans {
-		var own, total uint64
-		if own, err = u.db.EstimateDiskUsage(d.lower, d.upper); err != nil {
-			break
+// measureGarbage returns Pebble's estimate, and how much there may be under traffic. Level 0 holds some memtables' worth whatever is done.
+func (u *upkeep) measureGarbage(m *pebble.Metrics) (garbage, allowed float64) {
+	garbage = float64(m.Table.Garbage.PointDeletionsBytesEstimate + m.Table.Garbage.RangeDeletionsBytesEstimate)
+	return garbage, float64(max((m.Table.Local.LiveSize+m.BlobFiles.LiveSize)/busyRatio, easySublevels*u.memtable))
+}
+
+// candidate is a table's first key, and the garbage that its deletions cover for each byte that its compaction rewrites.
+type candidate struct {
+	first []byte
+	yield float64
+}
+
+// worthCompacting returns the tables that have enough deletions, the best first. Pebble itself sees to those of the last level.
+func worthCompacting(levels [][]pebble.SSTableInfo, ratio uint64) (worth []candidate) {
+	var next []pebble.SSTableInfo // the nearest level below that has tables
+	for level, tables := range slices.Backward(levels) {
+		for _, t := range tables {
+			garbage, bytes := t.TableStats.PointDeletionsBytesEstimate+t.TableStats.RangeDeletionsBytesEstimate, t.Size
+			if garbage < minReclaim || level == len(levels)-1 {
+				continue
+			}
+			i := sort.Search(len(next), func(i int) bool { return compare(next[i].Largest.UserKey, t.Smallest.UserKey) >= 0 })
+			for ; i < len(next) && compare(next[i].Smallest.UserKey, t.Largest.UserKey) <= 0; i++ {
+				bytes += next[i].Size
+			}
+			if garbage >= bytes/ratio {
+				worth = append(worth, candidate{t.Smallest.UserKey, float64(garbage) / float64(bytes)})
+			}
 		}
-		if total, err = u.db.EstimateDiskUsage(joined.lower, d.upper); err != nil {
-			break
+		if len(tables) > 0 {
+			next = tables
 		}
-		if count > 0 && (total > joinBytes || total > size+own+minReclaim) {
-			break
-		}
-		if d.cleared {
-			d.bytes = own
-		}
-		joined.absorb(d)
-		size, count = max(size, total), count+1
 	}
-	return joined, size, count, err
+	slices.SortStableFunc(worth, func(a, b candidate) int { return cmp.Compare(b.yield, a.yield) })
+	return worth
 }

@@ -25,7 +25,7 @@ func (e *Engine) TransientBytes() uint64 {
 }
 
 // Reclaiming reports whether deleted data's space is on its way back.
-func (e *Engine) Reclaiming() bool { return e.upkeep.reclaiming.Load() || e.upkeep.dead.pending() }
+func (e *Engine) Reclaiming() bool { return e.upkeep.garbage.working.Load() }
 
 // checkFloor fails a table that would take the last of the disk from flushes and the Raft log.
 func (u *upkeep) checkFloor() error {

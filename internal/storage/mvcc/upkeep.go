@@ -53,10 +53,10 @@ type upkeep struct {
 	giveUp    sync.Once
 
 	// floor and short are set by Engine.SetRoom.
-	floor             atomic.Uint64
-	short, reclaiming atomic.Bool
+	floor atomic.Uint64
+	short atomic.Bool
 
-	dead garbageSpans
+	garbage reclaimer
 }
 
 func newUpkeep(o Options) *upkeep {
@@ -66,7 +66,7 @@ func newUpkeep(o Options) *upkeep {
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
 func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		FlushBegin:      func(pebble.FlushInfo) { u.flushBegan.Store(u.written.Load()); u.notify() },
+		FlushBegin:      func(pebble.FlushInfo) { u.flushBegins() },
 		FlushEnd:        func(pebble.FlushInfo) { u.notify() },
 		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
 		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
@@ -77,6 +77,12 @@ func (u *upkeep) listener() *pebble.EventListener {
 			u.options.Fatal(fmt.Errorf("%w: %s is corrupt: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
+}
+
+func (u *upkeep) flushBegins() {
+	u.flushBegan.Store(u.written.Load())
+	u.garbage.unflushed.Store(0)
+	u.notify()
 }
 
 // backgroundError hears of a failed flush or compaction, which Pebble retries at once and for ever. That suits a lack
@@ -124,7 +130,7 @@ func (u *upkeep) notify() {
 }
 
 // committed notes a batch, and has the pressure measured a few times for each memtable.
-func (u *upkeep) committed(bytes uint64, dead []garbageSpan) {
+func (u *upkeep) committed(bytes, freed uint64) {
 	if u.options.ManualFlush {
 		return
 	}
@@ -132,9 +138,7 @@ func (u *upkeep) committed(bytes uint64, dead []garbageSpan) {
 	if total := u.written.Add(bytes); total/step != (total-bytes)/step {
 		u.notify()
 	}
-	if len(dead) > 0 {
-		u.dead.add(dead, true)
-	}
+	u.garbage.deleted(freed)
 }
 
 // flush waits for a flush, which Pebble retries for as long as it fails.
