@@ -75,6 +75,7 @@ func (r *rig) report(unit string, figure float64) {
 }
 
 func (r *rig) timed(unit string, f func()) float64 {
+	defer r.profile(unit)()
 	began := time.Now()
 	f()
 	took := time.Since(began).Seconds()

@@ -28,7 +28,9 @@ func BenchmarkWide(b *testing.B) {
 	r := newRig(b, *ranges)
 	time.Sleep(3 * time.Second)
 	before, _ := r.usage()
+	stop := r.profile("idle")
 	time.Sleep(4 * time.Second)
+	stop()
 	after, peak := r.usage()
 	r.report("idle-%-of-a-core-a-node", 100*(after-before).Seconds()/4/float64(*nodes))
 	r.report("idle-MiB-a-node", peak)
@@ -174,6 +176,7 @@ func BenchmarkCallers(b *testing.B) {
 			}
 		})
 	}
+	defer r.profile("callers")()
 	time.Sleep(lasts / 2)
 	beside, longest := transfers()
 	work.Wait()
