@@ -9,26 +9,38 @@ func init() {
 		{name: "fences: one round is enough", scenario: late, edits: []edit{
 			{coordinator, "case r.At >= r.commit:", "case r.At >= r.commit:\nr.commit = c.cfg.Clock.Stamp()\ncase false:"},
 		}},
-		{name: "fences: a late write does not concern a rewind", scenario: late, edits: []edit{
-			{replica, "some && r.changes.Chooses(filter, p.Since)", "false"},
+		{name: "fences: a hold that has lapsed is taken to stand", scenario: late, edits: []edit{
+			{replica, "r.held(p.Lock.Id, p.Spare.At) ||", "true ||"},
+		}},
+		{name: "fences: a prepared transaction disturbs no range", script: true, edits: []edit{
+			{replica, "r.lockBelow(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
+		}},
+		{name: "fences: a write in flight disturbs no range", script: true, edits: []edit{
+			{replica, " && !r.changedInFlight(q)", ""},
+		}},
+		{name: "fences: a write that is not chosen disturbs no range", script: true, edits: []edit{
+			{replica, "r.applied.LastWrite <= p.Spare.Began && ", ""},
+		}},
+		{name: "fences: a range is spared with writes still replicating", script: true, edits: []edit{
+			{replica, "applied: true, ", ""},
+		}},
+		{name: "fences: a spared range takes writes sent before the rewind", scenario: "TestAbandonedWriteDoesNotLandInASparedRange", edits: []edit{
+			{replica, "r.env.rewinds.note(", "_ = r.env.rewinds.note\nfunc(...any) {}("},
+		}},
+		{name: "fences: a late write does not concern a rewind", edits: []edit{
+			{replica, "r.changes.Chooses(rule.GetFilter(), p.Since)", "false"},
 		}},
 		{name: "fences: a late span delete does not", script: true, edits: []edit{
-			{replica, " || r.changes.erased > p.Since", ""},
+			{replica, ", r.changes.erased > p.Since", ""},
 		}},
-		{name: "fences: a write that the index has forgotten does not", scenario: late, edits: []edit{
-			{replica, "!r.changes.Recalls(p.Since) || ", ""},
-		}},
-		{name: "fences: a prepared transaction does not", scenario: late, edits: []edit{
-			{replica, "slices.ContainsFunc(r.locks, pending)", "slices.ContainsFunc(r.locks[:0], pending)"},
+		{name: "fences: a write that the index has forgotten does not", edits: []edit{
+			{replica, ", !r.changes.Recalls(p.Since)", ""},
 		}},
 		{name: "fences: what the plan found does not", edits: []edit{
-			{replica, "keys.Meet(p.Spare.Concerned, p.Lock.Spans), ", ""},
+			{replica, "case keys.Meet(p.Spare.Concerned, p.Lock.Spans):", "case keys.Meet(nil, nil):"},
 		}},
 		{name: "fences: only chosen writes concern a rewind that discards", script: true, edits: []edit{
 			{replica, "rule.GetDependents() == pb.Rule_UNDO", "false"},
-		}},
-		{name: "fences: a range is spared with writes still replicating", script: true, edits: []edit{
-			{replica, "safe < p.Spare.At", "false"},
 		}},
 		{name: "fences: a range that was written is not read again", scenario: "TestTheRuleHoldsAtTheCommit", edits: []edit{
 			{replica, "if written && ", "if false && written && "},

@@ -499,13 +499,16 @@ func (x *Prepare) GetSpare() *Spare {
 	return nil
 }
 
-// Spare lets a range do without a fence. It then answers with nothing, and thereby promises that the rewind
-// would change none of its keys if it committed at at.
+// Spare lets a range in which a rewind would change nothing do without a fence. It then answers with nothing.
+// It is asked twice: first to hold writers off, and then, with at, to confirm that none got through and to let them go.
 type Spare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The commit timestamp proposed.
+	At int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Where the rewind's plan has found something to change, up to Prepare.since.
-	Concerned     []*Span `protobuf:"bytes,2,rep,name=concerned,proto3" json:"concerned,omitempty"`
+	Concerned []*Span `protobuf:"bytes,2,rep,name=concerned,proto3" json:"concerned,omitempty"`
+	// With at: the coordinator's clock before it asked for the holds.
+	Began         int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +555,13 @@ func (x *Spare) GetConcerned() []*Span {
 		return x.Concerned
 	}
 	return nil
+}
+
+func (x *Spare) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 type PrepareResult struct {
@@ -1485,10 +1495,11 @@ const file_commit_proto_rawDesc = "" +
 	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12#\n" +
 	"\x05group\x18\x0f \x01(\v2\r.ebb.v1.GroupR\x05group\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12#\n" +
-	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"C\n" +
+	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"Y\n" +
 	"\x05Spare\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
-	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\"\xc0\x01\n" +
+	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\"\xc0\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +

@@ -10,21 +10,19 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
-// A range needs a fence only if the rewind could change one of its keys. Whether it could depends on the writes up to
-// the commit timestamp, which must be above every fence. So fencing goes in rounds, and each proposes a timestamp.
-// A range logs a fence, or names the one that it has, or else is spared: it promises that no write at or below the
-// proposal concerns the rewind, and that none will.
+// A range needs a fence only if the rewind could change one of its keys. Any other is spared: it logs nothing and stops
+// no reader, since a marker there would change no answer, now or after any later rewind. But a write could give the
+// rewind work there at any moment up to the commit timestamp, which must be above every fence. So there are two rounds,
+// as for a current read across ranges. In the first a spared range holds its writers off, in memory. In the second it is
+// told the timestamp, confirms that nothing got through, and lets them go. If it cannot confirm that, it logs a fence.
 //
-//	round 1, at 100     fence 101   fence 103   spared      spared
-//	round 2, at 104     has 101     has 103     spared      fence 105   a bad write arrived at 102
-//	round 3, at 106     has 101     has 103     spared      has 105     no new fence, so the rewind commits at 106
-//
-// Every round asks every range, so the last alone proves the commit right. A marker in a spared range would change no
-// answer, now or after any later rewind. Such a range also holds off the writes that would concern the rewind, in
-// memory. That is only so that the second round is usually the last.
+//	hold               fence 101   fence 103   held       held, until its leader dies and a write lands
+//	confirm 104        has 101     has 103     confirms   fence 105
+//	hold               has 101     has 103     held       has 105
+//	confirm 106        has 101     has 103     confirms   has 105        no fence is above 106, so that is the commit
 
-// sparingRounds is how many rounds may spare ranges. The one after fences them all, and so is the last.
-const sparingRounds = 4
+// sparingRounds is the most rounds that may spare ranges. The one after fences them all, and so is the last.
+const sparingRounds = 6
 
 // fencing is the last round of fencing.
 type fencing struct {
@@ -47,13 +45,19 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		deadline += c.patience().Microseconds() // its last round comes before the decision
 	}
 	c.cfg.Clock.Forward(since)
-	for n := 0; ; n++ {
-		r := &fencing{commit: c.cfg.Clock.Stamp()}
+	for n, began := 0, int64(0); ; n++ {
+		// Where rounds are slow, one that fences every range must still fit.
+		r, sparing := new(fencing), n < sparingRounds && c.timeouts < 2 && (n%2 == 1 || c.rt.Remaining(ctx) > c.patience()*2/3)
+		if n%2 == 0 {
+			began = c.cfg.Clock.Now()
+		} else {
+			r.commit = c.cfg.Clock.Stamp()
+		}
 		err := c.cfg.Router.Ask(ctx, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
 			lock := &pb.Lock{Id: id, Deadline: deadline, Age: int64(fence.Job), Spans: part, Fence: fence}
 			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since}
-			if n < sparingRounds {
-				prepare.Spare = &pb.Spare{At: r.commit, Concerned: keys.Common(concerned, part)}
+			if sparing {
+				prepare.Spare = &pb.Spare{At: r.commit, Began: began, Concerned: keys.Common(concerned, part)}
 			}
 			return &pb.Request{Pinned: true, Op: &pb.Request_Prepare{Prepare: prepare}}
 		}})
@@ -67,7 +71,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		case r.err != nil:
 		case r.Stamped == r.Ranges: // none was spared, so any later timestamp will do
 			r.commit = c.cfg.Clock.Stamp()
-		case n >= sparingRounds:
+		case !sparing:
 			r.err = pb.Errorf(pb.Code_INTERNAL, "a range answered without logging a fence")
 		case r.At >= r.commit:
 			continue

@@ -68,7 +68,8 @@ func (c *cluster) whileSpared(r *rewind, f func(key string)) {
 func TestWriteReachesASparedRangeJustBeforeTheCommit(t *testing.T) {
 	done := func(c *cluster, call *check.Call) { c.require("the late change", call, check.OK) }
 	changes := map[string]func(c *cluster, key string, past int64){
-		"a put": func(c *cluster, key string, _ int64) { done(c, &c.admin.put("bad", key).Call) },
+		"a put that is not chosen": func(c *cluster, key string, _ int64) { done(c, &c.admin.put("good", key).Call) },
+		"a put":                    func(c *cluster, key string, _ int64) { done(c, &c.admin.put("bad", key).Call) },
 		"the deletion of a span": func(c *cluster, key string, _ int64) {
 			done(c, &c.admin.txn(&check.Txn{Tag: "bad", Then: check.Branch{Clear: []check.Span{{Start: key, End: key + "z"}}}}).Call)
 		},
@@ -156,5 +157,27 @@ func TestManySmallRewindsLetWritesThrough(t *testing.T) {
 		if refused > 0 || len(c.committed) < 20 {
 			c.fail("scenario", "%d tries were refused beside %d rewinds of other keys", refused, len(c.committed))
 		}
+	})
+}
+
+// A write that the rewind does not choose is held up, and its sender gives up. It arrives in a spared range afterwards.
+func TestAbandonedWriteDoesNotLandInASparedRange(t *testing.T) {
+	play(t, manyRanges(), func(c *cluster) {
+		r := rewindOf(everything, c.write(keySpace...), "bad")
+		c.admin.put("bad", "b")
+		late := c.newActor()
+		late.put("good", "k")
+		late.timeout, c.network.Sturdy = 100*time.Millisecond, true
+		c.network.Divert = func(from, _ string, _ any) (time.Duration, bool) {
+			if from == late.address {
+				return time.Second, false
+			}
+			return 0, false
+		}
+		c.require("the write", &late.put("good", "k").Call, check.Unknown)
+		if job := c.finishRepair(c.admin.rewind(r)); job.Fenced != 1 {
+			c.fail("scenario", "%d ranges were fenced", job.Fenced)
+		}
+		c.driver.Sleep(2 * time.Second)
 	})
 }

@@ -30,19 +30,15 @@ func (c *cluster) damage() *rewind {
 	return rewindOf(everything, to, "bad")
 }
 
-func (c *cluster) delayFences(d time.Duration) {
-	c.network.Lag = func(req *pb.Request) time.Duration {
-		if isFence(req) {
-			return d
-		}
-		return 0
-	}
-}
-
 // beforeFence starts a rewind, and runs f after its plan has been staged and before its fences arrive. A coordinator's
 // own ranges are fenced without the network, so f is given a key of the second bad transaction in one that is not.
 func (c *cluster) beforeFence(r *rewind, f func(unfenced string)) {
-	c.delayFences(400 * time.Millisecond)
+	c.network.Lag = func(req *pb.Request) time.Duration {
+		if isFence(req) {
+			return 400 * time.Millisecond
+		}
+		return 0
+	}
 	c.admin.startRewind(r)
 	var unfenced string
 	c.await(time.Second, func(req *pb.Request) bool {
@@ -146,7 +142,7 @@ func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
 				r := c.damage()
 				r.Dependents = pick(c.world, eager.Keep, eager.Undo)
 				if name == "the last round" { // it reads only ranges that have been written since the round before
-					c.delayFences(200 * time.Millisecond)
+					defer c.meanwhile(time.Millisecond, func(a *actor) { a.put("", pick(c.world, "d", "i", "m")) })()
 				}
 				for range 2 {
 					c.killAtRewindStep(r, steps)

@@ -94,8 +94,8 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 		}
 	}
 	for _, h := range r.lead.holds {
-		if a.holds && h.owner == 0 && r.now() < h.expires && h.stops(q, r.env.Clock.Now()) {
-			o.add(h.describe(), h.age, q)
+		if a.holds && h.owner == 0 && r.now() < h.expires && keys.Meet(h.spans, q.written()) {
+			o.add(h.why, h.age, q)
 			o.hopeless = o.hopeless || h.age <= q.age && keys.Meet(h.whole, q.elsewhere())
 		}
 	}

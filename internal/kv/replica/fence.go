@@ -1,14 +1,14 @@
 package replica
 
 import (
-	"slices"
+	"math"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // fence locks this range's part of a rewind, unless the range may be spared and the rewind would change nothing in it.
-func (r *Replica) fence(q *Request, p *pb.Prepare, safe int64) (answered bool) {
+func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	asked := p.Lock
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
@@ -19,13 +19,13 @@ func (r *Replica) fence(q *Request, p *pb.Prepare, safe int64) (answered bool) {
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
-	if p.Spare != nil && !r.concerns(p) {
-		if safe < p.Spare.At {
-			return q.wait("earlier writes to replicate")
-		}
-		r.spare(p)
-		return q.reply(&pb.Response{})
+	switch {
+	case p.Spare.GetAt() != 0 && r.undisturbed(q, p):
+		return r.letWritersGo(q, p)
+	case p.Spare != nil && p.Spare.At == 0 && !r.concerns(p):
+		return r.holdWriters(q, p)
 	}
+	r.dropHoldOf(asked.Id)
 	if ok, answered := r.admit(q, writeAccess(nil, p.Holding)); !ok {
 		return answered
 	}
@@ -46,40 +46,47 @@ func fenced(p *pb.Prepare, stamp int64, written bool) *pb.Response {
 	return response
 }
 
-// watched returns a filter for the writes that could give a rewind work in a range where it has none so far. A write that
-// a filter does not choose matters only beside one that it does, unless dependents are discarded. To an undo none matters.
-func watched(rule *pb.Rule) (f *pb.Filter, some bool) {
-	if rule.GetDependents() == pb.Rule_UNDO {
-		return nil, true
-	}
-	return rule.GetFilter(), rule.GetUndoes() == 0
-}
-
-// concerns reports whether a rewind might change a key here if it committed at the timestamp proposed, as far as
-// what has been applied shows. It may err only towards yes.
+// concerns reports whether what has been applied might give a rewind a key to change here. It may err only towards yes.
+// A write that a filter does not choose matters only beside one that it does, unless dependents are discarded.
+// To an undo no new write matters, but another rewind does.
 func (r *Replica) concerns(p *pb.Prepare) bool {
-	filter, some := watched(p.Lock.Fence.Rule)
-	pending := func(l *lock) bool {
-		chosen := func(t *pb.Txn) bool { return some && filter.Matches(t.Tag, t.User, l.Stamp) }
-		return l.Stamp < p.Spare.At && keys.Meet(l.exclusive, p.Lock.Spans) && (l.Fence != nil || slices.ContainsFunc(transactions(l.Lock), chosen))
-	}
+	rule := p.Lock.Fence.Rule
 	switch {
-	case keys.Meet(p.Spare.Concerned, p.Lock.Spans), slices.ContainsFunc(r.locks, pending):
+	case keys.Meet(p.Spare.Concerned, p.Lock.Spans):
 		return true
 	case r.applied.LastWrite <= p.Since:
 		return false
+	case rule.GetDependents() == pb.Rule_UNDO, !r.changes.Recalls(p.Since), r.changes.erased > p.Since:
+		return true
 	}
-	return !r.changes.Recalls(p.Since) || r.changes.erased > p.Since || some && r.changes.Chooses(filter, p.Since)
+	return rule.GetUndoes() == 0 && r.changes.Chooses(rule.GetFilter(), p.Since)
 }
 
-// spare keeps off the writes that would concern a rewind, until its outcome or for a hold's life. No answer depends on that.
-func (r *Replica) spare(p *pb.Prepare) {
-	filter, some := watched(p.Lock.Fence.Rule)
-	if !some {
-		return
+// holdWriters spares a range its fence. It waits as a fence would, and for writes in flight, so concerns has seen them all.
+func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
+	if ok, answered := r.admit(q, access{applied: true, holding: p.Holding}); !ok {
+		return answered
 	}
-	r.env.rewinds.note(p.Lock.Fence.Job, p.Spare.At, p.Lock.Spans, filter, r.env.Clock.Now())
-	if id := idOf(p.Lock.Id); !slices.ContainsFunc(r.lead.holds, func(h hold) bool { return h.id == id }) {
-		r.addHold(hold{id: id, spans: p.Lock.Spans, age: p.Lock.Age, expires: r.now() + holdLife, rewind: true, filter: filter})
+	l := p.Lock
+	r.dropHoldOf(l.Id)
+	r.addHold(hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
+	return q.reply(&pb.Response{})
+}
+
+// undisturbed reports whether the keys are as they were when the range was spared: its hold still stands, or else
+// nothing has been written since before it was asked for, under this leader or another.
+func (r *Replica) undisturbed(q *Request, p *pb.Prepare) bool {
+	return r.held(p.Lock.Id, p.Spare.At) ||
+		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.lockBelow(q, math.MaxInt64) == nil && !r.changedInFlight(q)
+}
+
+// letWritersGo promises that every later write is stamped above the rewind, and was sent after it.
+func (r *Replica) letWritersGo(q *Request, p *pb.Prepare) (answered bool) {
+	if bound, _ := r.group.Lease(); bound < p.Spare.At {
+		return q.wait("its lease to cover the time asked for")
 	}
+	r.env.Clock.Forward(p.Spare.At)
+	r.env.rewinds.note(p.Lock.Fence.Job, p.Spare.At, p.Lock.Spans, r.env.Clock.Now())
+	r.dropHoldOf(p.Lock.Id)
+	return q.reply(&pb.Response{})
 }

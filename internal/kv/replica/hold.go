@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -15,28 +14,13 @@ const holdLife = 500 * time.Millisecond
 // Release whether it lasted, and a claim is a courtesy that conditions back up.
 type hold struct {
 	id      lockID
-	owner   uint64 // of a claim; 0 for a reader
+	owner   uint64 // of a claim; 0 for a reader or a rewind
 	spans   []*pb.Span
 	whole   []*pb.Span // pb.Hold.Whole
 	age     int64
 	since   int64 // the clock when it was granted
 	expires time.Duration
-	// rewind says that the range has been spared a fence. It then stops only the transactions that filter chooses.
-	rewind bool
-	filter *pb.Filter
-}
-
-// stops reports whether a hold that is not a claim keeps a request waiting.
-func (h *hold) stops(q *Request, now int64) bool {
-	t := q.txn()
-	return (!h.rewind || t != nil && h.filter.Matches(t.Tag, t.User, now)) && keys.Meet(h.spans, q.written())
-}
-
-func (h *hold) describe() string {
-	if h.rewind {
-		return "a rewind"
-	}
-	return "a read across ranges"
+	why     string // what a writer is told that it waits for
 }
 
 func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
@@ -47,20 +31,27 @@ func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
 		return answered
 	}
 	now := r.env.Clock.Now()
-	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + holdLife})
+	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + holdLife, why: "a read across ranges"})
 	return q.reply(&pb.Response{At: now})
 }
 
+// held reports whether a hold still stands. A late copy of its request may have been granted after the first broke.
+// That counts only if it was granted by the time chosen, since then every write before it is below that time.
+func (r *Replica) held(id *pb.LockID, at int64) bool {
+	return slices.ContainsFunc(r.lead.holds, func(h hold) bool { return h.is(id) && r.now() < h.expires && h.since <= at })
+}
+
+func (h *hold) is(id *pb.LockID) bool { return h.owner == 0 && h.id == idOf(id) }
+
+func (r *Replica) dropHoldOf(id *pb.LockID) { r.dropHolds(func(h hold) bool { return h.is(id) }) }
+
 func (r *Replica) release(q *Request, rel *pb.Release) (answered bool) {
-	// A late copy of the Hold may have been granted after the first broke. It counts only if it was
-	// granted by the time chosen, since then every write before it is part of the read.
-	mine := func(h hold) bool { return h.owner == 0 && h.id == idOf(rel.Id) }
-	held := slices.ContainsFunc(r.lead.holds, func(h hold) bool { return mine(h) && r.now() < h.expires && h.since <= rel.At })
+	held := r.held(rel.Id, rel.At)
 	if bound, _ := r.group.Lease(); held && bound < rel.At {
 		return q.wait("its lease to cover the time asked for")
 	}
 	r.env.Clock.Forward(rel.At)
-	r.dropHolds(mine)
+	r.dropHoldOf(rel.Id)
 	if !held {
 		r.turnAway(rel.Id)
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "the read's hold on range %d was broken", r.desc.Id))

@@ -12,7 +12,7 @@ import (
 func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool) {
 	asked := p.Lock
 	if asked.Fence != nil {
-		return r.fence(q, p, safe)
+		return r.fence(q, p)
 	}
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
@@ -79,7 +79,7 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 }
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
-	r.dropHolds(func(h hold) bool { return h.rewind && h.id == idOf(res.Id) })
+	r.dropHoldOf(res.Id)
 	if r.lock(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
 		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})

@@ -29,16 +29,15 @@ type recentRewind struct {
 	at  int64
 	// heard is at or above at, and never falls along the list.
 	heard int64
-	// hull and sketch outline its keys on this node. filter, if set, says which writes it takes back.
+	// hull and sketch outline its keys on this node.
 	hull *pb.Span
 	sketch
-	filter *pb.Filter
 }
 
 // note adds one range's part of a rewind. The parts of a wide one come in a run, and share an entry.
-func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, filter *pb.Filter, now int64) {
+func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, now int64) {
 	hull, outline := keys.Hull(spans), sketchOf(spans)
-	if n := len(rs.list); n > 0 && rs.list[n-1].job == job && rs.list[n-1].at == at && (rs.list[n-1].filter == nil) == (filter == nil) {
+	if n := len(rs.list); n > 0 && rs.list[n-1].job == job && rs.list[n-1].at == at {
 		last := &rs.list[n-1]
 		if last.sketch = (sketch{mask: last.mask | outline.mask}); bytes.Compare(hull.Start, last.hull.Start) < 0 {
 			last.hull.Start = bytes.Clone(hull.Start)
@@ -51,7 +50,7 @@ func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, filter *pb
 	for len(rs.list) > 0 && (len(rs.list) >= maxRecentRewinds || rs.list[0].heard < now-memory) {
 		rs.forgotten, rs.list[0], rs.list = rs.list[0].heard, recentRewind{}, rs.list[1:]
 	}
-	rs.list = append(rs.list, recentRewind{job, at, max(at, now), hull.CloneVT(), outline, filter.CloneVT()})
+	rs.list = append(rs.list, recentRewind{job, at, max(at, now), hull.CloneVT(), outline})
 }
 
 // after reports whether a rewind of a try's keys may have come after it was sent.
@@ -66,7 +65,7 @@ func (rs *recentRewinds) after(t *pb.Txn) bool {
 			spans = keys.OfTxn(t)
 			outline = sketchOf(spans)
 		}
-		if r.at > t.Sent && r.mayMeet(outline) && r.filter.Matches(t.Tag, t.User, 0) && keys.Meet([]*pb.Span{r.hull}, spans) {
+		if r.at > t.Sent && r.mayMeet(outline) && keys.Meet([]*pb.Span{r.hull}, spans) {
 			return true
 		}
 	}

@@ -73,7 +73,7 @@ func (r *Replica) commitFence(l *lock, at int64) {
 		r.lead.cacheEpoch = r.env.newEpoch()
 	}
 	if r.lead != nil && f.Rule != nil {
-		r.env.rewinds.note(f.Job, at, l.Spans, nil, r.env.Clock.Now())
+		r.env.rewinds.note(f.Job, at, l.Spans, r.env.Clock.Now())
 	}
 	r.checkMaintenance()
 }

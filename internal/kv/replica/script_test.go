@@ -169,7 +169,7 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 	case "repair-fence": // SPAN attempt= expires=
 		fence := &pb.Fence{Job: 1, Attempt: uint64(l.Int("attempt", 1)), To: 1_999_999, Expires: l.Int("expires", 0), Rule: &pb.Rule{Filter: &pb.Filter{Untagged: true}}}
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{Id: pb.FenceID(1, fence.Attempt), Spans: spans(), Deadline: deadline(), Fence: fence}}}
-	case "spare": // SPAN since= at= only= undoes= --discards, and a span that the plan found concerned, for job 1
+	case "spare": // SPAN since= at= began= only= undoes= --discards, and a span that the plan found concerned, for job 1
 		rule := &pb.Rule{Undoes: l.Int("undoes", 0)}
 		if tag := l.Option("only"); tag != "" {
 			rule.Filter = &pb.Filter{Tags: []string{tag}}
@@ -178,7 +178,7 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 			rule.Dependents = pb.Rule_UNDO
 		}
 		lock := &pb.Lock{Id: pb.FenceID(1, 1), Spans: spans(), Deadline: deadline(), Fence: &pb.Fence{Job: 1, Attempt: 1, To: 1_999_999, Rule: rule}}
-		spare := &pb.Spare{At: l.Int("at", now)}
+		spare := &pb.Spare{At: l.Int("at", 0), Began: l.Int("began", 0)}
 		if l.More() {
 			spare.Concerned = spans()
 		}
