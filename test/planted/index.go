@@ -10,7 +10,7 @@ func init() {
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
 		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
-			{"storage/mvcc/incoming.go", "if name != IndexRecord {", "if true {"},
+			{"storage/mvcc/incoming.go", "if name == IndexRecord {", "if false {"},
 			{"kv/replica/replica.go", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
 				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nerr = r.openIndex(index)"},
 		}},

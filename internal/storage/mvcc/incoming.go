@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -37,8 +38,12 @@ type Incoming struct {
 
 	last    []byte // the last key added
 	scratch Stored
-	records []Record
-	finder  deadFinder
+	// records has those that the replica needs. The span deletes, which may be millions, are in spanDeletes until they
+	// outgrow it. From then on every record also goes to the first table, and recordTable is set.
+	records     []Record
+	spanDeletes pebble.Batch
+	recordTable bool
+	finder      deadFinder
 	// The versions are in small until they outgrow it, and from then on in the tables at paths.
 	small pebble.Batch
 	paths []string
@@ -91,10 +96,12 @@ func (in *Incoming) add(key, value []byte) error {
 	}
 	in.last = append(in.last[:0], key...)
 	if isRecord {
-		if name != IndexRecord { // it speaks of the sender's chunks
-			in.records = append(in.records, Record{name, bytes.Clone(value)})
+		return in.addRecord(name, key, value)
+	}
+	if in.recordTable && len(in.paths) == 1 {
+		if err := in.closeTable(); err != nil {
+			return err
 		}
-		return nil
 	}
 	if len(in.paths) > 0 {
 		return in.addToTable(key, value)
@@ -102,18 +109,37 @@ func (in *Incoming) add(key, value []byte) error {
 	if err := in.small.Set(key, value, nil); err != nil || in.small.Len() <= smallSnapshot {
 		return err
 	}
-	return in.spill()
+	return drain(&in.small, in.addToTable)
 }
 
-// spill moves the versions from memory to a table.
-func (in *Incoming) spill() error {
-	defer func() { in.small = pebble.Batch{} }()
-	for reader := in.small.Reader(); ; {
+func (in *Incoming) addRecord(name string, key, value []byte) error {
+	isSpanDelete := strings.HasPrefix(name, SpanDeleteRecord)
+	if name == IndexRecord { // it speaks of the sender's chunks
+		return nil
+	} else if !isSpanDelete {
+		in.records = append(in.records, Record{name, bytes.Clone(value)})
+	}
+	switch {
+	case in.recordTable:
+		return in.table.Set(key, value)
+	case !isSpanDelete:
+		return nil
+	}
+	if err := in.spanDeletes.Set(key, value, nil); err != nil || in.spanDeletes.Len() <= smallSnapshot {
+		return err
+	}
+	return in.beginRecordTable()
+}
+
+// drain passes on a batch's keys and values, and empties it.
+func drain(batch *pebble.Batch, add func(key, value []byte) error) error {
+	defer func() { *batch = pebble.Batch{} }()
+	for reader := batch.Reader(); ; {
 		_, key, value, ok, err := reader.Next()
 		if !ok {
 			return err
 		}
-		if err := in.addToTable(key, value); err != nil {
+		if err := add(key, value); err != nil {
 			return err
 		}
 	}
@@ -164,7 +190,7 @@ func (in *Incoming) Abort() {
 	for _, path := range in.paths {
 		_ = in.engine.options.FS.Remove(path)
 	}
-	in.paths, in.small, in.err = nil, pebble.Batch{}, errSnapshotEnded
+	in.paths, in.small, in.spanDeletes, in.err = nil, pebble.Batch{}, pebble.Batch{}, errSnapshotEnded
 }
 
 // Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
@@ -174,7 +200,7 @@ func (in *Incoming) Prepare() (ingests bool, err error) {
 		// Tables bypass the memtable, so earlier batches must reach the disk first, and so must the end of the dead spans.
 		b := in.engine.NewBatch()
 		b.replace(in.space, in.span)
-		if in.prepared, in.err = true, cmp.Or(b.Commit(), in.writeRecordTable()); in.err == nil {
+		if in.prepared, in.err = true, cmp.Or(b.Commit(), in.finishTables()); in.err == nil {
 			in.err = in.engine.Flush()
 		}
 		if outOfSpace(in.err) {
@@ -186,6 +212,7 @@ func (in *Incoming) Prepare() (ingests bool, err error) {
 
 // Commit atomically replaces the range's records, and the versions in clear, with the snapshot's.
 // clear must enclose the snapshot's span, and nothing else may write there meanwhile.
+// It returns the records but for those of span deletes.
 // When Commit returns, the snapshot is durable, and so is every batch committed before the call or an earlier Prepare.
 func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	defer in.Abort()
@@ -225,7 +252,7 @@ func (in *Incoming) commitBatch(lower, upper []byte) error {
 	for _, r := range in.records {
 		b.SetRecord(in.rangeID, r.Key, r.Value)
 	}
-	b.check(b.batch.Apply(&in.small, nil))
+	b.check(errors.Join(b.batch.Apply(&in.spanDeletes, nil), b.batch.Apply(&in.small, nil)))
 	if err := b.Commit(); err != nil {
 		return err
 	}
@@ -251,7 +278,17 @@ func (in *Incoming) commitTables(lower, upper []byte) error {
 	return err
 }
 
-func (in *Incoming) writeRecordTable() error {
+func (in *Incoming) finishTables() error {
+	if !in.recordTable {
+		if err := in.beginRecordTable(); err != nil {
+			return err
+		}
+	}
+	return in.closeTable()
+}
+
+func (in *Incoming) beginRecordTable() error {
+	in.recordTable = true
 	if err := in.nextTable(); err != nil {
 		return err
 	}
@@ -264,5 +301,5 @@ func (in *Incoming) writeRecordTable() error {
 			return err
 		}
 	}
-	return in.closeTable()
+	return drain(&in.spanDeletes, in.table.Set)
 }

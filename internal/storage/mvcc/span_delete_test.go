@@ -31,3 +31,39 @@ func TestRewindsSettledOutOfOrderBothSwitchASpanDelete(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotsSpanDeletesAreNotHeldInMemory(t *testing.T) {
+	for _, c := range []struct{ spanDeletes, keys int }{{10, 10}, {10, 3000}, {40_000, 0}, {40_000, 10}} {
+		from, to := newFixture(t), newFixture(t)
+		from.fill("k", c.keys, 1, 1000)
+		from.commit(func(b *Batch) {
+			b.SetRecord(2, "a", []byte("applied"))
+			for at := range int64(c.spanDeletes) {
+				b.NoteSpanDelete(2, &pb.Span{Start: []byte("a long queue's first key"), End: item(int(at))}, at+2, Stored{})
+			}
+		})
+		to.commit(func(b *Batch) { b.NoteSpanDelete(2, keys.All(), 1, Stored{}) })
+		out, err := from.engine.NewOutgoing(2, User, keys.All())
+		from.must(err)
+		in, err := to.engine.NewIncoming(2, User, keys.All())
+		for last := false; !last && err == nil; {
+			var data []byte
+			if data, last, err = out.Next(1 << 16); err == nil {
+				err = in.Add(data)
+			}
+			if held := in.spanDeletes.Len(); held > smallSnapshot {
+				t.Fatalf("%d bytes are in memory", held)
+			}
+		}
+		to.must(err)
+		records, err := in.Commit(keys.All())
+		to.must(err)
+		to.view.Range = 2
+		to.read(func(r *Reader) {
+			found, err := r.SpanDeletes(everything, 0, latest)
+			if len(records) != 1 || len(found) != c.spanDeletes || to.stored() != c.keys {
+				t.Errorf("%v: %d records, %d span deletes and %d versions arrived: %v", c, len(records), len(found), to.stored(), err)
+			}
+		})
+	}
+}
