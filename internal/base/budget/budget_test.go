@@ -127,6 +127,21 @@ func TestLatenessOfTheNodesOwnDoesNotStopWork(t *testing.T) {
 	})
 }
 
+// A disk that compaction has saturated is late seldom, but for long.
+func TestLongStallsCountInFull(t *testing.T) {
+	simulate(t, func(n *node) {
+		n.traffic(lateAbove(math.Inf(1)))
+		n.work(Compaction)
+		n.rt.Go(func() {
+			for {
+				n.rt.Sleep(300 * time.Millisecond)
+				n.Late(290 * time.Millisecond)
+			}
+		})
+		n.want("compaction", n.used()[Compaction], 0, 0.1)
+	})
+}
+
 func TestRepairHasFirstCall(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(lateAbove(1.2))

@@ -10,12 +10,13 @@ const (
 	// Lateness may be leeway times the node's own, plus tolerance.
 	leeway, tolerance = 1.5, 0.01
 	// The node's own is what it has had over ownMemory of using under quietShare of its cores for other work.
-	ownMemory  = 2 * time.Second
-	quietShare = 0.15
+	// While the work goes on without such a break, it fades over staleAfter, until the level falls and it is measured again.
+	ownMemory, staleAfter = 2 * time.Second, 30 * time.Second
+	quietShare            = 0.15
 	// No more than mostOwn is excused. A node that is later than that is overloaded, and has nothing to spare.
 	mostOwn = 0.5
-	// A stall says no more for lasting over longestLate.
-	longestLate = 25 * time.Millisecond
+	// Of one stall, no more than longestOwn is excused.
+	longestOwn = 25 * time.Millisecond
 	// riseTime is how long the level takes to grow e-fold while nothing is late.
 	riseTime = 300 * time.Millisecond
 	// lowestLevel is in cores.
@@ -51,6 +52,8 @@ func (l *level) pass(elapsed time.Duration, requests int64) {
 	l.traffic = (l.traffic + float64(requests)/memory.Seconds()) / fade
 	if l.use < l.quiet {
 		l.own /= 1 + l.weight()*ratio(elapsed, ownMemory)
+	} else {
+		l.own /= 1 + ratio(elapsed, staleAfter)
 	}
 	l.cores = min(l.cores*(1+ratio(elapsed, riseTime)), l.highest)
 }
@@ -58,11 +61,13 @@ func (l *level) pass(elapsed time.Duration, requests int64) {
 func (l *level) spent(cost time.Duration) { l.use += ratio(cost, memory) }
 
 func (l *level) late(by time.Duration) {
-	by = scale(min(by, longestLate), l.weight())
+	by = scale(by, l.weight())
 	if l.use < l.quiet {
-		l.own = min(l.own+ratio(by, ownMemory), mostOwn)
+		l.own = min(l.own+ratio(min(by, longestOwn), ownMemory), mostOwn)
 	}
-	fall := 1 + min(ratio(by, riseTime)/(leeway*l.own+tolerance), 1)
+	// One stall does no more than take back the rise during it, and halve the level.
+	rise := 1 + ratio(by, riseTime)
+	fall := min(1+ratio(by, riseTime)/(leeway*l.own+tolerance), 2*rise*rise)
 	l.cores = max(l.cores/fall, min(lowestLevel, l.highest))
 }
 
