@@ -7,10 +7,10 @@ func init() {
 			{"kv/replica/pipeline.go", "for i := len(p.inflight) - 1; i >= 0; i-- {", "for i := range p.inflight {"},
 		}},
 		{name: "an add misses a resolve in flight", edits: []edit{
-			{"kv/replica/pipeline.go", "l.commitsBy(p.command.Resolve.Outcome)", "false"},
+			{"kv/replica/pipeline.go", "l.commitsBy(next.command.Resolve.Outcome)", "false"},
 		}},
 		{name: "an add sees an aborted lock's write", edits: []edit{
-			{"kv/replica/pipeline.go", "l.commitsBy(p.command.Resolve.Outcome)", "true"},
+			{"kv/replica/pipeline.go", "l.commitsBy(next.command.Resolve.Outcome)", "true"},
 		}},
 		{name: "an add sees a second resolve as a new write", script: true, edits: []edit{
 			{"kv/replica/lock.go", "return p.command.Resolve != nil &&", "return false &&"},

@@ -56,15 +56,22 @@ func transactions(l *pb.Lock) []*pb.Txn {
 
 // writeSets returns, in order, what the transactions of a lock write under an outcome by which it commits.
 func (l *lock) writeSets(outcome *pb.Outcome) []writeSet {
+	if l.replayed != outcome {
+		l.replayed, l.sets = outcome, l.replay(outcome)
+	}
+	return l.sets
+}
+
+func (l *lock) replay(outcome *pb.Outcome) []writeSet {
 	if l.Txn != nil {
-		return []writeSet{l.writeSet(outcome)}
+		return []writeSet{writeSetOfPart(l.Txn, outcome)}
 	}
 	sets, latest := make([]writeSet, 0, len(l.Members)), make(map[string][]byte, len(l.exclusive))
 	for i, own := range outcome.Members[:min(len(outcome.Members), len(l.Members))] {
 		if own.At == 0 {
 			continue
 		}
-		s := (&lock{Lock: &pb.Lock{Txn: l.Members[i]}}).writeSet(own)
+		s := writeSetOfPart(l.Members[i], own)
 		s.writes = slices.Clone(s.writes)
 		for j, w := range s.writes {
 			if adds(w) {

@@ -18,6 +18,9 @@ type lock struct {
 	*pb.Lock
 	sketch
 	exclusive []*pb.Span
+	// sets is what the lock writes under the outcome replayed.
+	sets     []writeSet
+	replayed *pb.Outcome
 	// freedBy is the leadership that has logged its resolve, if any.
 	freedBy *leadership
 	// dropped tells the requests that wait for the lock that it has gone.

@@ -57,16 +57,6 @@ type proposal struct {
 	inert bool
 	// bound says that the command must commit with the next or not at all, and so shares its entry.
 	bound bool
-	// sets keeps the result of writeSets.
-	sets []writeSet
-}
-
-// writeSets returns what a resolve writes, in order.
-func (p *proposal) writeSets() []writeSet {
-	if l := p.frees; l != nil && p.sets == nil && l.commitsBy(p.command.Resolve.Outcome) {
-		p.sets = l.writeSets(p.command.Resolve.Outcome)
-	}
-	return p.sets
 }
 
 // bindToNext keeps the last command in one entry with the next, which must be logged before anything is proposed.
@@ -109,8 +99,8 @@ func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
 			continue
 		}
 		sets := []writeSet{writeSetOf(next.command)}
-		if next.frees != nil && keys.Has(next.frees.exclusive, key) {
-			sets = next.writeSets()
+		if l := next.frees; l != nil && l.commitsBy(next.command.Resolve.Outcome) && keys.Has(l.exclusive, key) {
+			sets = l.writeSets(next.command.Resolve.Outcome)
 		}
 		for j := len(sets) - 1; j >= 0; j-- {
 			s := &sets[j]

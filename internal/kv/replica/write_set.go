@@ -20,9 +20,8 @@ func writeSetOf(c *pb.Command) writeSet {
 	}}
 }
 
-// writeSet is for a transaction's lock, and an outcome by which it commits.
-func (l *lock) writeSet(outcome *pb.Outcome) writeSet {
-	t := l.Txn
+// writeSetOfPart is for a transaction's part in a lock, and an outcome by which it commits.
+func writeSetOfPart(t *pb.Txn, outcome *pb.Outcome) writeSet {
 	return writeSet{keys.Branch(t, outcome.Succeeded), outcome.At, mvcc.Stored{
 		Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: outcome.Count, Alone: t.Alone,
 	}}

@@ -22,8 +22,8 @@ type group struct {
 	// began and deadline are in monotonic time.
 	began, deadline time.Duration
 	age             int64
-	// serial says that the queue's next group needs a key that this one locks.
-	serial bool
+	// urgent says that the queue's next group needs a key that this one locks.
+	urgent bool
 
 	decision *pb.Decision
 	shares   []share
@@ -55,7 +55,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	for i, m := range members {
 		g.txns[i], g.age, allowed = m.txn, min(g.age, m.txn.Start), max(allowed, m.allowed)
 	}
-	g.serial = slices.ContainsFunc(q.contended, func(key []byte) bool { return !keys.Contains(q.ranges[0], key) })
+	g.urgent = slices.ContainsFunc(q.contended, func(key []byte) bool { return !keys.Contains(q.ranges[0], key) })
 	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	g.shares = make([]share, len(q.ranges)-1)
 	for i := range g.shares {
@@ -67,7 +67,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	for i := range g.shares {
 		s := &g.shares[i]
 		lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
-		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txns, q.contended)}
+		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txns)}
 		c.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, deadline, func(response *pb.Response, err error) {
 			s.result, s.err = response.GetPrepare().GetGroup(), err
 			g.prepared()
@@ -76,8 +76,8 @@ func (c *Coordinator) startGroup(q *queue) {
 	g.prepared()
 }
 
-func (g *group) part(span *pb.Span, txns []*pb.Txn, awaited [][]byte) *pb.Group {
-	return &pb.Group{Members: txns, Span: span, Awaited: awaited, Age: g.age, Urgent: g.serial}
+func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
+	return &pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent}
 }
 
 // hull returns the smallest span with all of the group's keys that are within bounds. Every member has one there.
@@ -104,9 +104,6 @@ func (g *group) prepared() {
 	if g.unanswered.Add(-1) > 0 {
 		return
 	}
-	if !g.serial {
-		defer g.startGroup(g.queue)
-	}
 	d := g.decision
 	var locked []*pb.Locked
 	var err error
@@ -118,7 +115,7 @@ func (g *group) prepared() {
 		g.heat.learn(s.result.GetHeat())
 		g.leaveOut(s.result.GetLeftOut())
 	}
-	if len(g.shares) == 1 { // so they have no lock anywhere
+	if len(g.shares) == 1 { // so those left out have no lock anywhere
 		g.requeue()
 	}
 	if err != nil || !slices.ContainsFunc(g.members, func(m *member) bool { return m != nil }) {
@@ -126,17 +123,13 @@ func (g *group) prepared() {
 		return
 	}
 
-	// A key that is every member's home is worth waiting for, since the group has locks to lose.
-	txns, awaited, shared := make([]*pb.Txn, len(g.members)), g.queue.contended, true
+	txns := make([]*pb.Txn, len(g.members))
 	for i, m := range g.members {
 		if txns[i] = absent; m != nil {
-			txns[i], shared = m.txn, shared && bytes.Equal(m.home, d.Anchor)
+			txns[i] = m.txn
 		}
 	}
-	if shared {
-		awaited = append(slices.Clip(awaited), d.Anchor)
-	}
-	commit := &pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared, Group: g.part(g.hull(g.queue.ranges[0]), txns, awaited)}
+	commit := &pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared, Group: g.part(g.hull(g.queue.ranges[0]), txns)}
 	commit.Group.Locked = locked
 	g.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: commit}}, g.deadline, g.committed)
 }
@@ -207,9 +200,8 @@ func (g *group) answerAll(err error) {
 
 // end lets those go on that had to follow the group's resolves.
 func (g *group) end() {
-	if g.requeue(); g.serial {
-		g.startGroup(g.queue)
-	}
+	g.requeue()
+	g.startGroup(g.queue)
 }
 
 // abort ends a group that has not committed and never will. Its members try again if that may help.

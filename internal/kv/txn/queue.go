@@ -12,10 +12,10 @@ import (
 )
 
 // Small transactions that have the same home and the same other ranges join one queue, and leave it as a group. A queue
-// sends a group as soon as its last one is prepared, so a transaction that comes alone waits for nothing.
+// has one group under way at a time, so its groups grow with the load, and a transaction that comes alone waits for nothing.
 //
 // Such a group waits for no key. A member that finds one taken moves to a queue for that key, and so does every
-// newcomer that needs it while that queue lasts. These groups do wait for it, and follow each other.
+// newcomer that needs it while that queue lasts. Only those groups wait, and only for the keys that all their members need.
 
 const (
 	// A small transaction has at most so many conditions and writes, and bytes.
@@ -84,7 +84,7 @@ func (c *Coordinator) enqueue(m *member) {
 	ranges := c.rangesOf(m, room[:0])
 	if ranges == nil {
 		c.locate(m)
-	} else if q := c.queues.join(m, ranges, c.rt.Mono()); q != nil {
+	} else if q := c.queues.join(m, ranges, c.rt.Mono); q != nil {
 		c.startGroup(q)
 	}
 }
@@ -127,7 +127,7 @@ func (c *Coordinator) aside(members []*member, task func()) {
 }
 
 // join adds a member to its queue. It returns the queue if that is new, for the caller to start.
-func (qs *queues) join(m *member, ranges []*pb.Span, now time.Duration) *queue {
+func (qs *queues) join(m *member, ranges []*pb.Span, now func() time.Duration) *queue {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	if len(qs.contended) > 0 {
@@ -140,7 +140,7 @@ func (qs *queues) join(m *member, ranges []*pb.Span, now time.Duration) *queue {
 	var room [256]byte
 	name := nameOf(m, ranges, room[:0])
 	// Nothing wakes a queue but the end of its group, so a member that cannot wait that long starts another.
-	if q := qs.byName[string(name)]; q != nil && q.until <= m.deadline+min((m.deadline-now)/10, mostLate) {
+	if q := qs.byName[string(name)]; q != nil && (q.until <= m.deadline || q.until <= m.deadline+min((m.deadline-now())/10, mostLate)) {
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
