@@ -45,7 +45,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [commit-protocol](commit-protocol.md): Two-phase commit in which the anchor goes last. **Partly superseded:** the choice of anchor and the queue by [hot-accounts](hot-accounts.md) and [waiting](waiting.md).
 - [adds](adds.md): Adds, and what a version records.
-- [hot-accounts](hot-accounts.md): Many transfers through one account.
+- [groups](groups.md): Small transactions share one attempt, decided at their hottest key.
+- [hot-accounts](hot-accounts.md): Many transfers through one account. **Partly superseded:** the client's choice of anchor by [groups](groups.md).
 - [hot-keys](hot-keys.md): Fair turns for read-modify-write on a hot key.
 - [waiting](waiting.md): Which requests may keep which waiting.
 - [exactly-once](exactly-once.md): Why a retry never applies twice. **Partly superseded:** copies of a request by [expiry](expiry.md).

@@ -1,5 +1,7 @@
 # Many transfers through one account
 
+The client's choice of anchor, and the figures for two hot accounts, are superseded by [groups](groups.md).
+
 **Problem.** With [adds](adds.md) a transfer is one request, but it still waited for the one before it to replicate. The
 aim was 3,000 a second through one account, across ranges, with none overdrawn and none refused that had the money.
 
