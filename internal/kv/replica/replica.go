@@ -93,7 +93,9 @@ type Host interface {
 // Replica is one node's copy of one range.
 type Replica struct {
 	// Marks is for the host, to note which of its lists the replica is on.
-	Marks uint8
+	Marks uint16
+	// Counted is for the host too: what it last added to its totals for the replica.
+	Counted Census
 
 	env   *Env
 	group *consensus.Group

@@ -44,29 +44,47 @@ func (r *Replica) Closed() (at int64, cause string) {
 	return at, cause
 }
 
-// Count adds the replica to its node's totals.
-func (r *Replica) Count(s *pb.StoreState) {
-	s.Replicas++
-	s.Bytes += r.applied.Bytes
-	s.Load += r.load.rate
-	s.Markers += uint32(len(r.markers))
-	s.Locks += uint32(len(r.locks))
+// Census is what some replicas add to their node's totals.
+type Census struct {
+	Bytes                           uint64
+	Load, Markers, Locks, Decisions uint32
+	// These count replicas. One that is Waiting has yet to be admitted.
+	Uncollected, Leaders, Leaderless, Waiting uint32
+}
+
+// Replace takes one census out of the totals, and puts another in.
+func (c *Census) Replace(was, is Census) {
+	c.Bytes += is.Bytes - was.Bytes
+	c.Load += is.Load - was.Load
+	c.Markers += is.Markers - was.Markers
+	c.Locks += is.Locks - was.Locks
+	c.Decisions += is.Decisions - was.Decisions
+	c.Uncollected += is.Uncollected - was.Uncollected
+	c.Leaders += is.Leaders - was.Leaders
+	c.Leaderless += is.Leaderless - was.Leaderless
+	c.Waiting += is.Waiting - was.Waiting
+}
+
+// Census counts the replica.
+func (r *Replica) Census() Census {
+	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks))}
 	for _, d := range r.decisions {
 		if d.Client == 0 {
-			s.Decisions++
+			c.Decisions++
 		}
 	}
 	if r.applied.Collected < r.applied.Threshold {
-		s.CollectionBacklog++
+		c.Uncollected++
 	}
 	if r.Leading() {
-		s.Leaders++
+		c.Leaders++
 	} else if !r.group.Led() {
-		s.Leaderless++
+		c.Leaderless++
 	}
-	if at, cause := r.Closed(); at > 0 && r.env.Clock.Now()-at > s.ClosedLag {
-		s.ClosedLag, s.ClosedLagRange, s.ClosedLagCause = r.env.Clock.Now()-at, r.desc.Id, "waiting for "+cause
+	if len(r.group.Awaits()) > 0 {
+		c.Waiting++
 	}
+	return c
 }
 
 // WhyLeaderless says what a replica that knows no leader is waiting for.

@@ -18,6 +18,7 @@ type host struct{ *Store }
 func (h host) Wake(r *replica.Replica) {
 	h.ready.add(r)
 	h.awake.add(r)
+	h.replicas.touch(r)
 }
 
 func (h host) Republish(r *replica.Replica) { h.changed.add(r) }

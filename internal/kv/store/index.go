@@ -19,6 +19,9 @@ type index struct {
 	user []placed
 	// tombstones has the descriptor that removed each replica that this node once had.
 	tombstones map[uint64]*pb.Range
+	// census totals the replicas' Counted. uncounted and unreported may have changed since they were last counted and reported.
+	census                replica.Census
+	uncounted, unreported worklist
 }
 
 type placed struct {
@@ -27,7 +30,8 @@ type placed struct {
 }
 
 func newIndex() index {
-	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{}}
+	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
+		uncounted: worklist{mark: 128}, unreported: worklist{mark: 256}}
 }
 
 // after returns the position of the first replica that starts after key.
@@ -39,6 +43,7 @@ func (x *index) add(r *replica.Replica) {
 	desc := r.Range()
 	x.byID[desc.Id] = r
 	delete(x.tombstones, desc.Id)
+	x.touch(r)
 	if desc.Id == pb.MetaRange {
 		x.meta = r
 		return
@@ -48,11 +53,49 @@ func (x *index) add(r *replica.Replica) {
 
 func (x *index) remove(r *replica.Replica, by *pb.Range) {
 	delete(x.byID, by.Id)
+	x.touch(r)
 	x.tombstones[by.Id] = by
 	if r == x.meta {
 		x.meta = nil
 	}
 	x.user = slices.DeleteFunc(x.user, func(p placed) bool { return p.Replica == r })
+}
+
+// touch notes that a replica may have changed.
+func (x *index) touch(r *replica.Replica) {
+	x.uncounted.add(r)
+	x.unreported.add(r)
+}
+
+func (x *index) has(r *replica.Replica) bool { return x.byID[r.Range().Id] == r }
+
+// recount brings a replica's part of the census up to date, even if it has been removed.
+func (x *index) recount(r *replica.Replica) {
+	var is replica.Census
+	if x.has(r) {
+		is = r.Census()
+	}
+	x.census.Replace(r.Counted, is)
+	r.Counted = is
+}
+
+// slice yields up to n replicas from a position in the order of all, and moves the position on, to 0 at the end.
+func (x *index) slice(position *int, n int) iter.Seq[*replica.Replica] {
+	return func(yield func(*replica.Replica) bool) {
+		from := min(*position, len(x.user))
+		to := min(from+n, len(x.user))
+		if *position = to; to == len(x.user) {
+			*position = 0
+		}
+		if from == 0 && x.meta != nil && !yield(x.meta) {
+			return
+		}
+		for _, p := range x.user[from:to] {
+			if !yield(p.Replica) {
+				return
+			}
+		}
+	}
 }
 
 // find returns the replica that holds a user's key, or nil.
@@ -81,21 +124,12 @@ func (x *index) intruder(desc *pb.Range) *replica.Replica {
 
 // all yields every replica in a fixed order. None may be added or removed meanwhile.
 func (x *index) all() iter.Seq[*replica.Replica] {
-	return func(yield func(*replica.Replica) bool) {
-		if x.meta != nil && !yield(x.meta) {
-			return
-		}
-		for _, p := range x.user {
-			if !yield(p.Replica) {
-				return
-			}
-		}
-	}
+	return x.slice(new(int), len(x.user))
 }
 
 // worklist is a set of replicas in order of arrival. Each list has its own bit of Replica.Marks.
 type worklist struct {
-	mark            uint8
+	mark            uint16
 	replicas, spare []*replica.Replica
 }
 

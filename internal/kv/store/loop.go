@@ -47,7 +47,7 @@ func (s *Store) run() {
 		call()
 	}
 	if !s.failed.Load() && !s.diskFull() {
-		s.sealIndexes(true) // so that the next life has no gaps
+		s.sealIndexes() // so that the next life has no gaps
 		s.commit()
 	}
 	for r := range s.replicas.all() {
@@ -129,11 +129,16 @@ func (s *Store) runTimers() {
 	if now >= s.timers.upkeep {
 		s.timers.upkeep = now + upkeepEvery
 		s.lookOver()
+	} else if s.upkeep.position > 0 && now >= s.upkeep.nextSlice {
+		s.lookAtSlice()
 	}
 	if now >= s.timers.tick {
 		s.timers.tick = now + tickEvery
 		// Work that has been left for a later turn may need ticks once it is done.
-		s.awake.each(func(r *replica.Replica) bool { return r.Tick() || r.Marks&s.ready.mark != 0 })
+		s.awake.each(func(r *replica.Replica) bool {
+			s.replicas.touch(r)
+			return r.Tick() || r.Marks&s.ready.mark != 0
+		})
 	}
 }
 

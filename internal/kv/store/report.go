@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
 // maxProblems bounds the problems that one node reports.
@@ -25,15 +27,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if p := s.ailing(); p != nil {
 			state.Problems = append(state.Problems, p)
 		}
-		for r := range s.replicas.all() {
-			r.Count(state)
-			if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && !r.Group().Led() && len(state.Problems) < maxProblems {
-				state.Problems = append(state.Problems, &pb.Problem{
-					Kind: pb.Problem_RANGE_UNAVAILABLE, Node: s.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
-				})
-			}
-		}
-		state.Waiting = s.waiting()
+		s.count(state)
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
@@ -47,28 +41,58 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 	})
 }
 
+// count adds the replicas to a node's state. It visits those that have changed or are in trouble, and a slice of the rest:
+// idle ranges that have a leader all close time together.
+func (s *Store) count(state *pb.StoreState) {
+	x, now := &s.replicas, s.cfg.Clock.Now()
+	for r := range x.slice(&s.upkeep.sampled, s.sliceLength()) {
+		x.uncounted.add(r)
+	}
+	x.uncounted.each(func(r *replica.Replica) (troubled bool) {
+		if x.recount(r); !x.has(r) {
+			return false
+		}
+		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && !r.Group().Led() && len(state.Problems) < maxProblems {
+			state.Problems = append(state.Problems, &pb.Problem{
+				Kind: pb.Problem_RANGE_UNAVAILABLE, Node: s.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
+			})
+		}
+		at, cause := r.Closed()
+		if at > 0 && now-at > state.ClosedLag {
+			state.ClosedLag, state.ClosedLagRange, state.ClosedLagCause = now-at, r.Range().Id, "waiting for "+cause
+		}
+		return r.Counted.Leaderless+r.Counted.Waiting+r.Counted.Locks > 0 || now-at > time.Second.Microseconds()
+	})
+	c := x.census
+	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID)), c.Leaders, c.Leaderless
+	state.Bytes, state.Load, state.Markers, state.Locks = c.Bytes, c.Load, c.Markers, c.Locks
+	if state.Decisions, state.CollectionBacklog = c.Decisions, c.Uncollected; c.Waiting > 0 {
+		state.Waiting = s.waiting()
+	}
+}
+
 // Led returns the users' ranges that this node leads: all, or those that have changed much since the last call.
 func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err error) {
 	err = s.onLoop(func() {
 		u := &s.upkeep
 		if u.reported == nil || all {
 			u.reported = map[uint64]*pb.RangeState{}
-		}
-		for _, r := range s.replicas.user {
-			id := r.Range().Id
-			last := u.reported[id]
-			if !r.Leading() {
-				if last != nil {
-					delete(u.reported, id)
-				}
-				continue
+			for r := range s.replicas.all() {
+				s.replicas.unreported.add(r)
 			}
-			if last == nil || last.Route.Range != r.Range() || last.Route.Term != r.Group().Term() ||
-				differs(last.Bytes, r.Bytes(), 1<<10) || differs(uint64(last.Load), uint64(r.Rate()), 50) {
+		}
+		s.replicas.unreported.each(func(r *replica.Replica) bool {
+			id := r.Range().Id
+			switch last := u.reported[id]; {
+			case !r.Leading() || id == pb.MetaRange:
+				delete(u.reported, id)
+			case last == nil || last.Route.Range != r.Range() || last.Route.Term != r.Group().Term() ||
+				differs(last.Bytes, r.Bytes(), 1<<10) || differs(uint64(last.Load), uint64(r.Rate()), 50):
 				u.reported[id] = r.State()
 				states = append(states, u.reported[id])
 			}
-		}
+			return false
+		})
 	})
 	return states, err
 }

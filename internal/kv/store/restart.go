@@ -28,6 +28,7 @@ func (s *Store) newLife(why string) {
 
 func (s *Store) recallAll() error {
 	for r := range s.replicas.all() {
+		s.replicas.touch(r)
 		if err := r.Recall(); err != nil {
 			return err
 		}

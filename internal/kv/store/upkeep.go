@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -16,6 +17,8 @@ const (
 	// maxSplitting and maxDoubting bound the tasks that upkeep has running.
 	maxSplitting = 4
 	maxDoubting  = 4
+	// sliceEvery is less than the time between heartbeats, so that a look goes on at each and wakes no idle node.
+	sliceEvery = 50 * time.Millisecond
 	// splitLimit allows for reading a whole range to find its middle.
 	splitLimit = time.Minute
 	// checkRemovedAfter is how long a replica goes without a leader before it asks the directory whether it still belongs.
@@ -25,8 +28,12 @@ const (
 type upkeep struct {
 	splitting, doubting int
 	looks               uint64
-	// indexTails is the size of the changes that the replicas had in memory at the last look.
+	// position is where the present look goes on, at nextSlice, or 0 between looks. sampled is the same for State.
+	position, sampled int
+	nextSlice         time.Duration
+	// indexTails is the size of the changes that the replicas looked at have in memory. sealAll says that the last look found too many.
 	indexTails int
+	sealAll    bool
 	// notes has an entry only for replicas that something is being done about.
 	notes map[*replica.Replica]*note
 	// reported is the state in which Led last returned each range.
@@ -40,57 +47,83 @@ type note struct {
 	leaderless time.Duration
 }
 
-// lookOver visits every replica. It does nothing for most, at some nanoseconds each.
+// lookOver does the chores of each second, and starts or continues a look at every replica.
 func (s *Store) lookOver() {
 	s.checkHealth()
 	s.checkLog()
 	s.expireSnapshots()
 	s.forgetStrays()
-	s.sealIndexes(s.upkeep.indexTails > s.sizes.indexTails)
-	u, now, old := &s.upkeep, s.now(), s.upkeep.notes
-	u.notes, u.looks = map[*replica.Replica]*note{}, u.looks+1
-	for r := range s.replicas.all() {
-		plan, split := r.PlanSplit()
-		r.RaiseThreshold()
-		r.HandOverIfUnfit()
-		s.offerSmaller(r)
-		if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
-			host{s}.QueueMaintenance(r)
+	if u := &s.upkeep; u.position == 0 {
+		u.looks, u.sealAll, u.indexTails = u.looks+1, u.indexTails > s.sizes.indexTails, 0
+		if u.notes == nil {
+			u.notes = map[*replica.Replica]*note{}
 		}
-		led := r.Group().Led()
-		if old[r] == nil && led && !split {
-			continue
-		}
-		n := old[r]
-		if n == nil {
-			n = &note{}
-		}
-		if split && now >= n.splitAfter && u.splitting < maxSplitting {
-			s.startSplit(r, plan, n)
-		}
-		switch {
-		case led:
-			n.leaderless = 0
-		case n.leaderless == 0:
-			n.leaderless = now
-		case now-n.leaderless >= checkRemovedAfter && u.doubting < maxDoubting:
-			n.leaderless = now
-			s.checkRemoved(r)
-		}
-		if now < n.splitAfter || !led {
-			u.notes[r] = n
-		}
+		maps.DeleteFunc(u.notes, func(r *replica.Replica, _ *note) bool { return !s.replicas.has(r) })
+	}
+	s.lookAtSlice()
+}
+
+// lookAtSlice visits the next replicas. Each takes over a microsecond, since it is in no cache, so thousands at once would hold up requests.
+func (s *Store) lookAtSlice() {
+	s.upkeep.nextSlice = s.now() + sliceEvery
+	for r := range s.replicas.slice(&s.upkeep.position, s.sliceLength()) {
+		s.lookAt(r)
 	}
 }
 
-// sealIndexes stores the changes that have been in memory for long, or all of them.
-func (s *Store) sealIndexes(all bool) {
+func (s *Store) sliceLength() int {
+	if s.cfg.Simulated {
+		return 8
+	}
+	return 512
+}
+
+func (s *Store) lookAt(r *replica.Replica) {
+	u, now := &s.upkeep, s.now()
+	if s.snapshots.ingesting == 0 {
+		u.indexTails += r.SealIfOld(u.sealAll)
+	}
+	plan, split := r.PlanSplit()
+	r.RaiseThreshold()
+	r.HandOverIfUnfit()
+	s.offerSmaller(r)
+	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
+		host{s}.QueueMaintenance(r)
+	}
+	if r.Census() != r.Counted { // its load, or by maintenance
+		s.replicas.touch(r)
+	}
+	led, n := r.Group().Led(), u.notes[r]
+	if n == nil && led && !split {
+		return
+	}
+	if n == nil {
+		n = &note{}
+	}
+	if split && now >= n.splitAfter && u.splitting < maxSplitting {
+		s.startSplit(r, plan, n)
+	}
+	switch {
+	case led:
+		n.leaderless = 0
+	case n.leaderless == 0:
+		n.leaderless = now
+	case now-n.leaderless >= checkRemovedAfter && u.doubting < maxDoubting:
+		n.leaderless = now
+		s.checkRemoved(r)
+	}
+	if u.notes[r] = n; now >= n.splitAfter && led {
+		delete(u.notes, r)
+	}
+}
+
+// sealIndexes stores all the changes that are only in memory.
+func (s *Store) sealIndexes() {
 	if s.snapshots.ingesting > 0 {
 		return
 	}
-	s.upkeep.indexTails = 0
 	for r := range s.replicas.all() {
-		s.upkeep.indexTails += r.SealIfOld(all)
+		r.SealIfOld(true)
 	}
 }
 
