@@ -146,9 +146,11 @@ func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
 				}
 				for range 2 {
 					c.killAtRewindStep(r, steps)
-					c.finishRepair(r)
+					undone := c.finishRepair(r).Account.Undone
 					c.eventually("recovery", c.recovered)
-					r = undoOf(r)
+					if r = undoOf(r); undone == 0 { // traffic held every bad transaction, so an undo would have no step to take
+						r = c.damage()
+					}
 					c.admin.put("good", "b")
 				}
 			})
