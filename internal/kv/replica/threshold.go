@@ -14,6 +14,15 @@ import (
 // metaRetention is the meta range's own history, in microseconds.
 const metaRetention = int64(time.Minute / time.Microsecond)
 
+// stepsPerWindow is how often a range is collected in the time of its retention. On average it then keeps an eighth more
+// history than it must. Twice as often would halve that, and cost up to twice the reading.
+const stepsPerWindow = 4
+
+// CollectEvery returns how often a range that is written has history to collect.
+func (w Window) CollectEvery() time.Duration {
+	return time.Duration(w.Policy.GetSettings().GetRetention()/stepsPerWindow) * time.Microsecond
+}
+
 func (s *state) thresholds() mvcc.Thresholds {
 	return mvcc.Thresholds{Highest: s.applied.Threshold, Pinned: s.pinned}
 }
@@ -52,7 +61,7 @@ func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 			hold(p.command.Lock)
 		}
 	}
-	return limit, retention / 4, pins
+	return limit, retention / stepsPerWindow, pins
 }
 
 // RaiseThreshold logs higher thresholds if enough writes have left the window, or a pin has let go.
