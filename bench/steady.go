@@ -179,7 +179,7 @@ func (o *overwritten) write(ctx context.Context, keys []int) error {
 
 func (o *overwritten) audit(ctx context.Context) error {
 	k := 0
-	for row, err := range o.Scan(ctx, []client.Span{{}}, client.ScanOptions{}).Borrow() {
+	for row, err := range o.Scan(ctx, []client.Span{client.Prefix([]byte("invoices/"))}, client.ScanOptions{}).Borrow() {
 		if err != nil {
 			return err
 		}
