@@ -145,6 +145,18 @@ func (t *trial) deleted(ctx context.Context) error {
 }
 
 func (t *trial) compareQueues(ctx context.Context, when string, long, fresh *queue) error {
+	// Ranges never merge, so a reader crosses those that the queue has emptied. The fresh one gets as many.
+	empty := 0
+	for r, err := range long.Ranges(ctx, client.Prefix([]byte(long.prefix))) {
+		if err == nil && !long.reverse && !r.Span.Contains(long.key(long.head)) && string(r.Span.Start) < string(long.key(long.head)) {
+			empty++
+			err = fresh.Split(ctx, fmt.Appendf(nil, "%s!%d", fresh.prefix, empty))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	log.Printf("    %d empty ranges come first", empty)
 	var withDeletes, without []float64
 	for begin := time.Now(); len(without) < 3 || time.Since(begin) < t.step/3; {
 		b, freshErr := fresh.peek(ctx)
@@ -154,17 +166,11 @@ func (t *trial) compareQueues(ctx context.Context, when string, long, fresh *que
 		}
 		withDeletes, without = append(withDeletes, a), append(without, b)
 	}
-	crossed := -1
-	for _, err := range long.Ranges(ctx, client.Prefix([]byte(long.prefix))) {
-		if crossed++; err != nil {
-			return err
-		}
-	}
-	log.Printf("    the queue lies in %d more ranges than one", crossed)
 	what := "Queue's first 100 items " + when + ": "
 	t.report(what+"the first read, ms", withDeletes[0])
+	t.report(what+"the first read with no deletes, ms", without[0])
 	t.report(what+"median, ms", median(withDeletes))
-	t.report(what+"÷ a queue with no deletes", median(withDeletes)/median(without))
+	t.report(what+"÷ one with no deletes, behind as many empty ranges", median(withDeletes)/median(without))
 	return nil
 }
 

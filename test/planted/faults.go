@@ -189,7 +189,7 @@ var faults = []fault{
 		{"storage/mvcc/thresholds.go", "if pin.At < limit && ", "if pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"kv/replica/maintenance.go", "(r.env.Settling == SettleAll || !r.mayCollect())", "!r.mayCollect()"},
+		{"kv/replica/maintenance.go", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
 		{"storage/mvcc/collect.go", "needed = min(needed, m.To)", "_ = m"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{

@@ -97,7 +97,7 @@ func (r *Replica) indexRewind(at int64) {
 // mayRebuild reports whether the index has a gap whose time is final, and the disk has room to fill it.
 func (r *Replica) mayRebuild() bool {
 	end, open := r.changes.Gap()
-	return open && r.indexed() && r.env.Settling == SettleAll && end <= r.finalTime()
+	return open && r.indexed() && !r.env.Settling.short() && end <= r.finalTime()
 }
 
 // indexView returns the index for a reader, which is the zero one if the range keeps none.

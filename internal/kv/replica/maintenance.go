@@ -35,6 +35,8 @@ type Settling int
 const (
 	// SettleAll is for a disk with room.
 	SettleAll Settling = iota
+	// SettleNeeded keeps the rest of a disk for traffic. It allows what SettleOverdue does, and ranges with a long chain.
+	SettleNeeded
 	// SettleOverdue allows a range's markers once the threshold has passed them all. They then keep
 	// collection from giving back more than they take.
 	SettleOverdue
@@ -45,6 +47,12 @@ const (
 	SettleNone
 )
 
+// LongChain is the number of markers at which reads slow enough that settling cannot wait.
+const LongChain = 4
+
+// short reports whether the disk is down to its reserves.
+func (s Settling) short() bool { return s >= SettleOverdue }
+
 func (r *Replica) maySettle() bool {
 	if len(r.markers) == 0 {
 		return false
@@ -53,6 +61,8 @@ func (r *Replica) maySettle() bool {
 	switch r.env.Settling {
 	case SettleAll:
 		return true
+	case SettleNeeded:
+		return overdue || len(r.markers) >= LongChain
 	case SettleOverdue:
 		return overdue
 	case SettleBegun:
@@ -130,11 +140,11 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	t := &r.maintenance
 	step = &MaintenanceStep{r: r, threshold: r.applied.Threshold, strides: stridesPerStep}
 	switch {
-	case r.maySettle() && (r.env.Settling == SettleAll || !r.mayCollect()):
+	case r.maySettle() && (!r.env.Settling.short() || !r.mayCollect()):
 		if step.settles = true; t.marker != r.markers[0] {
 			t.marker, t.settleFrom = r.markers[0], nil
 		}
-		if r.env.Settling != SettleAll { // End must see that there is room for each
+		if r.env.Settling.short() { // End must see that there is room for each
 			step.strides = 1
 		}
 	case r.maySurvey():

@@ -255,6 +255,9 @@ func (s *script) event(name string, l *kvtest.Line) {
 		l.Check(step.Run(math.MaxInt32))
 		step.End()
 		s.printf("markers=%d collected=%d", len(first.markers), first.applied.Collected)
+	case "little-headroom": // and whether there is maintenance to do
+		s.env.Settling = SettleNeeded
+		s.printf("settles=%t", first.maySettle())
 	case "remove-learner":
 		first.Order(&pb.Order{Generation: first.desc.Generation, Remove: 2})
 	case "publish":

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// longChain is the number of markers at which reads slow enough that settling cannot wait.
-	longChain = 4
 	// The debt of collection is 1 once the queue has gone longBacklog without emptying, or half of the time from one
 	// round of collection to the next. One marker costs a reader little,
 	// and settling it costs much, so that has longSettling.
@@ -81,7 +79,7 @@ func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 // maintenanceDebt stops at 1. A backlog is as often the end of a pin as the result of writes, so slowing those would be no cure.
 func maintenanceDebt(markers int, shortOfRoom bool, backlog, collectEvery time.Duration) float64 {
 	switch {
-	case markers >= longChain || shortOfRoom:
+	case markers >= replica.LongChain || shortOfRoom:
 		return 1
 	case markers > 0:
 		return min(float64(backlog)/float64(longSettling), 1)
@@ -89,4 +87,6 @@ func maintenanceDebt(markers int, shortOfRoom bool, backlog, collectEvery time.D
 	return min(float64(backlog)/float64(min(longBacklog, collectEvery/2+time.Second)), 1)
 }
 
-func hasLongChain(r *replica.Replica) bool { return r.NeedsMaintenance() && r.Markers() >= longChain }
+func hasLongChain(r *replica.Replica) bool {
+	return r.NeedsMaintenance() && r.Markers() >= replica.LongChain
+}

@@ -9,6 +9,7 @@ import (
 // A node keeps a reserve of free space, for the work that gets its room back. As the disk fills, each
 // kind of writing stops in turn, so that none can take what a more needed one would use:
 //
+//	data / 4     settling that nothing waits for, which could take what a day of traffic needs
 //	2 reserves   settling, unless collection is waiting for it
 //	1            users' puts, and new replicas: the disk is FULL
 //	1/2          all settling that stores anything, and snapshots that replace larger replicas
@@ -20,6 +21,7 @@ const (
 	// The reserve grows with the data, as its compactions do, and is at most a quarter of the disk.
 	leastReserve, mostReserve = 512 << 20, 8 << 30
 	dataPerReserve            = 50
+	dataPerHeadroom           = 4
 	// reofferEvery is the number of looks over the replicas between offers to a member that is left behind.
 	reofferEvery = 5
 )
@@ -28,6 +30,8 @@ const (
 type room struct {
 	// free counts what compactions under way will give back.
 	free, reserve uint64
+	// data is the size of the engine.
+	data uint64
 }
 
 // short reports whether work that can wait should.
@@ -50,6 +54,8 @@ func (r room) level(was pb.Room) pb.Room {
 // settling returns which markers there is room to settle, given whether space is on its way back.
 func (r room) settling(reclaiming bool) replica.Settling {
 	switch {
+	case !r.short() && r.free < r.data/dataPerHeadroom:
+		return replica.SettleNeeded
 	case !r.short():
 		return replica.SettleAll
 	case r.free < r.reserve/2:
@@ -86,7 +92,8 @@ func (s *Store) measureRoom() (r room, ok bool) {
 	if err != nil {
 		return r, false
 	}
-	r.free, r.reserve = usage.AvailBytes, min(max(s.engine.DiskBytes()/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
+	r.data = s.engine.DiskBytes()
+	r.free, r.reserve = usage.AvailBytes, min(max(r.data/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
 	if r.short() {
 		r.free += s.engine.TransientBytes()
 	}

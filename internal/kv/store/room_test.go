@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
 func TestRoomLevels(t *testing.T) {
@@ -38,5 +39,20 @@ func TestWhichSnapshotsFit(t *testing.T) {
 		if got := (room{free: c.free, reserve: 1000}).fits(c.snapshot, c.replica, c.others); got != c.want {
 			t.Errorf("%s: got %v", c.why, got)
 		}
+	}
+}
+
+// A rewind of everything on a disk of 660 GB that is 70% full, with settling free to take all that it is allowed.
+func TestSettlingLeavesHeadroomForTraffic(t *testing.T) {
+	const gb = 1 << 30
+	r := room{data: 462 * gb, free: 198 * gb, reserve: mostReserve}
+	for r.settling(false) == replica.SettleAll {
+		r.data, r.free = r.data+gb, r.free-gb
+	}
+	if r.settling(false) != replica.SettleNeeded || r.free < 130*gb {
+		t.Errorf("settling stopped with %d GB free", r.free/gb)
+	}
+	if small := (room{data: gb, free: 2 * gb, reserve: leastReserve}); small.settling(false) != replica.SettleAll {
+		t.Error("a little data waits on a disk that others have nearly filled")
 	}
 }
