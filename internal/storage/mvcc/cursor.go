@@ -95,6 +95,9 @@ const (
 // yieldWork is the work between yields: about a quarter of a millisecond.
 const yieldWork = 512
 
+// step returns the work between a pass's yields. Even one with a small budget has a few, as a simulation's pages do.
+func (w *Walk) step() int { return min(yieldWork, w.Budget/4+1) }
+
 // Each calls visit for every key of a pass, until it returns false or the budget is spent.
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
 // (in reverse, at or above it). A key for which visit returned false is not covered.
@@ -104,7 +107,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		return nil, err
 	}
 	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
-	c := &Cursor{walk: w, reader: r, yield: r.yield, yieldAt: yieldWork}
+	c := &Cursor{walk: w, reader: r, yield: r.yield, yieldAt: w.step()}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
@@ -137,7 +140,7 @@ func (c *Cursor) Newest() Version { return c.newest }
 func (c *Cursor) next() bool {
 	for c.err == nil && c.resume == nil {
 		if c.work >= c.yieldAt {
-			c.yieldAt = c.work + yieldWork
+			c.yieldAt = c.work + c.walk.step()
 			c.yield()
 		}
 		before, spent := c.work, c.work-c.spared >= c.walk.Budget
