@@ -43,7 +43,7 @@ func init() {
 			{replica, "rule.GetDependents() == pb.Rule_UNDO", "false"},
 		}},
 		{name: "fences: a range that was written is not read again", scenario: "TestTheRuleHoldsAtTheCommit", edits: []edit{
-			{replica, "if written && ", "if false && written && "},
+			{replica, "Written: written", "Written: false"},
 		}},
 		{name: "fences: a rewind refuses earlier tries for other keys", scenario: "TestManySmallRewindsLetWritesThrough", edits: []edit{
 			{"kv/replica/recent_rewinds.go", "r.at > t.Sent && ", "r.at > t.Sent || "},

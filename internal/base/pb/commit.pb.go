@@ -418,8 +418,7 @@ type Prepare struct {
 	FailFast bool `protobuf:"varint,3,opt,name=fail_fast,json=failFast,proto3" json:"fail_fast,omitempty"`
 	// Set instead of lock.txn. Repeating a group's prepare fails with CONFLICT.
 	Group *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
-	// For a fence: the rewind has read its spans as of since. A range answers with only Response.at, the fence's stamp,
-	// unless it may have been written after that.
+	// For a fence: the rewind has read its spans as of since. The answer has the fence's stamp in Response.at.
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// For a fence that only the ranges which the rewind could change need to log.
 	Spare         *Spare `protobuf:"bytes,5,opt,name=spare,proto3" json:"spare,omitempty"`
@@ -571,7 +570,9 @@ type PrepareResult struct {
 	Then      *Effect                `protobuf:"bytes,3,opt,name=then,proto3" json:"then,omitempty"`
 	Otherwise *Effect                `protobuf:"bytes,4,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// For a group, the whole answer.
-	Group         *GroupResult `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
+	Group *GroupResult `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
+	// For a fence: the range may have been written after Prepare.since.
+	Written       bool `protobuf:"varint,20,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +640,13 @@ func (x *PrepareResult) GetGroup() *GroupResult {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *PrepareResult) GetWritten() bool {
+	if x != nil {
+		return x.Written
+	}
+	return false
 }
 
 // Effect is what one branch of a transaction does in some ranges, if it is taken.
@@ -1499,13 +1507,14 @@ const file_commit_proto_rawDesc = "" +
 	"\x05Spare\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
 	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\x12\x14\n" +
-	"\x05began\x18\x03 \x01(\x03R\x05began\"\xc0\x01\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\"\xda\x01\n" +
 	"\rPrepareResult\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\"\n" +
 	"\x04then\x18\x03 \x01(\v2\x0e.ebb.v1.EffectR\x04then\x12,\n" +
 	"\totherwise\x18\x04 \x01(\v2\x0e.ebb.v1.EffectR\totherwise\x12)\n" +
-	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\"W\n" +
+	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\x12\x18\n" +
+	"\awritten\x18\x14 \x01(\bR\awritten\"W\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x12R\x04sums\x12#\n" +

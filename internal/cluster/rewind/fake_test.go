@@ -144,7 +144,7 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		} else if !sameID(r.fence.Id, lock.Id) {
 			return nil, pb.Errorf(pb.Code_CONFLICT, "fenced by another rewind")
 		}
-		return &pb.Response{At: r.fence.Stamp, Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: r.fence.Stamp}}}, nil
+		return &pb.Response{At: r.fence.Stamp, Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Written: true}}}, nil
 	}
 	return &pb.Response{}, nil
 }

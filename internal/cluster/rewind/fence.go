@@ -31,6 +31,9 @@ type fencing struct {
 	commit int64
 	// written has the part and the fence's stamp of each range that the plan must read again.
 	written []repair.Reading
+	// named has the spans of the ranges that have answered by themselves with a fence, and nameCount counts those.
+	named     []*pb.Span
+	nameCount int
 }
 
 // fence locks the spans in every range that needs it. It gives up at the first refusal.
@@ -81,11 +84,21 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 }
 
 func (r *fencing) take(a route.Answer) error {
-	if a.Response.GetPrepare() != nil {
+	if a.Stamped > 0 && a.Spans != nil {
 		r.mu.Lock()
-		r.written = append(r.written, repair.Reading{Spans: a.Spans, At: a.Response.At})
+		if r.named, r.nameCount = append(r.named, a.Spans...), r.nameCount+1; a.Response.GetPrepare().GetWritten() {
+			r.written = append(r.written, repair.Reading{Spans: a.Spans, At: a.Response.At})
+		}
 		r.mu.Unlock()
 	}
 	_ = r.round.take(a) // it has no error
 	return a.Err
+}
+
+// fencedSpans returns the spans that have a fence, or nil if it must be assumed of all.
+func (r *fencing) fencedSpans() []*pb.Span {
+	if r.nameCount < r.Stamped || r.Stamped == r.Ranges {
+		return nil
+	}
+	return keys.Normalize(r.named)
 }

@@ -37,11 +37,12 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	return true
 }
 
-// fenced returns the answer of a range that has a fence. Only a rewind with a plan asks whether it has been written.
+// fenced returns the answer of a range that has a fence. A rewind with a plan must know which ranges to read again.
+// They are usually few of all, so as it confirms the others it also learns which will need the outcome.
 func fenced(p *pb.Prepare, stamp int64, written bool) *pb.Response {
 	response := &pb.Response{At: stamp}
-	if written && p.Lock.Fence.Rule.Selective() {
-		response.Result = &pb.Response_Prepare{Prepare: &pb.PrepareResult{Stamp: stamp}}
+	if p.Lock.Fence.Rule.Selective() && (written || p.Spare.GetAt() != 0) {
+		response.Result = &pb.Response_Prepare{Prepare: &pb.PrepareResult{Written: written}}
 	}
 	return response
 }
@@ -69,7 +70,8 @@ func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
 	}
 	l := p.Lock
 	r.dropHoldOf(l.Id)
-	r.addHold(hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
+	// The range is not woken to watch the hold expire, since thousands are held at once. A writer that waits wakes it.
+	r.lead.holds = append(r.lead.holds, hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
 	return q.reply(&pb.Response{})
 }
 

@@ -66,7 +66,7 @@ func (r *Replica) addHold(h hold) {
 
 func (r *Replica) dropHolds(drop func(hold) bool) {
 	before := len(r.lead.holds)
-	if r.lead.holds = slices.DeleteFunc(r.lead.holds, drop); len(r.lead.holds) < before {
+	if r.lead.holds = slices.DeleteFunc(r.lead.holds, drop); len(r.lead.holds) < before && len(r.waiters) > 0 {
 		r.stirred = true
 		r.env.Host.Wake(r)
 	}
