@@ -100,7 +100,7 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 	p.Experimental.LevelMultiplier = 8
 	p.Levels[0] = pebble.LevelOptions{
 		BlockSize:      16 << 10,
-		IndexBlockSize: 64 << 10,
+		IndexBlockSize: 16 << 10, // most cold reads load one, once the indexes outgrow the cache
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
