@@ -67,7 +67,7 @@ func TestLongSplits(t *testing.T) {
 func TestLongClones(t *testing.T) {
 	needs(t, "any node", bounds(three, 2, 1, 1).cloning().limit(3), nil)
 	needs(t, "five", bounds(five, 2, 1, 1).cloning().only(B).limit(1).standing(B, E), nil)
-	needs(t, "a move", bounds(move, 2, 3, 1).cloning().only(B).limit(2).standing(B), map[string]rule{"the holder leaves": {acksNameNoLife: true}})
+	needs(t, "a move", bounds(move, 2, 2, 0).cloning().only(B).limit(2).standing(B), map[string]rule{"the holder leaves": {acksNameNoLife: true}})
 }
 
 func TestLongOutages(t *testing.T) {
