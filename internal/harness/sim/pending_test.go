@@ -81,6 +81,7 @@ func TestTimestampShownToAClaimantIsNeverReused(t *testing.T) {
 func TestUpdateDoesNotReturnAnErrorThatRestsOnALostWrite(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		leader, a := c.replicasOf("a")[0], c.newActor()
+		c.nearMiss(leader) // so that its lease outlasts the claimant's turn
 		at := c.write("a")
 		a.get(0, "a")
 		defer c.isolate(leader)()
