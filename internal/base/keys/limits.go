@@ -49,6 +49,8 @@ func Check(req *pb.Request) error {
 		return checkPage(op.Page)
 	case *pb.Request_Instant:
 		return CheckSpans(op.Instant.GetSpans())
+	case *pb.Request_FindLeader:
+		return within("the key", len(op.FindLeader.GetKey()), "bytes", MaxKey+1)
 	case *pb.Request_Split:
 		return CheckKey(op.Split.GetKey())
 	case *pb.Request_StartRewind:

@@ -514,8 +514,8 @@ type Pace struct {
 	Returned int64 `protobuf:"varint,1,opt,name=returned,proto3" json:"returned,omitempty"`
 	// For how long the peer's heartbeats have been overdue, in all.
 	Stalled int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The sender's worst recent figures: its syncs, round trips and stalls.
-	Worst         []int64 `protobuf:"varint,3,rep,packed,name=worst,proto3" json:"worst,omitempty"`
+	// The sender's recent figures for its syncs, round trips and stalls.
+	Figures       []int64 `protobuf:"varint,3,rep,packed,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,9 +564,9 @@ func (x *Pace) GetStalled() int64 {
 	return 0
 }
 
-func (x *Pace) GetWorst() []int64 {
+func (x *Pace) GetFigures() []int64 {
 	if x != nil {
-		return x.Worst
+		return x.Figures
 	}
 	return nil
 }
@@ -1475,11 +1475,11 @@ const file_replication_proto_rawDesc = "" +
 	"\ahighest\x18) \x01(\x06R\ahighest\x12!\n" +
 	"\fhighest_runs\x18* \x01(\bR\vhighestRuns\x12\x18\n" +
 	"\aadopted\x18+ \x01(\bR\aadopted\x12 \n" +
-	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\"R\n" +
+	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\"V\n" +
 	"\x04Pace\x12\x1a\n" +
 	"\breturned\x18\x01 \x01(\x03R\breturned\x12\x18\n" +
-	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x14\n" +
-	"\x05worst\x18\x03 \x03(\x03R\x05worst\"z\n" +
+	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x18\n" +
+	"\afigures\x18\x03 \x03(\x03R\afigures\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +

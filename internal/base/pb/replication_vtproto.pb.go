@@ -101,10 +101,10 @@ func (m *Pace) CloneVT() *Pace {
 	r := new(Pace)
 	r.Returned = m.Returned
 	r.Stalled = m.Stalled
-	if rhs := m.Worst; rhs != nil {
+	if rhs := m.Figures; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Worst = tmpContainer
+		r.Figures = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -707,14 +707,14 @@ func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Worst) > 0 {
+	if len(m.Figures) > 0 {
 		var pksize2 int
-		for _, num := range m.Worst {
+		for _, num := range m.Figures {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.Worst {
+		for _, num1 := range m.Figures {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -1645,9 +1645,9 @@ func (m *Pace) SizeVT() (n int) {
 	if m.Stalled != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stalled))
 	}
-	if len(m.Worst) > 0 {
+	if len(m.Figures) > 0 {
 		l = 0
-		for _, e := range m.Worst {
+		for _, e := range m.Figures {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -2836,7 +2836,7 @@ func (m *Pace) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Worst = append(m.Worst, v)
+				m.Figures = append(m.Figures, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2871,8 +2871,8 @@ func (m *Pace) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Worst) == 0 {
-					m.Worst = make([]int64, 0, elementCount)
+				if elementCount != 0 && len(m.Figures) == 0 {
+					m.Figures = make([]int64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int64
@@ -2890,10 +2890,10 @@ func (m *Pace) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Worst = append(m.Worst, v)
+					m.Figures = append(m.Figures, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Worst", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Figures", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -5774,7 +5774,7 @@ func (m *Pace) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.Worst = append(m.Worst, v)
+				m.Figures = append(m.Figures, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5809,8 +5809,8 @@ func (m *Pace) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Worst) == 0 {
-					m.Worst = make([]int64, 0, elementCount)
+				if elementCount != 0 && len(m.Figures) == 0 {
+					m.Figures = make([]int64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v int64
@@ -5828,10 +5828,10 @@ func (m *Pace) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.Worst = append(m.Worst, v)
+					m.Figures = append(m.Figures, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Worst", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Figures", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -127,6 +127,7 @@ type Request struct {
 	//	*Request_Split
 	//	*Request_SnapshotChunk
 	//	*Request_Instant
+	//	*Request_FindLeader
 	//	*Request_Hello
 	//	*Request_Init
 	//	*Request_Lookup
@@ -422,6 +423,15 @@ func (x *Request) GetInstant() *Instant {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Instant); ok {
 			return x.Instant
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFindLeader() *FindLeader {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FindLeader); ok {
+			return x.FindLeader
 		}
 	}
 	return nil
@@ -793,6 +803,10 @@ type Request_Instant struct {
 	Instant *Instant `protobuf:"bytes,23,opt,name=instant,proto3,oneof"`
 }
 
+type Request_FindLeader struct {
+	FindLeader *FindLeader `protobuf:"bytes,80,opt,name=find_leader,json=findLeader,proto3,oneof"`
+}
+
 type Request_Hello struct {
 	Hello *Hello `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -957,6 +971,8 @@ func (*Request_Split) isRequest_Op() {}
 func (*Request_SnapshotChunk) isRequest_Op() {}
 
 func (*Request_Instant) isRequest_Op() {}
+
+func (*Request_FindLeader) isRequest_Op() {}
 
 func (*Request_Hello) isRequest_Op() {}
 
@@ -1624,6 +1640,51 @@ func (x *WideResult) GetSum() *PageResult {
 	return nil
 }
 
+// FindLeader succeeds on the replica that holds the lease of a key's range, and the others say whom they know of.
+type FindLeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLeader) Reset() {
+	*x = FindLeader{}
+	mi := &file_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLeader) ProtoMessage() {}
+
+func (x *FindLeader) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLeader.ProtoReflect.Descriptor instead.
+func (*FindLeader) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FindLeader) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Part is one range's answer or refusal, for the request's keys within bounds.
 type WideResult_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1635,7 +1696,7 @@ type WideResult_Part struct {
 
 func (x *WideResult_Part) Reset() {
 	*x = WideResult_Part{}
-	mi := &file_service_proto_msgTypes[4]
+	mi := &file_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1708,7 @@ func (x *WideResult_Part) String() string {
 func (*WideResult_Part) ProtoMessage() {}
 
 func (x *WideResult_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[4]
+	mi := &file_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1747,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xad\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xe4\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1717,7 +1778,9 @@ const file_service_proto_rawDesc = "" +
 	"\arelease\x18\x14 \x01(\v2\x0f.ebb.v1.ReleaseH\x00R\arelease\x12%\n" +
 	"\x05split\x18\x15 \x01(\v2\r.ebb.v1.SplitH\x00R\x05split\x12>\n" +
 	"\x0esnapshot_chunk\x18\x16 \x01(\v2\x15.ebb.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12+\n" +
-	"\ainstant\x18\x17 \x01(\v2\x0f.ebb.v1.InstantH\x00R\ainstant\x12%\n" +
+	"\ainstant\x18\x17 \x01(\v2\x0f.ebb.v1.InstantH\x00R\ainstant\x125\n" +
+	"\vfind_leader\x18P \x01(\v2\x12.ebb.v1.FindLeaderH\x00R\n" +
+	"findLeader\x12%\n" +
 	"\x05hello\x18\x1e \x01(\v2\r.ebb.v1.HelloH\x00R\x05hello\x12\"\n" +
 	"\x04init\x18\x1f \x01(\v2\f.ebb.v1.InitH\x00R\x04init\x12(\n" +
 	"\x06lookup\x18  \x01(\v2\x0e.ebb.v1.LookupH\x00R\x06lookup\x12\x1f\n" +
@@ -1809,7 +1872,10 @@ const file_service_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
-	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponseB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"\x1e\n" +
+	"\n" +
+	"FindLeader\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03keyB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_service_proto_rawDescOnce sync.Once
@@ -1823,175 +1889,177 @@ func file_service_proto_rawDescGZIP() []byte {
 	return file_service_proto_rawDescData
 }
 
-var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_service_proto_goTypes = []any{
 	(*Call)(nil),            // 0: ebb.v1.Call
 	(*Request)(nil),         // 1: ebb.v1.Request
 	(*Response)(nil),        // 2: ebb.v1.Response
 	(*WideResult)(nil),      // 3: ebb.v1.WideResult
-	(*WideResult_Part)(nil), // 4: ebb.v1.WideResult.Part
-	(*Get)(nil),             // 5: ebb.v1.Get
-	(*Txn)(nil),             // 6: ebb.v1.Txn
-	(*Page)(nil),            // 7: ebb.v1.Page
-	(*Prepare)(nil),         // 8: ebb.v1.Prepare
-	(*Commit)(nil),          // 9: ebb.v1.Commit
-	(*Resolve)(nil),         // 10: ebb.v1.Resolve
-	(*Decide)(nil),          // 11: ebb.v1.Decide
-	(*Forget)(nil),          // 12: ebb.v1.Forget
-	(*Probe)(nil),           // 13: ebb.v1.Probe
-	(*Hold)(nil),            // 14: ebb.v1.Hold
-	(*Release)(nil),         // 15: ebb.v1.Release
-	(*Split)(nil),           // 16: ebb.v1.Split
-	(*SnapshotChunk)(nil),   // 17: ebb.v1.SnapshotChunk
-	(*Instant)(nil),         // 18: ebb.v1.Instant
-	(*Hello)(nil),           // 19: ebb.v1.Hello
-	(*Init)(nil),            // 20: ebb.v1.Init
-	(*Lookup)(nil),          // 21: ebb.v1.Lookup
-	(*Now)(nil),             // 22: ebb.v1.Now
-	(*Configure)(nil),       // 23: ebb.v1.Configure
-	(*PutPin)(nil),          // 24: ebb.v1.PutPin
-	(*DropPin)(nil),         // 25: ebb.v1.DropPin
-	(*GetPolicy)(nil),       // 26: ebb.v1.GetPolicy
-	(*SetNode)(nil),         // 27: ebb.v1.SetNode
-	(*GetStatus)(nil),       // 28: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),   // 29: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),      // 30: ebb.v1.ListRanges
-	(*Bootstrap)(nil),       // 31: ebb.v1.Bootstrap
-	(*Join)(nil),            // 32: ebb.v1.Join
-	(*Report)(nil),          // 33: ebb.v1.Report
-	(*Control)(nil),         // 34: ebb.v1.Control
-	(*Trust)(nil),           // 35: ebb.v1.Trust
-	(*StartRewind)(nil),     // 36: ebb.v1.StartRewind
-	(*GetRewind)(nil),       // 37: ebb.v1.GetRewind
-	(*CancelRewind)(nil),    // 38: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),     // 39: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),   // 40: ebb.v1.PreviewRewind
-	(*Stage)(nil),           // 41: ebb.v1.Stage
-	(*PutUser)(nil),         // 42: ebb.v1.PutUser
-	(*DropUser)(nil),        // 43: ebb.v1.DropUser
-	(*ListUsers)(nil),       // 44: ebb.v1.ListUsers
-	(*ChangeUser)(nil),      // 45: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),       // 46: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),   // 47: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),     // 48: ebb.v1.ListFreezes
-	(*Freeze)(nil),          // 49: ebb.v1.Freeze
-	(*GetClocks)(nil),       // 50: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 51: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 52: ebb.v1.ReadClock
-	(*Error)(nil),           // 53: ebb.v1.Error
-	(*Permit)(nil),          // 54: ebb.v1.Permit
-	(*GetResult)(nil),       // 55: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 56: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 57: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 58: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 59: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 60: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 61: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 62: ebb.v1.LookupResult
-	(*Policy)(nil),          // 63: ebb.v1.Policy
-	(*Pin)(nil),             // 64: ebb.v1.Pin
-	(*Status)(nil),          // 65: ebb.v1.Status
-	(*NodeStatus)(nil),      // 66: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 67: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 68: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 69: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 70: ebb.v1.ControlResult
-	(*Job)(nil),             // 71: ebb.v1.Job
-	(*JobList)(nil),         // 72: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 73: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 74: ebb.v1.UserList
-	(*User)(nil),            // 75: ebb.v1.User
-	(*FreezeList)(nil),      // 76: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 77: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 78: ebb.v1.ClockReading
-	(*Span)(nil),            // 79: ebb.v1.Span
+	(*FindLeader)(nil),      // 4: ebb.v1.FindLeader
+	(*WideResult_Part)(nil), // 5: ebb.v1.WideResult.Part
+	(*Get)(nil),             // 6: ebb.v1.Get
+	(*Txn)(nil),             // 7: ebb.v1.Txn
+	(*Page)(nil),            // 8: ebb.v1.Page
+	(*Prepare)(nil),         // 9: ebb.v1.Prepare
+	(*Commit)(nil),          // 10: ebb.v1.Commit
+	(*Resolve)(nil),         // 11: ebb.v1.Resolve
+	(*Decide)(nil),          // 12: ebb.v1.Decide
+	(*Forget)(nil),          // 13: ebb.v1.Forget
+	(*Probe)(nil),           // 14: ebb.v1.Probe
+	(*Hold)(nil),            // 15: ebb.v1.Hold
+	(*Release)(nil),         // 16: ebb.v1.Release
+	(*Split)(nil),           // 17: ebb.v1.Split
+	(*SnapshotChunk)(nil),   // 18: ebb.v1.SnapshotChunk
+	(*Instant)(nil),         // 19: ebb.v1.Instant
+	(*Hello)(nil),           // 20: ebb.v1.Hello
+	(*Init)(nil),            // 21: ebb.v1.Init
+	(*Lookup)(nil),          // 22: ebb.v1.Lookup
+	(*Now)(nil),             // 23: ebb.v1.Now
+	(*Configure)(nil),       // 24: ebb.v1.Configure
+	(*PutPin)(nil),          // 25: ebb.v1.PutPin
+	(*DropPin)(nil),         // 26: ebb.v1.DropPin
+	(*GetPolicy)(nil),       // 27: ebb.v1.GetPolicy
+	(*SetNode)(nil),         // 28: ebb.v1.SetNode
+	(*GetStatus)(nil),       // 29: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),   // 30: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),      // 31: ebb.v1.ListRanges
+	(*Bootstrap)(nil),       // 32: ebb.v1.Bootstrap
+	(*Join)(nil),            // 33: ebb.v1.Join
+	(*Report)(nil),          // 34: ebb.v1.Report
+	(*Control)(nil),         // 35: ebb.v1.Control
+	(*Trust)(nil),           // 36: ebb.v1.Trust
+	(*StartRewind)(nil),     // 37: ebb.v1.StartRewind
+	(*GetRewind)(nil),       // 38: ebb.v1.GetRewind
+	(*CancelRewind)(nil),    // 39: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),     // 40: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),   // 41: ebb.v1.PreviewRewind
+	(*Stage)(nil),           // 42: ebb.v1.Stage
+	(*PutUser)(nil),         // 43: ebb.v1.PutUser
+	(*DropUser)(nil),        // 44: ebb.v1.DropUser
+	(*ListUsers)(nil),       // 45: ebb.v1.ListUsers
+	(*ChangeUser)(nil),      // 46: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),       // 47: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),   // 48: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),     // 49: ebb.v1.ListFreezes
+	(*Freeze)(nil),          // 50: ebb.v1.Freeze
+	(*GetClocks)(nil),       // 51: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 52: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 53: ebb.v1.ReadClock
+	(*Error)(nil),           // 54: ebb.v1.Error
+	(*Permit)(nil),          // 55: ebb.v1.Permit
+	(*GetResult)(nil),       // 56: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 57: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 58: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 59: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 60: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 61: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 62: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 63: ebb.v1.LookupResult
+	(*Policy)(nil),          // 64: ebb.v1.Policy
+	(*Pin)(nil),             // 65: ebb.v1.Pin
+	(*Status)(nil),          // 66: ebb.v1.Status
+	(*NodeStatus)(nil),      // 67: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 68: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 69: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 70: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 71: ebb.v1.ControlResult
+	(*Job)(nil),             // 72: ebb.v1.Job
+	(*JobList)(nil),         // 73: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 74: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 75: ebb.v1.UserList
+	(*User)(nil),            // 76: ebb.v1.User
+	(*FreezeList)(nil),      // 77: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 78: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 79: ebb.v1.ClockReading
+	(*Span)(nil),            // 80: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	5,  // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	6,  // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	7,  // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	8,  // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	9,  // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	10, // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	11, // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	12, // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	13, // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	14, // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	15, // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	16, // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	17, // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	18, // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	19, // 15: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	20, // 16: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	21, // 17: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	22, // 18: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	23, // 19: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	24, // 20: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	25, // 21: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	26, // 22: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	27, // 23: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	28, // 24: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	29, // 25: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	30, // 26: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	31, // 27: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	32, // 28: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	33, // 29: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	34, // 30: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	35, // 31: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	36, // 32: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	37, // 33: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	38, // 34: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	39, // 35: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	40, // 36: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	41, // 37: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	42, // 38: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	43, // 39: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	44, // 40: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	45, // 41: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	46, // 42: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	47, // 43: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	48, // 44: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	49, // 45: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	50, // 46: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	51, // 47: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	52, // 48: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	53, // 49: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	54, // 50: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	55, // 51: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	56, // 52: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	57, // 53: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	58, // 54: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	59, // 55: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	60, // 56: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 57: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	61, // 58: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	62, // 59: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	63, // 60: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	64, // 61: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	65, // 62: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	66, // 63: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	67, // 64: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	68, // 65: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	69, // 66: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	70, // 67: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	71, // 68: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	72, // 69: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	73, // 70: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	74, // 71: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	75, // 72: ebb.v1.Response.user:type_name -> ebb.v1.User
-	76, // 73: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	77, // 74: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	78, // 75: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	4,  // 76: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	57, // 77: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	79, // 78: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 79: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	6,  // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	7,  // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	8,  // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	9,  // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	10, // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	11, // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	12, // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	13, // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	14, // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	15, // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	16, // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	17, // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	18, // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	19, // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	4,  // 15: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
+	20, // 16: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	21, // 17: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	22, // 18: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	23, // 19: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	24, // 20: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	25, // 21: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	26, // 22: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	27, // 23: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	28, // 24: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	29, // 25: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	30, // 26: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	31, // 27: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	32, // 28: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	33, // 29: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	34, // 30: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	35, // 31: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	36, // 32: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	37, // 33: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	38, // 34: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	39, // 35: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	40, // 36: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	41, // 37: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	42, // 38: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	43, // 39: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	44, // 40: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	45, // 41: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	46, // 42: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	47, // 43: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	48, // 44: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	49, // 45: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	50, // 46: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	51, // 47: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	52, // 48: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	53, // 49: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	54, // 50: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	55, // 51: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	56, // 52: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	57, // 53: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	58, // 54: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	59, // 55: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	60, // 56: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	61, // 57: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 58: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	62, // 59: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	63, // 60: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	64, // 61: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	65, // 62: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	66, // 63: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	67, // 64: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	68, // 65: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	69, // 66: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	70, // 67: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	71, // 68: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	72, // 69: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	73, // 70: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	74, // 71: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	75, // 72: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	76, // 73: ebb.v1.Response.user:type_name -> ebb.v1.User
+	77, // 74: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	78, // 75: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	79, // 76: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 77: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	58, // 78: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	80, // 79: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 80: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2025,6 +2093,7 @@ func file_service_proto_init() {
 		(*Request_Split)(nil),
 		(*Request_SnapshotChunk)(nil),
 		(*Request_Instant)(nil),
+		(*Request_FindLeader)(nil),
 		(*Request_Hello)(nil),
 		(*Request_Init)(nil),
 		(*Request_Lookup)(nil),
@@ -2094,7 +2163,7 @@ func file_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_service_proto_rawDesc), len(file_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ type load struct {
 }
 
 func (l *load) count(q *Request) {
-	if l.requests++; l.requests%sampleEvery != 0 || q.Meta {
+	if l.requests++; l.requests%sampleEvery != 0 || q.Meta || q.GetFindLeader() != nil {
 		return
 	}
 	if len(l.keys) < samples {

@@ -135,6 +135,8 @@ func spansOf(req *pb.Request) []*pb.Span {
 		return op.Freeze.Spans
 	case *pb.Request_Stage:
 		return op.Stage.Spans
+	case *pb.Request_FindLeader:
+		return []*pb.Span{keys.Point(op.FindLeader.GetKey())}
 	case *pb.Request_Decide:
 		return []*pb.Span{keys.Point(op.Decide.Anchor)}
 	case *pb.Request_Forget:
@@ -326,6 +328,9 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	safe, leased := r.safeTime()
 	if !leased {
 		return r.withoutLease(q)
+	}
+	if q.GetFindLeader() != nil {
+		return q.reply(&pb.Response{}) // a hint needs no echo
 	}
 	r.underLease(q)
 	if s := r.lead.splitting; s != nil && keys.Overlap(s, q.hull()) {

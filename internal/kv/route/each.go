@@ -177,7 +177,7 @@ func (o *fanOut) work() {
 func (r *Router) redivide(ctx context.Context, p part, refusal *pb.Error) ([]part, error) {
 	r.dir.Learn(refusal.Routes...)
 	parts, err := r.divide(ctx, p.spans)
-	if len(parts) == 1 && parts[0].rg == p.rg && !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, proberPause)) {
+	if len(parts) == 1 && parts[0].rg == p.rg && !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, probePause)) {
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%s did not answer in time (%s)", describe(p.rg), refusal.Message)
 	}
 	return parts, err

@@ -304,6 +304,8 @@ func (f *fake) serveRange(node uint32, req *pb.Request) *pb.Response {
 	}
 	if req.GetTxn() != nil {
 		spans = append(spans, keys.Point(keys.Anchor(req.GetTxn())))
+	} else if req.GetFindLeader() != nil {
+		spans = append(spans, keys.Point(req.GetFindLeader().Key))
 	} else if req.GetCommit() != nil {
 		spans = append(spans, keys.Point(req.GetCommit().Anchor))
 	}

@@ -3,7 +3,6 @@ package route
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -11,14 +10,6 @@ import (
 )
 
 const (
-	// proberPause is how often a range without a leader is polled. When very many are, each prober
-	// waits proberShare for every one of them, which caps the router's polling.
-	proberPause = 25 * time.Millisecond
-	proberShare = 100 * time.Microsecond
-	// proberSilence is how long a call relies on a prober that has not finished a round, before it tries the
-	// leader that it knows of. If that fails too, it relies on the prober for proberPatience.
-	proberSilence  = 2 * proberPause
-	proberPatience = 300 * time.Millisecond
 	// A failing route is looked up again after this many rounds: soon if no replica admits to holding
 	// the range, and otherwise only once the failure has outlasted an election.
 	homelessRounds   = 16
@@ -40,18 +31,15 @@ type search struct {
 	generation, term uint64
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
-	leaderless       bool // the last to be tried was lost, or does not lead
 
-	probing *segment
-	parked  bool
-	// deputy lets the call make a round of its own beside a prober that has gone quiet.
-	deputy bool
+	// waits counts the times that the call has waited for a leader.
+	waits int
+	// probe is set if the call is that of a segment's probe.
+	probe   *probe
+	segment *segment
 }
 
-// explores reports whether other calls may be waiting for what this one finds.
-func (s *search) explores() bool { return s.probing != nil || s.deputy }
-
-func (s *search) newRound() { s.tried, s.housed, s.leaderless = s.tried[:0], false, false }
+func (s *search) newRound() { s.tried, s.housed = s.tried[:0], false }
 
 // next returns the node to try, or 0 at the end of a round.
 func (s *search) next(route *pb.Route, self uint32) uint32 {
@@ -114,7 +102,6 @@ func (c *call) toReplica(replica int, load *scanLoad) (*pb.Response, error) {
 		s.spread, s.load = c.r.rt.Uint64()>>1+1, load
 	}
 	resp, err := c.run(&s)
-	c.resign(&s)
 	c.end()
 	return resp, err
 }
@@ -135,29 +122,26 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		route := seg.route.Load()
 		timeout := c.timeLeft()
 		if timeout == 0 {
-			if c.probeLeader(s, want.first) {
-				continue
-			}
 			return nil, c.expire(describe(route.Range))
 		}
-		if c.followProber(s, seg, route, timeout) {
-			continue
-		}
 		node := s.next(route, c.r.cfg.Self)
-		if node == 0 {
-			c.awaitLeader(s, seg)
+		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
+		if node == 0 || c.needsLeader(s) && (node != route.Leader || seg.probe.Load() != nil) {
+			if refusal := c.pause(s, seg, want.first); refusal != nil {
+				return nil, c.fail(refusal)
+			}
 			continue
 		}
 		s.load.add(node, 1)
 		c.peers = route.Range.Members
-		resp := c.tryInTurn(node, timeout, s.explores(), func() bool { return c.hasNews(s, seg, route) })
+		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg, route) })
 		if resp == nil {
 			s.load.add(node, -1)
 			continue
 		}
 		if resp.Error == nil {
 			s.load.add(node, -1)
-			c.served(s, seg, route, node)
+			c.served(seg, route, node)
 			return resp, nil
 		}
 		if !c.refused(s, node, resp.Error) {
@@ -166,19 +150,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 	}
 }
 
-// probeLeader spends a write's reserve of time polling for a leader with a read, which can run out of time
-// harmlessly. It reports whether there is a leader now, and so whether the write gets one more try.
-func (c *call) probeLeader(s *search, key []byte) bool {
-	if c.txn == nil || c.req.Meta || !s.parked || c.timeouts > 0 || c.backoffs == 0 || c.ctx.Err() != nil {
-		return false
-	}
-	c.resign(s)
-	if _, err := c.r.getOnce(c.ctx, [][]byte{key}, 0, &ReadOptions{}); err != nil {
-		return false
-	}
-	s.newRound()
-	c.backoffs = 0
-	return true
+// needsLeader reports whether the call leaves it to a probe to find the replica that can serve it.
+func (c *call) needsLeader(s *search) bool {
+	return s.probe == nil && s.replica == 0 && c.readAt() == 0
 }
 
 func describe(rg *pb.Range) string {
@@ -188,17 +162,15 @@ func describe(rg *pb.Range) string {
 	return fmt.Sprintf("range %d (%s)", rg.Id, keys.Format(rg.Span))
 }
 
-func (c *call) served(s *search, seg *segment, route *pb.Route, node uint32) {
-	if node == route.Leader && seg.failures.Load() == 0 && !seg.hasProber.Load() && !s.parked {
+func (c *call) served(seg *segment, route *pb.Route, node uint32) {
+	if c.readAt() != 0 {
 		return
 	}
-	leader := c.readAt() == 0
-	if leader && node != route.Leader {
-		seg.ledBy(node, route)
+	if node != route.Leader {
+		seg.ledBy(node)
 	}
-	if leader || s.parked {
+	if seg.failures.Load() != 0 {
 		seg.failures.Store(0)
-		seg.wakeAll()
 	}
 }
 
@@ -209,13 +181,11 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 		return false
 	case elsewhere:
 		s.tried = append(s.tried, node)
-		s.leaderless = e.Code != pb.Code_UNAVAILABLE
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
 		if misaddressed(e) {
 			c.r.surveySoon()
 		}
 	case later:
-		c.resign(s)
 		c.backOff(maxPause)
 		if s.newRound(); s.spread != 0 {
 			s.spread++
@@ -225,82 +195,32 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 	return true
 }
 
-// awaitLeader pauses after a round in which no replica served the call.
-func (c *call) awaitLeader(s *search, seg *segment) {
+// pause follows a round in which no replica served the call, or takes the place of one.
+func (c *call) pause(s *search, seg *segment, key []byte) (refusal *pb.Error) {
 	c.bound()
 	defer s.newRound()
-	pause := c.nextPause(min(max(proberPause, time.Duration(c.r.probers.Load())*proberShare), maxPause))
-	if s.replica > 0 {
-		// One replica's silence says nothing of the range, so this call neither probes nor parks.
-		c.suspect(s, seg, c.backoffs)
-		sched.Sleep(c.ctx, c.r.rt, pause)
-		return
-	}
-	if s.probing != seg {
-		c.resign(s)
-	}
-	wake := c.r.rt.NewSignal()
-	s.parked = true
-	if seg.park(wake, c.r.rt.Mono()) {
-		c.becomeProber(s, seg)
-	}
-	if s.probing == seg {
-		c.suspect(s, seg, int(seg.failures.Add(1)))
-	} else {
-		pause = sched.Jitter(c.r.rt, maxPause)
-	}
-	if !wake.Wait(c.ctx, pause) {
-		seg.leave(wake)
-	}
-}
-
-// followProber waits in place of a round that another call is making, and reports whether it did. The first
-// call to miss the leader becomes that prober. Without it, a dead leader's traffic would fall on each
-// survivor in turn, to be refused. A call that is short of time goes on, so that it can say why it failed.
-func (c *call) followProber(s *search, seg *segment, route *pb.Route, left time.Duration) bool {
-	missed := s.leaderless && (route.Leader == 0 || slices.Contains(s.tried, route.Leader))
-	if !missed && !seg.hasProber.Load() || !c.mayFollow(s, left) {
-		return false
-	}
-	now, trust := c.r.rt.Mono(), proberSilence
-	if missed {
-		if seg.volunteer(now) {
-			c.becomeProber(s, seg)
-			return false
+	switch {
+	case s.probe != nil:
+		c.pauseProbe(s, seg)
+	case s.replica > 0: // one replica's silence says nothing of the range
+		c.suspect(s, seg, c.backoffs+1)
+		c.backOff(probePause)
+	default:
+		if s.waits++; s.waits > 1 && seg.probe.Load() == nil {
+			c.backOff(maxPause) // the last leader to be found did not serve the call
 		}
-		trust = proberPatience
+		limit := sched.Forever
+		if !c.needsLeader(s) {
+			limit = sched.Jitter(c.r.rt, maxPause)
+		}
+		return c.awaitLeader(seg, key, limit)
 	}
-	wake := c.r.rt.NewSignal()
-	joined, first := seg.join(wake, now-trust)
-	if !joined {
-		return false
-	}
-	pause := sched.Jitter(c.r.rt, maxPause)
-	if first {
-		pause = proberSilence
-	}
-	c.bound()
-	s.newRound()
-	if s.parked = true; !wake.Wait(c.ctx, pause) {
-		seg.leave(wake)
-		// The prober may have found the leader, and be waiting there for a lock.
-		s.deputy = first && !seg.searching(c.r.rt.Mono()-proberSilence)
-	}
-	return true
-}
-
-func (c *call) mayFollow(s *search, left time.Duration) bool {
-	return !s.explores() && s.replica == 0 && c.readAt() == 0 && left >= 2*maxPause
+	return nil
 }
 
 // hasNews reports whether a call that chose a replica by route, and has had to wait, should choose again.
 func (c *call) hasNews(s *search, seg *segment, route *pb.Route) bool {
-	return s.replica == 0 && (seg.route.Load().Leader != route.Leader || seg.searching(c.r.rt.Mono()-proberSilence) && c.mayFollow(s, c.timeLeft()))
-}
-
-func (c *call) becomeProber(s *search, seg *segment) {
-	s.probing = seg
-	c.r.probers.Add(1)
+	return s.replica == 0 && seg.route.Load().Leader != route.Leader || c.needsLeader(s) && seg.probe.Load() != nil
 }
 
 // suspect has a route that has failed for some rounds looked up again, in the background: the
@@ -312,15 +232,6 @@ func (c *call) suspect(s *search, seg *segment, rounds int) {
 	case !s.housed && rounds%homelessRounds == 1, rounds%leaderlessRounds == 0:
 		want, _ := c.extent()
 		c.r.repairs.add(&lookupRequest{span: &pb.Span{Start: slices.Clone(want.first), End: seg.span.End}})
-	}
-}
-
-func (c *call) resign(s *search) {
-	s.deputy = false
-	if s.probing != nil {
-		s.probing.resign()
-		s.probing = nil
-		c.r.probers.Add(-1)
 	}
 }
 
@@ -345,6 +256,8 @@ func (c *call) extent() (extent, error) {
 		return extent{first: ks[0], last: ks[len(ks)-1]}, nil
 	}
 	switch op := c.req.Op.(type) {
+	case *pb.Request_FindLeader:
+		return extent{first: op.FindLeader.GetKey()}, nil
 	case *pb.Request_Split:
 		return extent{first: op.Split.GetKey()}, nil
 	case *pb.Request_Decide:

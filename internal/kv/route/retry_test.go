@@ -114,7 +114,7 @@ func TestFailoverIsPromptAndQuiet(t *testing.T) {
 			var elected time.Duration
 			f.rt.After(outage, func() { f.elect(key(0), 3); elected = f.w.Now() })
 			sched.Parallel(f.rt, callers, callers, func(i int) { f.succeeds(f.put(f.ctx, key(i))) })
-			late, sent := f.w.Now()-elected, count(f, (*pb.Request).GetTxn)
+			late, sent := f.w.Now()-elected, count(f, (*pb.Request).GetTxn)+count(f, (*pb.Request).GetFindLeader)
 			f.Logf("all writes done %v after the election, with %d requests", late, sent)
 			f.require(late < 50*time.Millisecond, "writes resumed %v after the election", late)
 			f.require(sent < callers+callers/4, "%d requests", sent)
@@ -123,7 +123,7 @@ func TestFailoverIsPromptAndQuiet(t *testing.T) {
 }
 
 // Calls that begin during the outage have no need to find out about it for themselves.
-func TestLateCallersFollowTheLeaderProber(t *testing.T) {
+func TestLateCallersFollowTheProbe(t *testing.T) {
 	const callers, outage = 2000, time.Second
 	run(t, 1, 1, func(f *fake) {
 		f.succeeds(f.get(f.ctx, key(0)))
@@ -134,7 +134,7 @@ func TestLateCallersFollowTheLeaderProber(t *testing.T) {
 			f.rt.Sleep(outage * time.Duration(i) / callers)
 			f.succeeds(f.put(f.ctx, key(i)))
 		})
-		late, sent := f.w.Now()-began-outage, count(f, (*pb.Request).GetTxn)
+		late, sent := f.w.Now()-began-outage, count(f, (*pb.Request).GetTxn)+count(f, (*pb.Request).GetFindLeader)
 		f.require(late < 50*time.Millisecond && sent < callers+callers/4, "%d requests, done %v after the election", sent, late)
 	})
 }
@@ -150,7 +150,7 @@ func TestALoneWriteResumesPromptly(t *testing.T) {
 	}
 }
 
-func TestALeaderProberThatLeavesIsReplaced(t *testing.T) {
+func TestAProbeOutlivesTheCallThatBeganIt(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.succeeds(f.get(f.ctx, key(0)))
 		f.down[1] = true
@@ -158,11 +158,11 @@ func TestALeaderProberThatLeavesIsReplaced(t *testing.T) {
 		f.rt.Sleep(20 * time.Millisecond)
 		f.rt.After(100*time.Millisecond, func() { f.elect(key(0), 2) })
 		f.succeeds(f.get(f.within(150*time.Millisecond), key(0)))
-		f.require(f.r.probers.Load() == 0, "%d probers are left", f.r.probers.Load())
+		f.require(f.r.probes.Load() == 0, "%d probes are left", f.r.probes.Load())
 	})
 }
 
-func TestALeaderProberThatWaitsForALockHoldsUpNobody(t *testing.T) {
+func TestAFirstCallThatWaitsForALockHoldsUpNobody(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		r := (&slowNode{fake: f}).newRouter()
 		_, err := r.Get(f.ctx, [][]byte{key(0)}, 0)
@@ -171,20 +171,19 @@ func TestALeaderProberThatWaitsForALockHoldsUpNobody(t *testing.T) {
 		f.elect(key(0), 2)
 		f.rt.Go(func() { _, _ = r.Get(f.ctx, [][]byte{stuckKey}, 0) })
 		f.rt.Sleep(5 * time.Millisecond)
-		f.require(r.probers.Load() == 1, "the stuck call is not the prober")
 		began := f.w.Now()
 		sched.Parallel(f.rt, 10, 10, func(int) {
 			_, err := r.Get(f.ctx, [][]byte{key(0)}, 0)
 			f.succeeds(err)
 		})
-		f.require(f.w.Now()-began < 2*proberSilence, "the others took %v", f.w.Now()-began)
+		f.require(f.w.Now()-began < probePause, "the others took %v", f.w.Now()-began)
 	})
 }
 
 func TestReplicasThatPointAtEachOther(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.before = func(node uint32, req *pb.Request) *pb.Response {
-			if req.GetGet() == nil {
+			if req.GetGet() == nil && req.GetFindLeader() == nil {
 				return nil
 			}
 			return refuse(pb.Code_NOT_LEADER, &pb.Route{Range: f.routes[0].Range, Leader: node%3 + 1, Term: uint64(node)})
@@ -206,7 +205,7 @@ func TestReplicasThatHaveAllMoved(t *testing.T) {
 		stale := f.routes[0]
 		f.move(key(0), 1, 2, 3)
 		f.before = func(node uint32, req *pb.Request) *pb.Response {
-			if node == 5 && req.GetGet() != nil {
+			if node == 5 && (req.GetGet() != nil || req.GetFindLeader() != nil) {
 				return refuse(pb.Code_NOT_LEADER, stale)
 			}
 			return nil

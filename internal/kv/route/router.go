@@ -80,8 +80,8 @@ type Router struct {
 	window   atomic.Pointer[window]
 	// favourite last answered a request that any node could. Staying with it saves connections.
 	favourite atomic.Pointer[target]
-	// probers counts the ranges that are being polled for a leader.
-	probers atomic.Int64
+	// probes counts the ranges that are being polled for a leader.
+	probes  atomic.Int64
 	replies sync.Pool
 	// throttles has one for each node that has been sent a user's request.
 	throttles sync.Map

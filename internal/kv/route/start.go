@@ -27,7 +27,6 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 			c.ctx, c.cancel = r.rt.WithTimeout(s.Life, deadline-r.rt.Mono())
 			defer c.end()
 			var search search
-			defer c.resign(&search)
 			if first != nil {
 				if e := c.receive(*first, resp).Error; !c.refused(&search, first.to.node, e) {
 					done(nil, c.fail(e))
@@ -43,7 +42,7 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.first), min(deadline-r.rt.Mono(), c.tryLimit())
-	if err != nil || seg == nil || !want.within(seg.span) || seg.hasProber.Load() || seg.route.Load().Leader == 0 || timeout <= 0 {
+	if err != nil || seg == nil || !want.within(seg.span) || seg.probe.Load() != nil || seg.route.Load().Leader == 0 || timeout <= 0 {
 		carryOn(nil, nil)
 		return
 	}

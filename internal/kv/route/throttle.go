@@ -210,13 +210,12 @@ var errThrottled = pb.Errorf(pb.Code_OVERLOADED, "it is too busy, and earlier re
 
 // tryInTurn is try for a request to a range. If that is a user's, it first waits for a place.
 // It returns nil, with nothing sent, if by then the choice of node is outdated.
-func (c *call) tryInTurn(node uint32, timeout time.Duration, prober bool, outdated func() bool) *pb.Response {
+func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	if c.req.Meta || c.txn == nil && c.req.GetGet() == nil && c.req.GetPage() == nil {
 		return c.try(target{node: node}, timeout)
 	}
 	// The later steps of an update have had their wait, and others may be queueing for their keys.
-	// A range's other calls wait for its prober.
-	urgent := prober || len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
+	urgent := len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
 	t := c.r.throttle(node)
 	p, w := t.enter(urgent, c.age)
 	if w != nil {

@@ -9,28 +9,41 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// series has the last few seconds' figures. Those from before the first are 0.
-type series [5]time.Duration
+// series has the figures of the last ten seconds, the latest first. Those from before the first are 0.
+type series [10]time.Duration
+
+// recent is how many of them count as recent.
+const recent = 5
 
 func (s *series) add(d time.Duration) {
 	copy(s[1:], s[:])
 	s[0] = d
 }
 
-func (s *series) median() time.Duration {
+func (s *series) recentMedian() time.Duration {
 	sorted := *s
-	slices.Sort(sorted[:])
-	return sorted[len(s)/2]
+	slices.Sort(sorted[:recent])
+	return sorted[recent/2]
 }
 
-func (s *series) worst() time.Duration { return slices.Max(s[:]) }
+func (s *series) recentWorst() time.Duration { return slices.Max(s[:recent]) }
+
+func (s *series) mean() (sum time.Duration) {
+	for _, d := range s {
+		sum += d
+	}
+	return sum / time.Duration(len(s))
+}
+
+// mostStalled is all that one second's stalls count for, so that one outage is not taken for many losses.
+const mostStalled = 3 * lease.Interval
 
 // link is what heartbeats have shown of the way to a neighbour and back.
 type link struct {
 	life uint64
 	// sent is the neighbour's clock in its latest heartbeat, which arrived at heard.
 	sent, heard time.Duration
-	worst       []int64
+	figures     []int64
 	// stalled is for how long its heartbeats have been overdue in all.
 	stalled time.Duration
 
@@ -57,7 +70,7 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	if gap := now - l.heard; gap > late {
 		l.stalled += gap - lease.Interval
 	}
-	l.sent, l.heard, l.worst = time.Duration(h.Sent), now, h.Pace.GetWorst()
+	l.sent, l.heard, l.figures = time.Duration(h.Sent), now, h.Pace.GetFigures()
 	s := &l.second
 	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
 		took := max(now-returned, 1) // the two clocks' rates differ
@@ -66,7 +79,7 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	if now-s.began >= time.Second-lease.Interval/2 {
 		outward := time.Duration(h.Pace.GetStalled())
 		l.seconds[roundTrip].add(s.quickest)
-		l.seconds[stalls].add(min(max(l.stalled-s.inward, outward-s.outward), time.Second))
+		l.seconds[stalls].add(min(max(l.stalled-s.inward, outward-s.outward), mostStalled))
 		*s = second{began: now, inward: l.stalled, outward: outward}
 	}
 }

@@ -1,8 +1,8 @@
 // Package slow judges whether a node's disk or network is much slower than its neighbours'. It has no clock,
 // task or I/O of its own, and no answer's rightness depends on it.
 //
-// A node takes three measures of itself each second, and its heartbeats carry the worst of the last five. It is slow
-// once its median is several times the worst of most neighbours. So a cluster that is
+// A node takes three measures of itself each second, and its heartbeats carry a figure for each. It is slow
+// once it has for some seconds been several times worse than most neighbours. So a cluster that is
 // evenly slow or overloaded has no slow node, and one long stall makes none.
 package slow
 
@@ -29,14 +29,27 @@ const (
 	measures
 )
 
-// measured describes each measure. Less than its margin above the neighbours is never slow.
+// measured describes each measure.
 var measured = [measures]struct {
+	// own is the figure by which a node judges itself, and told the one by which its neighbours judge themselves.
+	own, told func(*series) time.Duration
+	// Less than margin above the neighbours is never slow.
 	margin time.Duration
 	words  string
 }{
-	syncs:     {20 * time.Millisecond, "its disk takes %v to sync, against %v on its neighbours"},
-	roundTrip: {10 * time.Millisecond, "a round trip to its neighbours takes %v, against %v for them"},
-	stalls:    {80 * time.Millisecond, "its network stalls for %v a second, against %v for its neighbours, as if it lost packets"},
+	syncs: {
+		(*series).recentMedian, (*series).recentWorst, 20 * time.Millisecond,
+		"its disk takes %v to sync, against %v on its neighbours",
+	},
+	roundTrip: {
+		(*series).recentMedian, (*series).recentWorst, 10 * time.Millisecond,
+		"a round trip to its neighbours takes %v, against %v for them",
+	},
+	// Ten heartbeats a second are too few for a median. Chance alone would single a node out.
+	stalls: {
+		(*series).mean, (*series).mean, 80 * time.Millisecond,
+		"its network stalls for at least %v a second, against %v for its neighbours, as if it lost packets",
+	},
 }
 
 const (
@@ -57,8 +70,8 @@ type Judge struct {
 	// syncTime and syncSquares sum the microseconds of the syncs since the last Tick, and their squares.
 	syncTime, syncSquares atomic.Int64
 	links                 map[uint32]*link
-	// worst is what heartbeats say of this node. It is replaced, and never modified.
-	worst []int64
+	// figures is what heartbeats say of this node. It is replaced, and never modified.
+	figures []int64
 	// nearest is the least that the node's round trips have been. One that has always been far away is not slow.
 	nearest time.Duration
 
@@ -85,10 +98,10 @@ func (j *Judge) Tick(now time.Duration) {
 		}
 	}
 	why, well := "", true
-	j.worst = make([]int64, measures)
+	j.figures = make([]int64, measures)
 	for m := range measures {
-		usual, worst := j.own(m, (*series).median), j.own(m, (*series).worst)
-		j.worst[m] = int64(worst)
+		usual := j.own(m, measured[m].own)
+		j.figures[m] = int64(j.own(m, measured[m].told))
 		others, known := j.neighbours(m)
 		if m == roundTrip {
 			if usual > 0 && (j.nearest == 0 || usual < j.nearest) {
@@ -144,8 +157,8 @@ func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Durat
 func (j *Judge) neighbours(m measure) (figure time.Duration, known bool) {
 	var all []time.Duration
 	for _, l := range j.links {
-		if len(l.worst) > int(m) {
-			all = append(all, time.Duration(l.worst[m]))
+		if len(l.figures) > int(m) {
+			all = append(all, time.Duration(l.figures[m]))
 		}
 	}
 	if len(all) < 2 {
@@ -164,7 +177,7 @@ func rounded(d time.Duration) time.Duration {
 
 // Tell returns what a heartbeat to a neighbour carries.
 func (j *Judge) Tell(node uint32, now time.Duration) *pb.Pace {
-	pace := &pb.Pace{Worst: j.worst}
+	pace := &pb.Pace{Figures: j.figures}
 	if l := j.links[node]; l != nil {
 		pace.Returned, pace.Stalled = int64(l.sent+now-l.heard), int64(l.stalled)
 	}

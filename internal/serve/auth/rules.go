@@ -33,7 +33,8 @@ var (
 		op[pb.Request_Lookup](): {check: anyUser},
 		op[pb.Request_Now]():    {check: anyUser},
 
-		op[pb.Request_GetClocks](): {check: anyUser},
+		op[pb.Request_GetClocks]():  {check: anyUser},
+		op[pb.Request_FindLeader](): {check: anyUser},
 
 		op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
 		op[pb.Request_PutPin]():    {check: checkPin},

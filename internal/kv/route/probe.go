@@ -1,0 +1,119 @@
+package route
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// When a leader dies, thousands of calls can be waiting for the next one. If each polled, the survivors would
+// drown just as they hold an election. So the calls wait for one probe, a task that asks the replicas which of them
+// leads. Its question waits for no lock and writes nothing, so it is never stuck behind a key, and a write whose
+// time runs out meanwhile has surely not been made.
+
+const (
+	// probePause is how often a range without a leader is polled. When very many are, each probe
+	// waits probeShare for every one of them, which caps the router's polling.
+	probePause = 25 * time.Millisecond
+	probeShare = 100 * time.Microsecond
+)
+
+// probe is a search for a segment's leader. It ends when anyone hears of one, or when nobody waits any more.
+// The segment's lock guards it until then.
+type probe struct {
+	cancel  context.CancelFunc
+	waiters list.List // of sched.Signal
+	// causes say why no replica has served so far. refusal, if set, is the answer to every call.
+	causes  []cause
+	refusal *pb.Error
+}
+
+// awaitLeader waits until a range may have a leader again, or for limit.
+func (c *call) awaitLeader(seg *segment, key []byte, limit time.Duration) *pb.Error {
+	c.bound()
+	wake := c.r.rt.NewSignal()
+	seg.mu.Lock()
+	p := seg.probe.Load()
+	if p == nil {
+		p = c.startProbe(seg, key)
+	}
+	place := p.waiters.PushBack(wake)
+	seg.mu.Unlock()
+
+	if wake.Wait(c.ctx, limit) && c.timeLeft() > 0 {
+		return p.refusal // without the lock, for which thousands would stand in line
+	}
+	seg.mu.Lock()
+	if seg.probe.Load() == p {
+		p.waiters.Remove(place)
+	}
+	causes, abandoned := p.causes, p.waiters.Len() == 0 && seg.probe.CompareAndSwap(p, nil)
+	seg.mu.Unlock()
+	if abandoned {
+		p.cancel()
+	}
+	for _, cause := range causes {
+		c.note(cause.from, cause.err)
+	}
+	return nil
+}
+
+func (c *call) startProbe(seg *segment, key []byte) *probe {
+	r, p := c.r, &probe{}
+	var ctx context.Context
+	ctx, p.cancel = r.rt.WithCancel(context.Background())
+	req := &pb.Request{Meta: c.req.Meta, Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: slices.Clone(key)}}}
+	seg.probe.Store(p)
+	r.probes.Add(1)
+	r.rt.Go(func() {
+		defer r.probes.Add(-1)
+		var asking call
+		asking.init(ctx, r, req)
+		defer asking.end()
+		_, err := asking.run(&search{probe: p, segment: seg})
+		var refusal *pb.Error
+		if err != nil && !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_OVERLOADED) {
+			refusal = pb.AsError(err)
+		}
+		seg.endProbe(p, refusal)
+	})
+	return p
+}
+
+// pauseProbe follows a round of a probe in which no replica led.
+func (c *call) pauseProbe(s *search, seg *segment) {
+	s.segment.mu.Lock()
+	if c.ctx.Err() == nil {
+		s.probe.causes = slices.Clone(c.causes)
+	}
+	s.segment.mu.Unlock()
+	c.suspect(s, seg, int(seg.failures.Add(1)))
+	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
+}
+
+// endProbe wakes the calls that wait for a probe, unless it has ended already.
+func (s *segment) endProbe(p *probe, refusal *pb.Error) {
+	if p == nil {
+		return
+	}
+	s.mu.Lock()
+	current := s.probe.CompareAndSwap(p, nil)
+	if current {
+		p.refusal = refusal
+	}
+	s.mu.Unlock()
+	if !current {
+		return
+	}
+	p.cancel()
+	for e := p.waiters.Front(); e != nil; e = e.Next() {
+		e.Value.(sched.Signal).Notify()
+	}
+}
+
+// wakeAll ends the segment's probe, if it has one, for there is news of its route.
+func (s *segment) wakeAll() { s.endProbe(s.probe.Load(), nil) }
