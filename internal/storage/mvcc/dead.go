@@ -117,7 +117,8 @@ func (x *deadIndex) insert(d *deadSpan) {
 }
 
 func (x *deadIndex) add(d *deadSpan) {
-	if x.insert(d); d.keys >= x.leastStored {
+	d.stored = d.keys >= x.leastStored
+	if x.insert(d); d.stored {
 		x.err = cmp.Or(x.err, x.records.Set(d.recordKey(), d.encode(), nil))
 	}
 }
@@ -125,7 +126,7 @@ func (x *deadIndex) add(d *deadSpan) {
 func (x *deadIndex) remove(d *deadSpan) {
 	x.spans.remove(d)
 	x.byWorth.Delete(d)
-	if x.bytes, x.changed = x.bytes-d.bytes(), true; d.keys >= x.leastStored {
+	if x.bytes, x.changed = x.bytes-d.bytes(), true; d.stored {
 		x.err = cmp.Or(x.err, x.records.Delete(d.recordKey(), nil))
 	}
 }

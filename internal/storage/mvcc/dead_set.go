@@ -15,7 +15,7 @@ import (
 )
 
 // deadSpan is a span of users' keys in which each key's newest stored version, if it has any, is a deletion.
-// It speaks only of what is stored, so it holds whatever the ranges, their thresholds and their markers. It is not modified.
+// It speaks only of what is stored, so it holds whatever the ranges, their thresholds and their markers. It is not modified once added.
 type deadSpan struct {
 	start, end []byte
 	// latest is at or above every version in it. Of the spans that it was merged from, earliest is the lowest latest.
@@ -24,6 +24,8 @@ type deadSpan struct {
 	keys uint64
 	// worth decides which span is forgotten first: keys, and more the later it was added.
 	worth uint64
+	// stored says that it has a record.
+	stored bool
 }
 
 func (d *deadSpan) span() *pb.Span { return &pb.Span{Start: d.start, End: d.end} }
@@ -92,7 +94,7 @@ func (d *deadSpan) encode() []byte {
 
 func decodeDeadSpan(key, value []byte) (d *deadSpan, ok bool) {
 	in := rows.Fields{Rest: value}
-	d = &deadSpan{start: bytes.Clone(nameOf(key)[1:]), end: bytes.Clone(in.Bytes())}
+	d = &deadSpan{stored: true, start: bytes.Clone(nameOf(key)[1:]), end: bytes.Clone(in.Bytes())}
 	d.earliest, d.latest, d.keys = int64(in.Uvarint()), int64(in.Uvarint()), in.Uvarint()
 	return d, !in.Malformed && len(in.Rest) == 0 && bytes.Compare(d.start, d.end) < 0
 }

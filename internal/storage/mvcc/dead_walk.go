@@ -50,7 +50,7 @@ func (c *Cursor) cutAtDead(span *pb.Span) *pb.Span {
 			from, to = to, from
 		}
 		c.work++
-		skips, reached := c.skips(d), order*bytes.Compare(from, near) <= 0 && !(c.walk.Reverse && len(near) == 0)
+		skips, reached := c.skips(d), order*bytes.Compare(from, near) <= 0 && (len(near) > 0 || !c.walk.Reverse)
 		if skips && reached {
 			near, afterDead = to, true
 		} else if looked++; !reached && (skips || looked > deadLookahead) {
