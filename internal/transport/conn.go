@@ -41,7 +41,8 @@ type conn struct {
 	ctx     context.Context // ends when it closes, and says why
 	cancel  context.CancelCauseFunc
 	// reads and writes count the calls that moved bytes, so that a long message on a slow network is not taken for silence.
-	reads, writes atomic.Uint64
+	reads, writes       atomic.Uint64
+	chunksIn, chunksOut atomic.Uint64
 	// backlog is the bytes that are queued, whole or in chunks, and unsent is those that need no credit.
 	backlog, unsent atomic.Int64
 

@@ -95,7 +95,7 @@ func (c *conn) takeChunk(body []byte) error {
 		return breach("a chunk that belongs to no transfer")
 	}
 	stamp, data := binary.BigEndian.Uint64(body), body[stampBytes:]
-	if in.owed == 0 {
+	if c.chunksIn.Add(1); in.owed == 0 {
 		in.stamp = stamp
 	}
 	t, a := in.current, in.arrival

@@ -184,6 +184,7 @@ func (c *conn) queueChunks() {
 // appendChunk encodes the next size bytes of a transfer.
 func (c *conn) appendChunk(buf []byte, t *transfer, size int) []byte {
 	buf = binary.BigEndian.AppendUint64(appendHeader(buf, kindChunk, stampBytes+size), uint64(now()))
+	c.chunksOut.Add(1)
 	c.hold(-int64(size))
 	for len(t.body) > 0 && len(t.body[0]) <= size {
 		buf, size = append(buf, t.body[0]...), size-len(t.body[0])

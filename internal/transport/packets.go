@@ -64,7 +64,6 @@ type neighbour struct {
 
 	mu   sync.Mutex
 	link *link
-	home *home // as it was when the link was made
 	used time.Duration
 }
 
@@ -76,11 +75,7 @@ func newNeighbour(pool *Pool, address string, first *pb.Packet) *neighbour {
 
 // renew makes the next link, which queues packets until it is up.
 func (n *neighbour) renew() {
-	if n.home = n.pool.home.Load(); n.home != nil {
-		n.link = newLink(n.home.service.Memory, n.home.caller)
-	} else {
-		n.link = newLink(nil, Caller{})
-	}
+	n.link = newLink(nil, Caller{})
 	n.link.longBytes = n.pool.config.LargePackets
 }
 
@@ -95,11 +90,15 @@ func (n *neighbour) run() {
 	defer n.pool.neighbours.Delete(n.address)
 	for wanted := true; wanted && n.pool.ctx.Err() == nil; {
 		l, greeting := n.link, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: n.cluster, Node: n.node}
-		if n.home != nil {
-			greeting.Address = n.home.address
+		home := n.pool.home.Load()
+		if home != nil {
+			l.memory, l.caller, greeting.Address = home.service.Memory, home.caller, home.address
 		}
 		if n.pool.connect(l.conn, n.address, greeting, l.welcomed) == nil {
-			n.serve(l.conn)
+			if home != nil {
+				home.service.watch(l.conn, func() {})
+			}
+			closeWhenIdle(l.conn)
 		} else {
 			time.Sleep(redialAfter)
 		}
@@ -110,11 +109,8 @@ func (n *neighbour) run() {
 	}
 }
 
-// serve waits for a connection to close, which it does if it is idle.
-func (n *neighbour) serve(c *conn) {
-	if n.home != nil {
-		n.home.service.watch(c, func() {})
-	}
+// closeWhenIdle returns once a connection has closed.
+func closeWhenIdle(c *conn) {
 	for {
 		reads := c.reads.Load()
 		select {

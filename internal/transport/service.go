@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -111,8 +112,8 @@ func (s *Service) watch(c *conn, closed func()) {
 // These are counted in sweeps, so that a pause of this process is not held against anyone.
 const (
 	sweepEvery = 500 * time.Millisecond
-	// stalledAfter is how long a sender may hold room for a message and send nothing.
-	stalledAfter = 2 * time.Second
+	// A sender that holds room for a message may send nothing for stalledAfter, and only other things for withheldAfter.
+	stalledAfter, withheldAfter = 2 * time.Second, 10 * time.Second
 	// evictAfter is how long a caller may leave its responses untaken while memory for them is short.
 	evictAfter = 5 * time.Second
 	// goneAfter is how long a connection may be silent. Its other end would have closed it by then.
@@ -125,9 +126,20 @@ var (
 )
 
 // habits is what the sweeps have seen of a connection.
-type habits struct {
-	reads, writes          uint64
-	silent, stalled, stuck time.Duration
+type habits struct{ reads, writes, chunksIn, chunksOut stillness }
+
+// stillness is for how long a count has stood still while it should have moved.
+type stillness struct {
+	count uint64
+	lasts time.Duration
+}
+
+func (s *stillness) look(count *atomic.Uint64, due bool) time.Duration {
+	was := s.count
+	if s.count, s.lasts = count.Load(), s.lasts+sweepEvery; s.count != was || !due {
+		s.lasts = 0
+	}
+	return s.lasts
 }
 
 // sweep closes the connections that hold on to what others need.
@@ -151,20 +163,15 @@ func (s *Service) sweep() {
 }
 
 func (h *habits) look(c *conn, memoryIsShort bool) error {
-	lasting := func(d *time.Duration, holds bool) time.Duration {
-		if *d += sweepEvery; !holds {
-			*d = 0
-		}
-		return *d
-	}
-	reads, writes := c.reads.Load(), c.writes.Load()
-	quiet, blocked := reads == h.reads, writes == h.writes && c.answers != nil && c.backlog.Load() > 0
-	switch h.reads, h.writes = reads, writes; {
-	case lasting(&h.silent, quiet) >= goneAfter:
+	unsent, awaited := c.unsent.Load(), c.in.awaited.Load() > 0
+	silent, withheld := h.reads.look(&c.reads, true), h.chunksIn.look(&c.chunksIn, awaited)
+	untaken := max(h.writes.look(&c.writes, unsent > 0), h.chunksOut.look(&c.chunksOut, c.backlog.Load() > unsent))
+	switch {
+	case silent >= goneAfter:
 		return errIdle
-	case lasting(&h.stalled, quiet && c.in.awaited.Load() > 0) >= stalledAfter:
+	case min(silent, withheld) >= stalledAfter || withheld >= withheldAfter:
 		return errStalled
-	case lasting(&h.stuck, blocked) >= evictAfter && memoryIsShort:
+	case untaken >= evictAfter && memoryIsShort && c.answers != nil:
 		return errNotReading
 	}
 	return nil

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -60,6 +61,30 @@ func TestFailuresSayWhetherTheRequestMayHaveArrived(t *testing.T) {
 		wantCode(t, do(pool, address, get(make([]byte, size))), pb.Code_INTERRUPTED)
 		wantCode(t, do(pool, address, get(make([]byte, size))), pb.Code_UNREACHABLE)
 	}
+}
+
+// The node is paused as the connection is made, and goes on after the caller has given up.
+func TestCallThatWasNotDeliveredNeverIs(t *testing.T) {
+	t.Parallel()
+	resumed := make(chan struct{})
+	service, address := startService(t, plenty, Caller{})
+	service.Accept = func(*tls.ConnectionState, *pb.Greeting) (Caller, error) {
+		<-resumed
+		return Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+			if string(req.GetGet().Keys[0]) != "later" {
+				t.Errorf("a request of %d bytes was served", req.SizeVT())
+			}
+			echo(req, done)
+		}}, nil
+	}
+	pool, answers := newPool(t), make(chan *pb.Response, 2)
+	for _, size := range []int{1, 2 * maxFrame} {
+		pool.Send(address, get(make([]byte, size)), func(resp *pb.Response) { answers <- resp })
+	}
+	wantCode(t, <-answers, pb.Code_UNREACHABLE)
+	wantCode(t, <-answers, pb.Code_UNREACHABLE)
+	close(resumed)
+	answered(t, pool, address, get([]byte("later")))
 }
 
 func TestTimeout(t *testing.T) {
