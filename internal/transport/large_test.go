@@ -77,17 +77,17 @@ func TestShortMessagesPassLongOnes(t *testing.T) {
 	answered(t, pool, w.address, get([]byte("k")))
 	var long atomic.Pointer[pb.Response]
 	pool.Send(w.address, get(make([]byte, size)), long.Store)
-	var took []time.Duration
+	var slowest time.Duration
 	for long.Load() == nil {
 		began := time.Now()
-		do(pool, w.address, get([]byte("k")))
-		took = append(took, time.Since(began))
+		answered(t, pool, w.address, get([]byte("k")))
+		slowest = max(slowest, time.Since(began))
 	}
 	if resp := long.Load(); len(resp.GetGet().GetVersions()) == 0 || len(resp.GetGet().Versions[0].Value) != size {
 		t.Fatalf("the long call ended with %v", resp.Error)
 	}
-	if slices.Sort(took); len(took) < 30 {
-		t.Errorf("beside a long call there was time for only these: %v", took)
+	if whole := size / rate * time.Second; slowest > whole/2 {
+		t.Errorf("a short call took %v, beside a long one that needs %v each way", slowest, whole)
 	}
 }
 
