@@ -138,5 +138,6 @@ func (s *Store) checkHealth() {
 		found = &ailment{leadNothing, "is slow: " + why}
 	}
 	s.ail(slowness, found)
+	s.env.SlowestSync = h.judge.SlowestSync()
 	s.env.Reluctant = h.stopping || s.ailment().retreat >= leadNothing
 }

@@ -16,6 +16,8 @@ const (
 	stagger = 50 * time.Millisecond
 	// retryCampaign is the pause after a pre-vote that came to nothing.
 	retryCampaign = 150 * time.Millisecond
+	// longestVote bounds what slow disks add to a candidacy.
+	longestVote = 1500 * time.Millisecond
 	// pokeAfter is how long a follower that hears nothing of its range waits before it asks.
 	pokeAfter = time.Second
 	// transferContext is how Raft marks the votes that a departing leader has asked for.
@@ -105,10 +107,11 @@ func (g *Group) scheduleElection(led uint64) {
 	g.election.next = g.now() + wait
 }
 
-// awaitVotes allows a candidacy longer each time, so that an election can finish on slow disks.
+// awaitVotes allows a candidacy the time for two syncs, since a vote waits for the one before it.
+// It allows longer each time, in case that is not enough.
 func (g *Group) awaitVotes() {
 	e := &g.election
-	e.next = g.now() + g.jitter(2*retryCampaign<<min(e.candidacies, 3))
+	e.next = g.now() + min(2*g.env.SlowestSync, longestVote) + g.jitter(2*retryCampaign<<min(e.candidacies, 3))
 	e.candidacies++
 }
 

@@ -42,6 +42,8 @@ type Env struct {
 	Room pb.Room
 	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
 	Reluctant bool
+	// SlowestSync is how long a vote may take to reach a disk, here or on a neighbour.
+	SlowestSync time.Duration
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
 	Elections, Handovers uint64
 }

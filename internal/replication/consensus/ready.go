@@ -43,6 +43,14 @@ func (g *Group) persist(m *raftpb.Message) {
 		state = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 	}
 	g.log.Append(state, m.Entries)
+	// A pre-vote binds nobody. On a slow disk, answers that waited for one sync would make two candidates at once.
+	m.Responses = slices.DeleteFunc(m.Responses, func(r *raftpb.Message) bool {
+		if r.GetType() != raftpb.MsgPreVoteResp {
+			return false
+		}
+		g.respond(r)
+		return true
+	})
 	if len(m.Responses) == 0 {
 		return
 	}
@@ -58,17 +66,22 @@ func (g *Group) persist(m *raftpb.Message) {
 			return
 		}
 		for _, r := range m.Responses {
-			if r.GetTo() != g.id {
-				g.send(r)
-				continue
-			}
-			g.step(r)
-			if g.state != raft.StateLeader && r.GetType() != raftpb.MsgStorageAppendResp {
-				g.observe()
-			}
+			g.respond(r)
 		}
 		g.owner.Wake()
 	})
+}
+
+// respond delivers one of Raft's answers, which may be to itself.
+func (g *Group) respond(r *raftpb.Message) {
+	if r.GetTo() != g.id {
+		g.send(r)
+		return
+	}
+	g.step(r)
+	if g.state != raft.StateLeader && r.GetType() != raftpb.MsgStorageAppendResp {
+		g.observe()
+	}
 }
 
 func (g *Group) apply(m *raftpb.Message) {

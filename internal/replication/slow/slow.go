@@ -136,6 +136,17 @@ func (j *Judge) decide(now time.Duration, why string, well bool) {
 // Why says how the node is slow, or returns "".
 func (j *Judge) Why() string { return j.why }
 
+// SlowestSync returns the longest that a sync has lately taken, here or on a neighbour.
+func (j *Judge) SlowestSync() time.Duration {
+	slowest := j.disk.recentWorst()
+	for _, l := range j.links {
+		if len(l.figures) > int(syncs) {
+			slowest = max(slowest, time.Duration(l.figures[syncs]))
+		}
+	}
+	return slowest
+}
+
 // own returns a statistic of one of this node's measures. A slow link has two ends, so the node answers only
 // for what three quarters of its links have in common.
 func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Duration {
