@@ -62,12 +62,14 @@ func (t *trial) failover(ctx context.Context, how string, harm func(node int), h
 	var gaps []float64
 	var others latency.Stats
 	for range faultsPerRun {
-		leader, err := t.cluster.leader(ctx)
-		if err != nil {
-			return err
-		}
 		run := t.checked.Start(ctx, offered(traffic.Plain, 0.7*peak.Offered), "fault")
 		_ = traffic.Sleep(ctx, time.Second)
+		// It is asked for only now, since a node that was lately cut off may just have given its leaderships up.
+		leader, err := t.cluster.leader(ctx)
+		if err != nil {
+			run.Stop()
+			return err
+		}
 		start := time.Now()
 		harm(leader)
 		probeErr := t.writeToEveryRange(ctx)
