@@ -29,6 +29,8 @@ func init() {
 
 		// Describing.
 		inRule("a summary is not corrected", "storage/query/repair.go", "r.out.summarize(writes, q, minusOne)", ""),
+		inRule("a summary is not corrected for a span delete", "storage/chain/rule.go", " && w.Kind != Add && w.Kind != Pass", " && w.Kind != Add"),
+		inRule("a write that its key holds is not told", "cluster/repair/parts.go", "allWrites    = chain.HeldBit - 1", "allWrites = 1<<32 - 1"),
 		inRule("a key of several pages is summarized twice", chains, "c.totals != nil && !resumed", "c.totals != nil"),
 		inRule("a listing forgets what holds a transaction", listing, "node.by != root {", "false {"),
 		inRule("a listing does not name a marked add", listing, "marks = append(marks, l.marks...)", "marks = marks[:0]"),

@@ -54,7 +54,7 @@ func init() {
 		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
 			{"cluster/rewind/priority.go", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
 		}},
-		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "p.exceptions.xor(p.told)), p.nodesOf", "nil), p.nodesOf"),
+		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "allWrites, p.exceptions.xor(p.told))", "allWrites, nil)"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
 		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "c.plan.Refusal(c.job.MaxDiscards)", "c.plan.Refusal(nil)"),

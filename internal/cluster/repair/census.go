@@ -109,7 +109,7 @@ func (c *census) take(page *pb.Census, origin int64) (prints []uint32, err error
 			break
 		}
 		i := w.Txn >> (64 - shardBits)
-		if prints, waiting[i] = append(prints, chain.Fingerprint(w.Txn)), append(waiting[i], w); len(waiting[i]) == batchLength {
+		if prints, waiting[i] = append(prints, chain.Print(w.Txn, w.Held)), append(waiting[i], w); len(waiting[i]) == batchLength {
 			waiting[i] = c.count(&c.shards[i], waiting[i])
 		}
 	}

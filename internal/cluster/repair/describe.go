@@ -34,20 +34,21 @@ func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
 	for i, part := range p.parts {
 		all[i].span = part.span
 	}
-	concerned, excepted = newAtlas(all), newAtlas(p.nodesOf(p.parts, p.exceptions))
+	concerned, excepted = newAtlas(all), newAtlas(p.nodesOf(p.parts, allWrites, p.exceptions))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.concerned, p.excepted = concerned, excepted
 	return concerned, excepted
 }
 
-// ask returns a query of the rewind, given the exceptions that it needs. If they are all that it is about, it says when they were made.
-func (p *Plan) ask(exceptions []uint32, onlyThose bool) *pb.PlanQuery {
+// ask returns a query of the rewind, given the exceptions that it needs, and any whose keys are all that it is about.
+func (p *Plan) ask(exceptions, only []uint32) *pb.PlanQuery {
 	q, txns := &pb.PlanQuery{To: p.To, Rule: p.Rule}, make([]uint64, len(exceptions))
 	for i, n := range exceptions {
-		if txns[i] = p.nodes.at(n).txn; onlyThose {
-			q.Times = append(q.Times, p.nodes.at(n).at)
-		}
+		txns[i] = p.nodes.at(n).txn
+	}
+	for _, n := range only {
+		q.Times = append(q.Times, p.nodes.at(n).at)
 	}
 	slices.Sort(q.Times)
 	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{{Transactions: chain.List(txns)}}
@@ -73,14 +74,15 @@ func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i in
 	})
 }
 
-// Summary totals the changes of a plan from NewPreview. The ranges did so as they were read, as if there were no
-// exceptions, so only the keys of those are read again.
+// Summary totals the changes of a plan from NewPreview. The ranges did so as they were read, knowing only the exceptions
+// that each key shows by itself. So only the other keys of the exceptions are read again.
 func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 	var sum rows.Sum
 	sum.AddSummary(p.summary.Summary())
 	_, excepted := p.atlases()
-	err := p.askAll(ctx, excepted.stretches(p.Spans), func(_ int, stretch *pb.Span) *pb.PlanQuery {
-		q := p.ask(excepted.within(stretch), true)
+	unforeseen := newAtlas(p.nodesOf(p.parts, unheldWrites, p.exceptions))
+	err := p.askAll(ctx, unforeseen.stretches(p.Spans), func(_ int, stretch *pb.Span) *pb.PlanQuery {
+		q := p.ask(excepted.within(stretch), unforeseen.within(stretch))
 		q.Summary, q.Correction = true, true
 		return q
 	}, func(page *pb.PageResult) error {
@@ -114,7 +116,11 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 	if stretch == nil {
 		return result, nil
 	}
-	q := p.ask(excepted.within(keys.Hull(stretch)), options.GetConflictsOnly())
+	exceptions := excepted.within(keys.Hull(stretch))
+	q := p.ask(exceptions, nil)
+	if options.GetConflictsOnly() {
+		q = p.ask(exceptions, exceptions)
+	}
 	q.ConflictsOnly, q.DoubtfulOnly, q.Discarded = options.GetConflictsOnly(), options.GetDoubtfulOnly(), options.GetDiscarded()
 	err := p.env.Router.Each(ctx, stretch, 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
 		if result, err = p.page(ctx, spans, p.At(), &pb.Page{Limit: query.Limit, Query: &pb.Page_Plan{Plan: q}}); err != nil {

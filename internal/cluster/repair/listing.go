@@ -92,7 +92,7 @@ func (p *Plan) whereabouts(page []transaction) (switched, left *atlas[named]) {
 		}
 	}
 	where := func(parts []*part) *atlas[named] {
-		return newAtlas(sift(p.env.Runtime, parts, s, func(list []named, print uint32) []named { return append(list, all[print]...) }))
+		return newAtlas(sift(p.env.Runtime, parts, allWrites, s, func(list []named, print uint32) []named { return append(list, all[print]...) }))
 	}
 	return where(p.parts), where(p.leftParts)
 }

@@ -16,7 +16,7 @@ import (
 type part struct {
 	span *pb.Span
 	// prints has the fingerprints of those transactions, and if the rewind cuts them, of the stretch's nodes. One that
-	// is also another's only has the stretch told of an exception that it does not need.
+	// is also another's only has the stretch told of an exception that it does not need. Some have chain.HeldBit.
 	prints []uint32
 }
 
@@ -27,7 +27,7 @@ type sieve bitset
 
 func newSieve(length uint64) sieve {
 	const bitsForEach = 32
-	return make(sieve, 1<<bits.Len64(length*bitsForEach/64))
+	return make(sieve, 1<<min(bits.Len64(length*bitsForEach/64), 20))
 }
 
 func (s sieve) bit(print uint32) uint32   { return print & uint32(64*len(s)-1) }
@@ -43,14 +43,20 @@ type sifted[T any] struct {
 // sifters is how many tasks sift parts.
 const sifters = 16
 
+// Which of a part's writes sift looks at. It is how much of each print it keeps: one that keeps chain.HeldBit is found nowhere.
+const (
+	allWrites    = chain.HeldBit - 1
+	unheldWrites = allWrites | chain.HeldBit
+)
+
 // sift returns what find adds to a list for the fingerprints of each part that pass a sieve, unless that is nothing.
-func sift[T any](rt sched.Runtime, parts []*part, s sieve, find func(list []T, print uint32) []T) []sifted[T] {
+func sift[T any](rt sched.Runtime, parts []*part, which uint32, s sieve, find func(list []T, print uint32) []T) []sifted[T] {
 	all := make([]sifted[T], len(parts))
 	sched.Parallel(rt, len(parts), sifters, func(i int) {
 		all[i].span = parts[i].span
 		for _, print := range parts[i].prints {
 			if s.mayHave(print) {
-				all[i].found = find(all[i].found, print)
+				all[i].found = find(all[i].found, print&which)
 			}
 		}
 	})
@@ -58,7 +64,7 @@ func sift[T any](rt sched.Runtime, parts []*part, s sieve, find func(list []T, p
 }
 
 // nodesOf returns which of a set of nodes each of some parts has.
-func (p *Plan) nodesOf(parts []*part, among bitset) []sifted[uint32] {
+func (p *Plan) nodesOf(parts []*part, which uint32, among bitset) []sifted[uint32] {
 	n := among.count()
 	if n == 0 || len(parts) == 0 {
 		return nil
@@ -67,7 +73,7 @@ func (p *Plan) nodesOf(parts []*part, among bitset) []sifted[uint32] {
 	for n := range among.all() {
 		s.add(p.nodes.at(n).txn)
 	}
-	return sift(p.env.Runtime, parts, s, func(list []uint32, print uint32) []uint32 { return p.withPrint(list, print, among) })
+	return sift(p.env.Runtime, parts, which, s, func(list []uint32, print uint32) []uint32 { return p.withPrint(list, print, among) })
 }
 
 // atlas finds what has been sifted from the parts that reach into a span.

@@ -102,7 +102,7 @@ type Plan struct {
 	mu sync.Mutex
 	graph
 	ledgers
-	// summary, if it is wanted, is what the rewind would change if there were no exceptions.
+	// summary, if it is wanted, is what the rewind would change if the only exceptions were those that each key shows by itself.
 	summary *rows.Sum
 	// parts are those of Spans, and leftParts those of Leave.
 	parts, leftParts []*part

@@ -92,6 +92,9 @@ func (p *Plan) take(part *part, q *pb.ChainsQuery, page *chain.Page) error {
 			return ErrStale
 		}
 		l := p.open(head)
+		if p.cuts {
+			chain.Guess(page.Writes[next:head.End])
+		}
 		for ; next < head.End; next++ {
 			if next%prefetched == 0 {
 				p.prefetch(page.Writes[next:min(next+prefetched, len(page.Writes))])
@@ -99,7 +102,7 @@ func (p *Plan) take(part *part, q *pb.ChainsQuery, page *chain.Page) error {
 			w, n := &page.Writes[next], uint32(root)
 			if w.Role.Open() {
 				if n = p.unit(w, head.Key); p.cuts {
-					part.prints = append(part.prints, chain.Fingerprint(p.nodes.at(n).txn))
+					part.prints = append(part.prints, chain.Print(p.nodes.at(n).txn, w.Held))
 				}
 			}
 			p.follow(l, w, n, w.At > q.Since, w.At > p.To)

@@ -36,7 +36,7 @@ func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
 // After an error the plan is still good, but the attempt is not.
 func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	// A part that is new has been told nothing.
-	untold := append(p.nodesOf(p.parts[:p.toldParts], p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], p.exceptions)...)
+	untold := append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...)
 	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 	})

@@ -12,7 +12,7 @@ import (
 // is not sent those. It only has to count their transactions, and to know which ranges to tell if one becomes an exception.
 // So each write that counts goes in the page's census, packed as
 //
-//	txn (8 bytes) | varint time | uvarint of: its transaction's count of writes + 1, a bit for a span delete, a bit for Concerned
+//	txn (8 bytes) | varint time | uvarint of: its transaction's count of writes + 1, and a bit each for Held, Pass and Concerned
 
 // Inert reports whether the planner can do without some writes that have been assigned their roles, and the value beneath them.
 // Then none builds on one that may be switched, and whichever are switched, the key is left with no add that fails, not below
@@ -64,7 +64,14 @@ func staying(writes []Write) (sum uint64) {
 }
 
 // Fingerprint is enough of a transaction to tell most stretches of keys that it did not write.
-func Fingerprint(txn uint64) uint32 { return uint32(txn >> 32) }
+// It leaves HeldBit clear.
+func Fingerprint(txn uint64) uint32 { return uint32(txn >> 33) }
+
+// HeldBit is set beside the fingerprint of a write that is Held.
+const HeldBit = 1 << 31
+
+// Print returns the fingerprint for a write, with that bit.
+func Print(txn uint64, held bool) uint32 { return Fingerprint(txn) | uint32(bit(held))*HeldBit }
 
 // Counted is a write in a census.
 type Counted struct {
@@ -73,7 +80,14 @@ type Counted struct {
 	// Count is as in Write.
 	Count int32
 	// Pass marks the deletion of a span, which Count leaves out. Concerned says that the rewind sets out to switch the write.
-	Pass, Concerned bool
+	Pass, Concerned, Held bool
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // Enter adds to a census those of some writes that count. Timestamps are counted from origin.
@@ -83,21 +97,17 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 		if !w.Counted {
 			continue
 		}
-		var concerned, pass uint64
-		if w.Role >= Goes {
-			if concerned = 1; w.Role != Returns {
-				c.LastChosen = max(c.LastChosen, w.At)
-			}
+		concerned := bit(w.Role >= Goes)
+		if w.Role == Goes || w.Role == Leaves {
+			c.LastChosen = max(c.LastChosen, w.At)
 		}
 		if w.Alone {
-			c.Alone, c.Concerned, c.Returning = append(c.Alone, Fingerprint(w.Txn)), c.Concerned+concerned, c.Returning+concerned&w.Txn&Returning
+			c.Alone = append(c.Alone, Print(w.Txn, w.Held))
+			c.Concerned, c.Returning = c.Concerned+concerned, c.Returning+concerned&w.Txn&Returning
 			continue
 		}
-		if w.Kind == Pass {
-			pass = 2
-		}
 		c.Writes = binary.AppendVarint(binary.LittleEndian.AppendUint64(c.Writes, w.Txn), w.At-origin)
-		c.Writes = binary.AppendUvarint(c.Writes, uint64(int64(w.Count)-Unknown)<<2|pass|concerned)
+		c.Writes = binary.AppendUvarint(c.Writes, uint64(int64(w.Count)-Unknown)<<3|bit(w.Held)<<2|bit(w.Kind == Pass)<<1|concerned)
 	}
 }
 
@@ -105,6 +115,6 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 func NextCounted(in *rows.Fields, origin int64) Counted {
 	c := Counted{Txn: binary.LittleEndian.Uint64(in.Fixed(8)), At: origin + in.Varint()}
 	bits := in.Uvarint()
-	c.Count, c.Pass, c.Concerned = int32(int64(bits>>2)+Unknown), bits&2 != 0, bits&1 != 0
+	c.Count, c.Held, c.Pass, c.Concerned = int32(int64(bits>>3)+Unknown), bits&4 != 0, bits&2 != 0, bits&1 != 0
 	return c
 }

@@ -44,13 +44,13 @@ func TestWhichChainsAreInert(t *testing.T) {
 func TestACensusHasEachWriteThatCounts(t *testing.T) {
 	var c pb.Census
 	Enter(&c, []Write{
-		{At: 3, Txn: 2, Count: Unknown, Role: Leaves, Counted: true},
+		{At: 3, Txn: 2, Count: Unknown, Role: Leaves, Counted: true, Held: true},
 		{At: 8, Txn: 4, Count: 2, Role: StaysOn},
 		{At: 9, Txn: 6, Count: 0, Kind: Pass, Counted: true},
-		{At: 10, Txn: 7<<32 | Returning, Count: 1, Alone: true, Role: Returns, Counted: true},
+		{At: 10, Txn: 7<<33 | Returning, Count: 1, Alone: true, Role: Returns, Counted: true},
 	}, 5)
 	in := rows.Fields{Rest: c.Writes}
-	got, want := [...]Counted{NextCounted(&in, 5), NextCounted(&in, 5)}, [...]Counted{{2, 3, Unknown, false, true}, {6, 9, 0, true, false}}
+	got, want := [...]Counted{NextCounted(&in, 5), NextCounted(&in, 5)}, [...]Counted{{2, 3, Unknown, false, true, true}, {6, 9, 0, true, false, false}}
 	if got != want || len(in.Rest) > 0 || len(c.Alone) != 1 || c.Alone[0] != 7 || c.Concerned != 1 || c.Returning != 1 || c.LastChosen != 3 {
 		t.Errorf("got %+v of %v", got, &c)
 	}

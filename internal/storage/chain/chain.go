@@ -86,7 +86,9 @@ type Write struct {
 	Counted bool
 	// Flips says that the rewind switches the write. Decide sets it.
 	Flips bool
-	was   bool
+	// Held says that its own key shows its transaction to be an exception. Guess sets it.
+	Held bool
+	was  bool
 }
 
 // TxnOf names a transaction. A timestamp alone would not do, since two ranges can issue the same one.

@@ -171,6 +171,16 @@ func (c *Chain) Decide(r *pb.Rule, exceptions Exceptions) (switched bool) {
 	return switched
 }
 
+// Guess is Decide, if the only exceptions are those that a key's own writes show: the writes beneath a put or delete that stays.
+func Guess(writes []Write) {
+	covered := false
+	for i := len(writes) - 1; i >= 0; i-- {
+		w := &writes[i]
+		w.Held = covered && w.Role.Open()
+		w.Flips, covered = w.On != w.Role.Ends(w.Held), covered || w.Role == StaysOn && w.Kind != Add && w.Kind != Pass
+	}
+}
+
 // Rewind adds the switch that a rewind makes, and reports whether there is one. A selective rewind makes
 // one if it switches any write, and a plain one if anything at all has happened since to.
 func (c *Chain) Rewind(at, to int64, r *pb.Rule, exceptions Exceptions) bool {

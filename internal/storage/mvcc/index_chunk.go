@@ -128,10 +128,7 @@ func encodeChunk(changes []change) (summary, body []byte) {
 		}
 		t := &tallies[index]
 		t.count, t.first, t.last = t.count+1, min(t.first, since), max(t.last, since)
-		shared := 0
-		for shared < min(len(last), len(c.key)) && last[shared] == c.key[shared] {
-			shared++
-		}
+		shared := sharedBytes(last, c.key)
 		body = rows.AppendField(binary.AppendUvarint(body, uint64(shared)), c.key[shared:])
 		body, last = binary.AppendUvarint(binary.AppendUvarint(body, since), uint64(index)), c.key
 	}
@@ -140,6 +137,14 @@ func encodeChunk(changes []change) (summary, body []byte) {
 		summary = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(append(summary, t.writer...), t.count), t.first), t.last)
 	}
 	return summary, body
+}
+
+// sharedBytes returns how many bytes two keys start with alike.
+func sharedBytes(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // Run is some versions that have one writer.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -87,6 +88,15 @@ type listing struct {
 	selected, size int
 	// last is no earlier than any of them.
 	last int64
+	// prefix starts every key of the chunks and of recent. It is nil until there is one.
+	prefix []byte
+}
+
+func (l *listing) enclose(key []byte) {
+	if l.prefix == nil {
+		l.prefix = append([]byte{}, key...)
+	}
+	l.prefix = l.prefix[:sharedBytes(l.prefix, key)]
 }
 
 type listedChunk struct {
@@ -119,6 +129,8 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 			chunk.writers = append(chunk.writers, s.matches(&sum.runs[i]))
 		}
 		l.chunks, l.selected, l.size = append(l.chunks, chunk), l.selected+selected, l.size+sum.count
+		l.enclose(sum.firstKey)
+		l.enclose(sum.lastKey)
 		r.ration -= sum.count / changesPerStep
 		return fits()
 	})
@@ -131,6 +143,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 			run := readWriter(&rows.Fields{Rest: change.writer})
 			if run.First, run.Last = change.at, change.at; s.matches(&run) {
 				l.recent, l.last = append(l.recent, change), max(l.last, change.at)
+				l.enclose(change.key)
 			}
 		}
 	}
@@ -140,9 +153,31 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 
 // changedKeys is the keys of a listing, in order. It merges the chunks' bodies, in a heap.
 type changedKeys struct {
-	bodies    []*selectedBody
+	bodies []placedBody
+	// shared is how many bytes all the keys start with.
+	shared    int
 	last      int64
 	malformed bool
+	// ahead has the keys that have been merged and not passed, each after its length. They are merged many at a time, since the
+	// blocks that a walk reads between two keys would push the bodies out of the processor's cache.
+	ahead, buffer []byte
+	batch         int
+}
+
+// placedBody has beside a body the bytes of its key that follow those that all share, which decide most comparisons.
+type placedBody struct {
+	lead uint64
+	*selectedBody
+}
+
+func (k *changedKeys) place(b *selectedBody) placedBody {
+	var lead [8]byte
+	copy(lead[:], b.key[min(k.shared, len(b.key)):])
+	return placedBody{binary.BigEndian.Uint64(lead[:]), b}
+}
+
+func (a placedBody) before(b placedBody) bool {
+	return a.lead < b.lead || a.lead == b.lead && bytes.Compare(a.key, b.key) < 0
 }
 
 // selectedBody steps through the changes of a body that are selected.
@@ -154,10 +189,10 @@ type selectedBody struct {
 
 // open reads a listing's bodies, and moves to its first key at or above from.
 func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
-	k, c := &changedKeys{last: l.last}, chunks{reader: r}
+	k, c := &changedKeys{last: l.last, shared: len(l.prefix)}, chunks{reader: r}
 	add := func(b *selectedBody) {
 		if k.advance(b, from) {
-			k.bodies = append(k.bodies, b)
+			k.bodies = append(k.bodies, k.place(b))
 		}
 	}
 	for i, chunk := range l.chunks {
@@ -194,10 +229,10 @@ func (k *changedKeys) advance(b *selectedBody, from []byte) bool {
 func (k *changedKeys) sink(i int) {
 	for h := k.bodies; 2*i+1 < len(h); {
 		child := 2*i + 1
-		if child+1 < len(h) && bytes.Compare(h[child+1].key, h[child].key) < 0 {
+		if child+1 < len(h) && h[child+1].before(h[child]) {
 			child++
 		}
-		if bytes.Compare(h[i].key, h[child].key) <= 0 {
+		if !h[child].before(h[i]) {
 			return
 		}
 		h[i], h[child], i = h[child], h[i], child
@@ -206,14 +241,36 @@ func (k *changedKeys) sink(i int) {
 
 // seek returns the first key at or above from, which must not fall from one call to the next. It is valid until then.
 func (k *changedKeys) seek(from []byte) (key []byte, found bool) {
-	for ; len(k.bodies) > 0; k.sink(0) {
-		if b, last := k.bodies[0], len(k.bodies)-1; bytes.Compare(b.key, from) >= 0 {
-			return b.key, true
-		} else if !k.advance(b, from) {
-			k.bodies[0], k.bodies = k.bodies[last], k.bodies[:last]
+	for len(k.ahead) > 0 || k.merge(from) {
+		key, rest, _ := rows.CutField(k.ahead)
+		if bytes.Compare(key, from) >= 0 {
+			return key, true
 		}
+		k.ahead = rest
 	}
 	return nil, false
+}
+
+// merge fills ahead with keys at or above from, and reports whether there are any. It takes twice as many each time.
+func (k *changedKeys) merge(from []byte) bool {
+	const fewest, most = 64, 4096 // changes
+	k.buffer, k.batch = k.buffer[:0], min(max(2*k.batch, fewest), most)
+	var last []byte
+	for left := k.batch; len(k.bodies) > 0 && (left > 0 || len(k.buffer) == 0); left-- {
+		b, end := k.bodies[0].selectedBody, len(k.bodies)-1
+		if last == nil && bytes.Compare(b.key, from) >= 0 || last != nil && !bytes.Equal(b.key, last) {
+			k.buffer = rows.AppendField(k.buffer, b.key)
+			last = k.buffer[len(k.buffer)-len(b.key):]
+		}
+		if k.advance(b, from) {
+			k.bodies[0] = k.place(b)
+		} else {
+			k.bodies[0], k.bodies = k.bodies[end], k.bodies[:end]
+		}
+		k.sink(0)
+	}
+	k.ahead = k.buffer
+	return len(k.ahead) > 0
 }
 
 // A walk that wants every key of its window loads the changes at once if they are few. Otherwise it steps from key to key, which is

@@ -139,7 +139,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	// One key's writes may fill several pages.
 	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)
 	if c.totals != nil && !resumed {
-		writes.Decide(q.Rule, nil)
+		chain.Guess(writes.Writes)
 		c.totals.summarize(writes, q, 1)
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly()

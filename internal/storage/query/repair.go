@@ -32,14 +32,14 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	return p.eachWritten(q.To, r.visit, only...)
 }
 
-// correct adds to the summary what the exceptions change in a key's share of it.
+// correct adds to the summary what the exceptions change in a key's share of it, which the planner has guessed from the key alone.
 func (r *repair) correct(c *mvcc.Cursor) bool {
 	if r.full() {
 		return false
 	}
 	q, writes := r.query, r.decide(c)
 	r.out.summarize(writes, q, 1)
-	writes.Decide(q.Rule, nil)
+	chain.Guess(writes.Writes)
 	r.out.summarize(writes, q, minusOne)
 	return true
 }
@@ -132,7 +132,7 @@ type rewind interface {
 // summarize adds a decided chain to the summary, n times. It counts a changed key under the tag of the newest write switched, since
 // good adds may lie above that, and a conflict under that of the newest write. It uses only the chain: going back to a version would cost a seek.
 //
-// A tag's first and last times cannot be taken back, so they include every write that would be switched without exceptions.
+// A tag's first and last times cannot be taken back, so they include every write that the rewind sets out to switch.
 func (c *changes) summarize(writes *chain.Chain, q rewind, n uint64) {
 	var newest, switched *chain.Write
 	rule, conflict, existed := q.GetRule(), false, writes.Base.Kind != chain.Absent
