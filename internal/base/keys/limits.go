@@ -291,12 +291,18 @@ func checkPage(p *pb.Page) error {
 	case p.GetDiff() != nil:
 		return checkPast(p.GetDiff().From, p.At)
 	case p.GetPlan() != nil:
+		if times := p.GetPlan().Times; !slices.IsSorted(times) || len(times) > 0 && times[0] <= 0 {
+			return invalid("the times of a plan's query must be timestamps, in order")
+		}
 		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag), checkRule(p.GetPlan().Rule))
 	case p.GetChosen() != nil:
 		return cmp.Or(checkPast(p.GetChosen().From, p.At), CheckFilter(p.GetChosen().Filter))
 	case p.GetVacant() != nil:
 		return checkPast(p.GetVacant().From, p.At)
 	case p.GetChains() != nil:
+		if q := p.GetChains(); q.Summary && (q.Tally || q.Since != 0 || !q.Rule.Selective()) {
+			return invalid("only the first reading of a filtered rewind or an undo has a summary")
+		}
 		return cmp.Or(checkPast(p.GetChains().To, p.At), checkTime(p.GetChains().Since), checkRule(p.GetChains().Rule))
 	case p.GetActivity() != nil:
 		q := p.GetActivity()

@@ -101,10 +101,9 @@ func (c *census) take(page *pb.Census, origin int64) (prints []uint32, err error
 	prints = append(make([]uint32, 0, len(page.GetAlone())+len(page.GetWrites())/usualBytes), page.GetAlone()...)
 	waiting, _ := spareBatches.Get().(*batches)
 	defer spareBatches.Put(waiting)
-	in := rows.Fields{Rest: page.GetWrites()}
-	for len(in.Rest) > 0 {
-		w := chain.NextCounted(&in, origin)
-		if in.Malformed || w.At <= 0 {
+	for rest := page.GetWrites(); len(rest) > 0; {
+		var w chain.Counted
+		if w, rest = chain.CutCounted(rest, origin); w.At <= 0 {
 			err = pb.Errorf(pb.Code_INTERNAL, "a range sent a malformed census")
 			break
 		}
@@ -183,8 +182,12 @@ func (s *shard) find(txn uint64, at int64) *entry {
 
 // grow returns the bytes that it has added.
 func (s *shard) grow(size int) int64 {
+	const entriesInAPage = 4096 / int(unsafe.Sizeof(entry{}))
 	old := s.entries
 	s.entries = make([]entry, size+1)
+	for i := 0; i < len(s.entries); i += entriesInAPage { // fresh memory that is read before it is written faults twice
+		s.entries[i].flags = 0
+	}
 	for _, e := range old {
 		if e.at != 0 {
 			*s.find(e.txn, e.at) = e

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // Nearly every chain that a rewind concerns is inert: it holds no transaction, and its value needs no watching. The planner
@@ -111,10 +110,15 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 	}
 }
 
-// NextCounted unpacks the next write of a census.
-func NextCounted(in *rows.Fields, origin int64) Counted {
-	c := Counted{Txn: binary.LittleEndian.Uint64(in.Fixed(8)), At: origin + in.Varint()}
-	bits := in.Uvarint()
-	c.Count, c.Held, c.Pass, c.Concerned = int32(int64(bits>>3)+Unknown), bits&4 != 0, bits&2 != 0, bits&1 != 0
-	return c
+// CutCounted unpacks the first write of a census. It has no timestamp if it is malformed.
+func CutCounted(packed []byte, origin int64) (_ Counted, rest []byte) {
+	since, n := binary.Varint(packed[min(8, len(packed)):])
+	bits, m := binary.Uvarint(packed[min(8+max(n, 0), len(packed)):])
+	if n <= 0 || m <= 0 {
+		return Counted{}, nil
+	}
+	return Counted{
+		Txn: binary.LittleEndian.Uint64(packed), At: origin + since, Count: int32(int64(bits>>3) + Unknown),
+		Held: bits&4 != 0, Pass: bits&2 != 0, Concerned: bits&1 != 0,
+	}, packed[8+n+m:]
 }

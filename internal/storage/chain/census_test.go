@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 func TestWhichChainsAreInert(t *testing.T) {
@@ -49,9 +48,13 @@ func TestACensusHasEachWriteThatCounts(t *testing.T) {
 		{At: 9, Txn: 6, Count: 0, Kind: Pass, Counted: true},
 		{At: 10, Txn: 7<<33 | Returning, Count: 1, Alone: true, Role: Returns, Counted: true},
 	}, 5)
-	in := rows.Fields{Rest: c.Writes}
-	got, want := [...]Counted{NextCounted(&in, 5), NextCounted(&in, 5)}, [...]Counted{{2, 3, Unknown, false, true, true}, {6, 9, 0, true, false, false}}
-	if got != want || len(in.Rest) > 0 || len(c.Alone) != 1 || c.Alone[0] != 7 || c.Concerned != 1 || c.Returning != 1 || c.LastChosen != 3 {
+	first, rest := CutCounted(c.Writes, 5)
+	if cut, _ := CutCounted(rest[:len(rest)-1], 5); cut.At != 0 {
+		t.Errorf("a write that was cut short reads as %+v", cut)
+	}
+	second, rest := CutCounted(rest, 5)
+	got, want := [...]Counted{first, second}, [...]Counted{{2, 3, Unknown, false, true, true}, {6, 9, 0, true, false, false}}
+	if got != want || len(rest) > 0 || len(c.Alone) != 1 || c.Alone[0] != 7 || c.Concerned != 1 || c.Returning != 1 || c.LastChosen != 3 {
 		t.Errorf("got %+v of %v", got, &c)
 	}
 }

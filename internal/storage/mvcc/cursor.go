@@ -59,7 +59,9 @@ type Cursor struct {
 	passed, held []byte
 
 	// changed is set once the pass follows the index. reader and end are what it needs to, and indexTried that it has looked.
+	// listing is what it found then, if anything.
 	changed    *changedKeys
+	listing    *listing
 	reader     *Reader
 	end        []byte
 	indexTried bool

@@ -182,8 +182,10 @@ func (s *summary) decode(key, value []byte) bool {
 
 // bodyReader steps through the changes of a chunk's body.
 type bodyReader struct {
-	in       rows.Fields
-	earliest int64
+	body      []byte
+	read      int
+	earliest  int64
+	malformed bool
 
 	key    []byte
 	at     int64
@@ -191,12 +193,17 @@ type bodyReader struct {
 }
 
 func (b *bodyReader) next() bool {
-	if len(b.in.Rest) == 0 {
+	if b.read == len(b.body) {
 		return false
 	}
-	shared := b.in.Uvarint()
-	b.in.Malformed = b.in.Malformed || shared > uint64(len(b.key))
-	b.key = append(b.key[:min(shared, uint64(len(b.key)))], b.in.Bytes()...)
-	b.at, b.writer = b.earliest+int64(b.in.Uvarint()), b.in.Uvarint()
-	return !b.in.Malformed
+	in := rows.Fields{Rest: b.body[b.read:]}
+	shared, rest := in.Uvarint(), in.Bytes()
+	b.at, b.writer = b.earliest+int64(in.Uvarint()), in.Uvarint()
+	b.read = len(b.body) - len(in.Rest)
+	if b.malformed = in.Malformed || shared > uint64(len(b.key)); b.malformed {
+		return false
+	}
+	b.key = b.key[:shared]
+	b.key = append(b.key, rest...)
+	return true
 }

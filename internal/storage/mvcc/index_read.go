@@ -61,8 +61,8 @@ func (c *chunks) body(summaryKey []byte, earliest int64) *bodyReader {
 		return b
 	}
 	if c.bodies.SeekGE(key) && bytes.Equal(c.bodies.Key(), key) {
-		b.in.Rest, c.err = c.bodies.ValueAndErr()
-		b.in.Rest = bytes.Clone(b.in.Rest)
+		b.body, c.err = c.bodies.ValueAndErr()
+		b.body = bytes.Clone(b.body)
 	} else if c.err = c.bodies.Error(); c.err == nil {
 		c.err = errMalformedIndex
 	}
@@ -131,7 +131,7 @@ func (r *Reader) Tally(spans []*pb.Span, after, upTo int64, writesOnly bool, tog
 		for all && b.next() && b.writer < uint64(len(s.runs)) {
 			one(s.runs[b.writer], b.key, b.at)
 		}
-		if all && (b.in.Malformed || b.writer >= uint64(len(s.runs))) {
+		if all && (b.malformed || b.writer >= uint64(len(s.runs))) {
 			c.err = errMalformedIndex
 		}
 		return all

@@ -156,12 +156,11 @@ type changedKeys struct {
 	bodies []placedBody
 	// shared is how many bytes all the keys start with.
 	shared    int
-	last      int64
 	malformed bool
-	// ahead has the keys that have been merged and not passed, each after its length. They are merged many at a time, since the
+	// ahead has the keys that have been merged, each after its length, of which so many bytes are passed. They are merged many at a time, since the
 	// blocks that a walk reads between two keys would push the bodies out of the processor's cache.
-	ahead, buffer []byte
-	batch         int
+	ahead         []byte
+	passed, batch int
 }
 
 // placedBody has beside a body the bytes of its key that follow those that all share, which decide most comparisons.
@@ -189,7 +188,7 @@ type selectedBody struct {
 
 // open reads a listing's bodies, and moves to its first key at or above from.
 func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
-	k, c := &changedKeys{last: l.last, shared: len(l.prefix)}, chunks{reader: r}
+	k, c := &changedKeys{shared: len(l.prefix)}, chunks{reader: r}
 	add := func(b *selectedBody) {
 		if k.advance(b, from) {
 			k.bodies = append(k.bodies, k.place(b))
@@ -204,7 +203,7 @@ func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
 	if len(l.recent) > 0 {
 		slices.SortStableFunc(l.recent, compareTimes)
 		b := &bodyReader{earliest: l.recent[0].at}
-		_, b.in.Rest = encodeChunk(l.recent)
+		_, b.body = encodeChunk(l.recent)
 		add(&selectedBody{b, l.Selection, nil})
 	}
 	for i := len(k.bodies)/2 - 1; i >= 0; i-- {
@@ -221,7 +220,7 @@ func (k *changedKeys) advance(b *selectedBody, from []byte) bool {
 			return true
 		}
 	}
-	k.malformed = k.malformed || b.in.Malformed
+	k.malformed = k.malformed || b.malformed
 	return false
 }
 
@@ -241,12 +240,12 @@ func (k *changedKeys) sink(i int) {
 
 // seek returns the first key at or above from, which must not fall from one call to the next. It is valid until then.
 func (k *changedKeys) seek(from []byte) (key []byte, found bool) {
-	for len(k.ahead) > 0 || k.merge(from) {
-		key, rest, _ := rows.CutField(k.ahead)
+	for k.passed < len(k.ahead) || k.merge(from) {
+		key, rest, _ := rows.CutField(k.ahead[k.passed:])
 		if bytes.Compare(key, from) >= 0 {
 			return key, true
 		}
-		k.ahead = rest
+		k.passed = len(k.ahead) - len(rest)
 	}
 	return nil, false
 }
@@ -254,13 +253,13 @@ func (k *changedKeys) seek(from []byte) (key []byte, found bool) {
 // merge fills ahead with keys at or above from, and reports whether there are any. It takes twice as many each time.
 func (k *changedKeys) merge(from []byte) bool {
 	const fewest, most = 64, 4096 // changes
-	k.buffer, k.batch = k.buffer[:0], min(max(2*k.batch, fewest), most)
+	k.ahead, k.passed, k.batch = k.ahead[:0], 0, min(max(2*k.batch, fewest), most)
 	var last []byte
-	for left := k.batch; len(k.bodies) > 0 && (left > 0 || len(k.buffer) == 0); left-- {
+	for left := k.batch; len(k.bodies) > 0 && (left > 0 || len(k.ahead) == 0); left-- {
 		b, end := k.bodies[0].selectedBody, len(k.bodies)-1
 		if last == nil && bytes.Compare(b.key, from) >= 0 || last != nil && !bytes.Equal(b.key, last) {
-			k.buffer = rows.AppendField(k.buffer, b.key)
-			last = k.buffer[len(k.buffer)-len(b.key):]
+			k.ahead = rows.AppendField(k.ahead, b.key)
+			last = k.ahead[len(k.ahead)-len(b.key):]
 		}
 		if k.advance(b, from) {
 			k.bodies[0] = k.place(b)
@@ -269,13 +268,12 @@ func (k *changedKeys) merge(from []byte) bool {
 		}
 		k.sink(0)
 	}
-	k.ahead = k.buffer
 	return len(k.ahead) > 0
 }
 
-// A walk that wants every key of its window loads the changes at once if they are few. Otherwise it steps from key to key, which is
-// quickest where most have changed, and loads them when it has missed some. Each page loads them again, so there
-// may be only so many for each step of its budget as take the time of that step.
+// A walk merges its changes from the start if they are few. Otherwise it steps from key to key, which is quickest where
+// most are wanted, and merges them once it has missed some. Each page loads them again, so there may be only so
+// many for each step of its budget as take the time of that step.
 const (
 	fewChanges     = 2000
 	changesPerStep = 30
@@ -283,62 +281,72 @@ const (
 	chunksPerYield = 16
 )
 
-// beginIndex follows the index from the start if the walk has selections, or its window has few changes. A condition's window
-// has no end, and its span is most often too small to gain by that.
+// beginIndex follows the index from the start if it has few changes for the walk. A condition's window has no end, and
+// its span is most often too small to gain by that.
 func (c *Cursor) beginIndex() {
 	w := c.walk
 	if c.indexTried = w.After == 0 || w.Reverse || len(c.spans) == 0; c.indexTried {
 		return
 	}
 	hull := keys.Intersect(keys.Hull(c.spans), c.bounds)
-	switch c.end = hull.End; {
-	case len(w.Only) > 0:
-		c.indexTried = true
-		c.loadChanges(hull.Start, mostChanges)
+	switch c.end, c.indexTried = hull.End, len(w.Only) > 0; {
+	case c.indexTried:
+		c.findChanges(hull.Start, mostChanges)
 	case w.UpTo != math.MaxInt64:
-		c.loadChanges(hull.Start, fewChanges)
+		c.findChanges(hull.Start, fewChanges)
+	}
+	if l := c.listing; l != nil && (l.selected <= fewChanges || l.Times != nil) {
+		c.openChanges(hull.Start)
 	}
 }
 
+// Miss says that the present key was not wanted, though it is in the walk's window.
+func (c *Cursor) Miss() { c.misses += hitWeight + 2 }
+
 // followsIndex reports whether the pass does, which it may begin to now.
 func (c *Cursor) followsIndex() bool {
-	if c.changed == nil && !c.indexTried && c.misses >= scoutAfter {
+	if c.changed != nil || c.misses < scoutAfter {
+		return c.changed != nil
+	}
+	if !c.indexTried {
 		c.indexTried = true
-		c.loadChanges(c.Key(), mostChanges)
+		c.findChanges(c.Key(), mostChanges)
+	}
+	if c.listing != nil {
+		c.openChanges(c.Key())
 	}
 	return c.changed != nil
 }
 
-// loadChanges follows whichever selects fewest, of the walk's window and its selections.
-func (c *Cursor) loadChanges(from []byte, mostSize int) {
-	w, hull := c.walk, &pb.Span{Start: from, End: c.end}
+// findChanges lists whichever selects fewest, of the walk's window and its selections.
+func (c *Cursor) findChanges(from []byte, mostSize int) {
+	w, hull, fewest := c.walk, &pb.Span{Start: from, End: c.end}, math.MaxInt
 	mostSize = min(mostSize, changesPerStep*min(w.Budget, mostChanges))
-	var best *listing
-	fewest := math.MaxInt
 	// The one with the shortest time goes first, since the reading of the others can stop once they select more.
 	for _, s := range slices.SortedStableFunc(slices.Values(append(slices.Clip(w.Only), Selection{After: w.After, UpTo: w.UpTo})), byDuration) {
 		if s, ok := c.view.listable(s, w.Spans); ok && fewest > 0 {
 			l, err := c.reader.list(s, hull, fewest, mostSize)
 			if c.fail(err); l != nil && l.selected < fewest {
-				best, fewest = l, l.selected
+				c.listing, fewest = l, l.selected
 			}
 		}
-	}
-	if best != nil {
-		var err error
-		c.changed, err = c.reader.open(best, from)
-		c.fail(err)
 	}
 }
 
 func byDuration(a, b Selection) int { return cmp.Compare(a.UpTo-a.After, b.UpTo-b.After) }
 
+func (c *Cursor) openChanges(from []byte) {
+	var err error
+	c.changed, err = c.reader.open(c.listing, from)
+	c.fail(err)
+}
+
 // LastSelected returns a timestamp after which the walk's window has no write that all its selections have.
 func (c *Cursor) LastSelected() int64 {
-	if c.changed == nil {
+	if c.listing == nil {
 		return c.walk.UpTo
 	}
-	return c.changed.last
+	return c.listing.last
 }
 
 // nextChanged puts in seekKey the prefix of the first changed key at or above from, if the present span has one.

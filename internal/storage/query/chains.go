@@ -147,6 +147,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		form |= chain.Long
 	}
 	if form == 0 && !slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.HasTxn() }) {
+		cursor.Miss()
 		return true
 	}
 	var skip int

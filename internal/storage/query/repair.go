@@ -72,6 +72,7 @@ func (r *repair) visit(c *mvcc.Cursor) bool {
 	value := writes.Replay(q.To)
 	negative, addsOnly := rewound && value.Negative(), rewound && value.AddsOnly
 	if staying < 0 && (!rewound || q.ConflictsOnly) || q.DoubtfulOnly && !negative && !addsOnly {
+		c.Miss()
 		return true
 	}
 	if r.full() {
