@@ -82,6 +82,7 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 	tag       string
+	lists     listLimits
 	close     func()
 }
 
@@ -118,7 +119,10 @@ func Open(opts Options) (*Client, error) {
 // Over returns a client on another runtime or network, ignoring the TLS and Token options. It is for
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
-	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag}
+	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, lists: usualLists}
+	if rt != sched.Real {
+		c.lists = smallLists
+	}
 	c.close, c.lines = func() {}, newLines(rt)
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}

@@ -21,6 +21,7 @@ import (
 // Each key that they wrote gets a new version, holding the replay of its other writes, so good adds
 // stay when a bad one beneath them goes. Transactions are kept whole: see Dependents.
 type RewindPlan struct {
+	// Spans may number MaxRewindSpans, or without a filter MaxRewindKeys if each is one key.
 	Spans []Span
 	// To may be 0 if the filter names tags. It then means just before their first write in the retention window.
 	To     Timestamp
@@ -171,9 +172,13 @@ type rewinding struct {
 	*pb.Job
 	// switched are the spans without those left.
 	switched []*pb.Span
+	// list is set for a plan whose spans only outline its keys.
+	list *keyList
 }
 
-func rewindingOf(job *pb.Job) rewinding { return rewinding{job, keys.Subtract(job.Spans, job.Leave)} }
+func rewindingOf(job *pb.Job) rewinding {
+	return rewinding{Job: job, switched: keys.Subtract(job.Spans, job.Leave)}
+}
 
 // selective reports whether a node has to plan the rewind.
 func (r rewinding) selective() bool { return r.Rule.Selective() }

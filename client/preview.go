@@ -106,7 +106,11 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 
 // openPreview pins the history that a plan needs, and counts nothing yet.
 func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
-	givenTo := plan.To != 0
+	givenTo, given := plan.To != 0, plan.Spans
+	plan, list, err := c.outline(plan, MaxRewindSpans)
+	if err != nil {
+		return nil, failure(ctx, err)
+	}
 	plan, start, pin, err := c.complete(ctx, plan, c.router.Hold)
 	defer pin.Release()
 	if err != nil {
@@ -117,6 +121,9 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 		return nil, err
 	}
 	record := rewindOf(meant.Job)
+	if meant.list = list; list != nil {
+		plan.Spans, record.Spans = given, given
+	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
 	// If the pin is refused, the ranges decide whether the history can be read.
 	p.pin, _ = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(meant.Spans, meant.Leave)), meant.To)
@@ -125,7 +132,7 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 
 func (p *Preview) compute(ctx context.Context) error {
 	c, meant := p.client, p.meant
-	at, err := c.instant(ctx, p.Spans, AsOfNow, p.To)
+	at, err := c.instant(ctx, each(meant.Spans, spanOf), AsOfNow, p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
 	}
@@ -141,7 +148,7 @@ func (p *Preview) compute(ctx context.Context) error {
 		case i == 1 && !meant.selective():
 			q := meant.query(at, ChangeOptions{}, true)
 			q.opts.Pinned = p.pin.Held()
-			p.Summary, errs[i] = summarize(c.pages(ctx, q))
+			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
 		}
@@ -162,6 +169,9 @@ func (p *Preview) compute(ctx context.Context) error {
 func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err error) {
 	if !p.meant.selective() && p.meant.coversAll() {
 		return false, nil // nothing is outside
+	}
+	if p.meant.list != nil {
+		return true, nil
 	}
 	result, err := p.client.askPreview(ctx, p.meant.question(at))
 	if errors.Is(err, ErrLimit) && !p.meant.selective() {
@@ -221,12 +231,16 @@ func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp,
 
 // reopen returns what a plan does, and the timestamp to preview it at.
 func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
+	plan, list, err := c.outline(plan, MaxRewindSpans)
+	if err != nil {
+		return meant, at, failure(ctx, err)
+	}
 	_, start, pin, err := c.complete(ctx, plan, c.router.Hold)
 	defer pin.Release()
 	if err == nil {
 		meant, err = c.meaning(ctx, start)
 	}
-	if err == nil {
+	if meant.list = list; err == nil {
 		at, err = c.instant(ctx, each(meant.Spans, spanOf), at, Timestamp(meant.To))
 	}
 	return meant, at, err
@@ -241,7 +255,7 @@ func (c *Client) checkWindow(ctx context.Context, r rewinding, at Timestamp) err
 func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp, opts ChangeOptions, pinned bool) iter.Seq2[*pb.PageResult, error] {
 	q := meant.query(at, opts, false)
 	if q.opts.Pinned = pinned; !meant.selective() {
-		return c.pages(ctx, q)
+		return c.listPages(ctx, meant.list, q)
 	}
 	return func(yield func(*pb.PageResult, error) bool) {
 		if opts.Limit < 0 {

@@ -45,7 +45,9 @@ type Rewind struct {
 	// Spans holds all SpanCount spans if the record is from GetRewind, and otherwise the first few.
 	Spans     []Span
 	SpanCount int
-	To        Timestamp
+	// ListedKeys, if not 0, says that the rewind covers only so many of the keys in Spans, which its plan listed.
+	ListedKeys uint64
+	To         Timestamp
 	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Account leave them out.
 	Partial bool
 	// Filter is empty for an undo. OnlyTag is its tag if it tests nothing else, and for an undo the undone rewind's Tag.
@@ -103,7 +105,7 @@ func rewindOf(j *pb.Job) Rewind {
 		return Rewind{}
 	}
 	r := Rewind{
-		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), To: Timestamp(j.To), Partial: j.Partial,
+		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial,
 		Filter: filterOf(j.Rule.GetFilter()), Leave: each(j.Leave, spanOf), Dependents: Dependents(j.Rule.GetDependents()),
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
@@ -147,8 +149,15 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 // After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	const searches = 3
+	plan, list, err := c.outline(plan, c.lists.spans)
+	if err != nil {
+		return Rewind{}, failure(ctx, err)
+	}
 	for search := 1; ; search++ {
 		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
+		if err == nil && list != nil {
+			err = c.upload(ctx, list, start)
+		}
 		if err != nil {
 			pin.Release()
 			return Rewind{}, err
@@ -273,7 +282,7 @@ func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions,
 		if err != nil {
 			return query{}, err
 		}
-		if !r.selective() {
+		if !r.selective() && r.List == nil {
 			return r.query(Timestamp(r.At-1), opts, summary), nil
 		}
 		q := r.query(Timestamp(r.At), opts, summary)

@@ -22,7 +22,7 @@ func (c *Client) CheckPlan(ctx context.Context, plan RewindPlan) ([]Warning, err
 		return nil, err
 	}
 	defer p.Close()
-	at, err := c.instant(ctx, p.Spans, AsOfNow, p.To)
+	at, err := c.instant(ctx, each(p.meant.Spans, spanOf), AsOfNow, p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
 	}
@@ -59,11 +59,20 @@ func (p *Preview) slips() (warnings []Warning) {
 
 // findUnmatched also has every range check that To is within the window.
 func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
-	unmatched, err := p.vacant(ctx, p.Spans, at)
+	vacant := func(spans []Span) ([]Span, error) { return p.vacant(ctx, spans, at) }
+	var unmatched []Span
+	var err error
+	asked := len(p.Spans)
+	if list := p.meant.list; list != nil {
+		asked = len(list.keys)
+		unmatched, err = mapChunks(p.client.rt, list, vacant)
+	} else {
+		unmatched, err = vacant(p.Spans)
+	}
 	switch {
 	case err != nil || p.Plan.Undo != 0:
 		return err
-	case len(unmatched) == len(p.Spans) && !p.meant.selective():
+	case len(unmatched) == asked && !p.meant.selective():
 		return failure(ctx, keys.NothingToRewind(nil))
 	}
 	if p.Unmatched = unmatched; len(p.Plan.Leave) == 0 {

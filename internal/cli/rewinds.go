@@ -93,6 +93,9 @@ func addRewind(o object, r client.Rewind) object {
 	plan := view.PlanOf(r)
 	plan.MaxDiscards = r.MaxDiscards
 	addAccount(addPlan(o, plan, r.OnlyTag), r.Account)
+	if r.ListedKeys > 0 {
+		o["listed_keys"] = r.ListedKeys
+	}
 	o["spans"], o["span_count"], o["ranges"] = spansJSON(r.Spans), r.SpanCount, r.Ranges
 	if r.Committed() {
 		o["at"] = r.At

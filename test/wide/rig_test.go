@@ -34,7 +34,7 @@ var everything = []client.Span{client.All()}
 
 // rig is a cluster in which range i holds the keys that start with prefix(i).
 type rig struct {
-	*testing.B
+	testing.TB
 	cluster *devcluster.Cluster
 	db      *client.Client
 	ranges  int
@@ -44,13 +44,12 @@ func prefix(i int) []byte { return fmt.Appendf(nil, "tenant/%06d/", i) }
 
 func invoice(inRange, n int) []byte { return fmt.Appendf(prefix(inRange), "invoice/%07d", n) }
 
-func newRig(b *testing.B, ranges int) *rig {
-	r := &rig{B: b, ranges: ranges}
+func newRig(b testing.TB, ranges int) *rig {
+	r := &rig{TB: b, ranges: ranges}
 	options := devcluster.Options{Nodes: *nodes, NodeArgs: func(int) []string { return []string{"--memory", *memory} }}
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, prefix(i))
 	}
-	b.ReportMetric(0, "ns/op")
 	r.timed("start-s", func() { r.cluster = devtest.Start(b, options) })
 	r.db = r.open()
 	return r
@@ -70,8 +69,11 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) report(unit string, figure float64) {
-	fmt.Fprintf(os.Stderr, "%s  %s: %.4g\n", time.Now().Format("15:04:05.000"), unit, figure)
-	r.ReportMetric(figure, unit)
+	if b, ok := r.TB.(*testing.B); ok {
+		fmt.Fprintf(os.Stderr, "%s: %.4g\n", unit, figure)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(figure, unit)
+	}
 }
 
 func (r *rig) timed(unit string, f func()) float64 {

@@ -97,7 +97,7 @@ func (r *rig) rewind(db *client.Client, t *traffic, name string, plan client.Rew
 	r.report(name+"-stall-in-damaged-ranges-ms", in)
 	r.report(name+"-stall-elsewhere-ms", out)
 	if len(job.Setbacks) > 0 {
-		r.Logf("%s: %v", name, job.Setbacks)
+		r.Logf("%s: %.200v", name, job.Setbacks[0].Why)
 	}
 	return job, took
 }

@@ -20,6 +20,9 @@ func checkRewind(r *pb.StartRewind) error {
 		return err
 	}
 	rule, filtered := &pb.Rule{Filter: r.GetFilter(), Dependents: r.GetDependents()}, r.GetOnlyTag() != "" || !r.GetFilter().Empty()
+	if err := checkList(r, filtered); err != nil {
+		return err
+	}
 	switch {
 	case r.GetUndoes() == 0 && !filtered && (r.GetDependents() != pb.Rule_KEEP || r.MaxDiscards != nil):
 		return invalid("a rewind without a filter takes back every write in its spans, so it has no dependents to keep, discard or cut")

@@ -115,7 +115,9 @@ type Job struct {
 	// Later jobs over any of its keys wait for it.
 	Priority bool `protobuf:"varint,27,opt,name=priority,proto3" json:"priority,omitempty"`
 	// How many of the ranges the commit fenced. The rewind changed nothing in the others.
-	Fenced        uint64 `protobuf:"varint,28,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced uint64 `protobuf:"varint,28,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Set if the rule is listed.
+	List          *KeyList `protobuf:"bytes,29,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,136 @@ func (x *Job) GetFenced() uint64 {
 	return 0
 }
 
+func (x *Job) GetList() *KeyList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// KeyList names the keys of a rewind that has too many for spans. They are stored in pieces until the job ends.
+type KeyList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen at random by the client.
+	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Pieces uint32 `protobuf:"varint,2,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Keys   uint64 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The same for the same keys.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyList) Reset() {
+	*x = KeyList{}
+	mi := &file_rewind_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyList) ProtoMessage() {}
+
+func (x *KeyList) ProtoReflect() protoreflect.Message {
+	mi := &file_rewind_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
+func (*KeyList) Descriptor() ([]byte, []int) {
+	return file_rewind_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyList) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyList) GetPieces() uint32 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *KeyList) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *KeyList) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type ListPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"` // a keys.List
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPiece) Reset() {
+	*x = ListPiece{}
+	mi := &file_rewind_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPiece) ProtoMessage() {}
+
+func (x *ListPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_rewind_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPiece.ProtoReflect.Descriptor instead.
+func (*ListPiece) Descriptor() ([]byte, []int) {
+	return file_rewind_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListPiece) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListPiece) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Setback is something that ended one of a job's attempts, or held it up.
 type Setback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +470,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +482,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +495,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{1}
+	return file_rewind_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Setback) GetAt() int64 {
@@ -409,6 +541,9 @@ type StartRewind struct {
 	Dependents  Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
 	Leave       []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
 	MaxDiscards *uint64         `protobuf:"varint,10,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	// The rewind covers only these keys of the spans. With piece, the request starts nothing, and only stores that part of them.
+	List  *KeyList   `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
+	Piece *ListPiece `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
 	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -417,7 +552,7 @@ type StartRewind struct {
 
 func (x *StartRewind) Reset() {
 	*x = StartRewind{}
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +564,7 @@ func (x *StartRewind) String() string {
 func (*StartRewind) ProtoMessage() {}
 
 func (x *StartRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +577,7 @@ func (x *StartRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRewind.ProtoReflect.Descriptor instead.
 func (*StartRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{2}
+	return file_rewind_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartRewind) GetToken() []byte {
@@ -515,6 +650,20 @@ func (x *StartRewind) GetMaxDiscards() uint64 {
 	return 0
 }
 
+func (x *StartRewind) GetList() *KeyList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *StartRewind) GetPiece() *ListPiece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
 func (x *StartRewind) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -534,7 +683,7 @@ type GetRewind struct {
 
 func (x *GetRewind) Reset() {
 	*x = GetRewind{}
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +695,7 @@ func (x *GetRewind) String() string {
 func (*GetRewind) ProtoMessage() {}
 
 func (x *GetRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +708,7 @@ func (x *GetRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRewind.ProtoReflect.Descriptor instead.
 func (*GetRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{3}
+	return file_rewind_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRewind) GetId() uint64 {
@@ -593,7 +742,7 @@ type CancelRewind struct {
 
 func (x *CancelRewind) Reset() {
 	*x = CancelRewind{}
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +754,7 @@ func (x *CancelRewind) String() string {
 func (*CancelRewind) ProtoMessage() {}
 
 func (x *CancelRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +767,7 @@ func (x *CancelRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRewind.ProtoReflect.Descriptor instead.
 func (*CancelRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{4}
+	return file_rewind_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CancelRewind) GetId() uint64 {
@@ -639,7 +788,7 @@ type ListRewinds struct {
 
 func (x *ListRewinds) Reset() {
 	*x = ListRewinds{}
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +800,7 @@ func (x *ListRewinds) String() string {
 func (*ListRewinds) ProtoMessage() {}
 
 func (x *ListRewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +813,7 @@ func (x *ListRewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRewinds.ProtoReflect.Descriptor instead.
 func (*ListRewinds) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{5}
+	return file_rewind_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRewinds) GetBefore() uint64 {
@@ -690,7 +839,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_rewind_proto_msgTypes[6]
+	mi := &file_rewind_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +851,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[6]
+	mi := &file_rewind_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +864,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{6}
+	return file_rewind_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobList) GetJobs() []*Job {
@@ -731,7 +880,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xd9\x06\n" +
+	"rule.proto\"\xfe\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -759,7 +908,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
 	"\apartial\x18\x1a \x01(\bR\apartial\x12\x1a\n" +
 	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
-	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\"T\n" +
+	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\x12#\n" +
+	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -769,12 +919,20 @@ const file_rewind_proto_rawDesc = "" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x05B\x0f\n" +
-	"\r_max_discards\"n\n" +
+	"\r_max_discards\"]\n" +
+	"\aKeyList\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06pieces\x18\x02 \x01(\rR\x06pieces\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"5\n" +
+	"\tListPiece\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\"n\n" +
 	"\aSetback\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xf8\x02\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xc6\x03\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -788,7 +946,9 @@ const file_rewind_proto_rawDesc = "" +
 	"dependents\x12\"\n" +
 	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x12&\n" +
 	"\fmax_discards\x18\n" +
-	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12\x16\n" +
+	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12#\n" +
+	"\x04list\x18\v \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12'\n" +
+	"\x05piece\x18\f \x01(\v2\x11.ebb.v1.ListPieceR\x05piece\x12\x16\n" +
 	"\x06ticket\x18\x14 \x01(\x06R\x06ticketB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
@@ -816,42 +976,47 @@ func file_rewind_proto_rawDescGZIP() []byte {
 }
 
 var file_rewind_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rewind_proto_goTypes = []any{
 	(Job_Phase)(0),       // 0: ebb.v1.Job.Phase
 	(*Job)(nil),          // 1: ebb.v1.Job
-	(*Setback)(nil),      // 2: ebb.v1.Setback
-	(*StartRewind)(nil),  // 3: ebb.v1.StartRewind
-	(*GetRewind)(nil),    // 4: ebb.v1.GetRewind
-	(*CancelRewind)(nil), // 5: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),  // 6: ebb.v1.ListRewinds
-	(*JobList)(nil),      // 7: ebb.v1.JobList
-	(*Span)(nil),         // 8: ebb.v1.Span
-	(*Rule)(nil),         // 9: ebb.v1.Rule
-	(*Account)(nil),      // 10: ebb.v1.Account
-	(Code)(0),            // 11: ebb.v1.Code
-	(*Filter)(nil),       // 12: ebb.v1.Filter
-	(Rule_Dependents)(0), // 13: ebb.v1.Rule.Dependents
+	(*KeyList)(nil),      // 2: ebb.v1.KeyList
+	(*ListPiece)(nil),    // 3: ebb.v1.ListPiece
+	(*Setback)(nil),      // 4: ebb.v1.Setback
+	(*StartRewind)(nil),  // 5: ebb.v1.StartRewind
+	(*GetRewind)(nil),    // 6: ebb.v1.GetRewind
+	(*CancelRewind)(nil), // 7: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),  // 8: ebb.v1.ListRewinds
+	(*JobList)(nil),      // 9: ebb.v1.JobList
+	(*Span)(nil),         // 10: ebb.v1.Span
+	(*Rule)(nil),         // 11: ebb.v1.Rule
+	(*Account)(nil),      // 12: ebb.v1.Account
+	(Code)(0),            // 13: ebb.v1.Code
+	(*Filter)(nil),       // 14: ebb.v1.Filter
+	(Rule_Dependents)(0), // 15: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
-	8,  // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
+	10, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
 	0,  // 1: ebb.v1.Job.phase:type_name -> ebb.v1.Job.Phase
-	2,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
-	9,  // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
-	8,  // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
-	10, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
-	11, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
-	0,  // 7: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	8,  // 8: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	12, // 9: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	13, // 10: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	8,  // 11: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	1,  // 12: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
+	11, // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
+	10, // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
+	12, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
+	13, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
+	2,  // 7: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
+	0,  // 8: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	10, // 9: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	14, // 10: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	15, // 11: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	10, // 12: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	2,  // 13: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	3,  // 14: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	1,  // 15: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
@@ -864,14 +1029,14 @@ func file_rewind_proto_init() {
 	file_repair_proto_init()
 	file_rule_proto_init()
 	file_rewind_proto_msgTypes[0].OneofWrappers = []any{}
-	file_rewind_proto_msgTypes[2].OneofWrappers = []any{}
+	file_rewind_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rewind_proto_rawDesc), len(file_rewind_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,9 @@ type Rule struct {
 	Filter     *Filter                `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
 	Dependents Rule_Dependents        `protobuf:"varint,2,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
 	// The commit timestamp of the rewind that this one undoes.
-	Undoes        int64 `protobuf:"varint,3,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Undoes int64 `protobuf:"varint,3,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	// The rewind is plain, and covers only those keys of its spans that its Exceptions list.
+	Listed        bool `protobuf:"varint,4,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Rule) GetUndoes() int64 {
 	return 0
 }
 
+func (x *Rule) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 // Exceptions is a piece of what the planner has worked out for a rewind. Of two pieces that
 // disagree, the one with the higher sequence number holds.
 type Exceptions struct {
@@ -146,7 +155,9 @@ type Exceptions struct {
 	Transactions []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	Withdrawn    []byte `protobuf:"bytes,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Sorted by key.
-	Values        []*Replayed `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	Values []*Replayed `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	// For a listed rewind, instead of the rest: some of its keys, as a keys.List.
+	Keys          []byte `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +216,13 @@ func (x *Exceptions) GetWithdrawn() []byte {
 func (x *Exceptions) GetValues() []*Replayed {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *Exceptions) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -285,24 +303,27 @@ var File_rule_proto protoreflect.FileDescriptor
 const file_rule_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"rule.proto\x12\x06ebb.v1\x1a\ffilter.proto\"\xaa\x01\n" +
+	"rule.proto\x12\x06ebb.v1\x1a\ffilter.proto\"\xc2\x01\n" +
 	"\x04Rule\x12&\n" +
 	"\x06filter\x18\x01 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x127\n" +
 	"\n" +
 	"dependents\x18\x02 \x01(\x0e2\x17.ebb.v1.Rule.DependentsR\n" +
 	"dependents\x12\x16\n" +
-	"\x06undoes\x18\x03 \x01(\x03R\x06undoes\")\n" +
+	"\x06undoes\x18\x03 \x01(\x03R\x06undoes\x12\x16\n" +
+	"\x06listed\x18\x04 \x01(\bR\x06listed\")\n" +
 	"\n" +
 	"Dependents\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\b\n" +
 	"\x04UNDO\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"\x94\x01\n" +
+	"\x03CUT\x10\x02\"\xa8\x01\n" +
 	"\n" +
 	"Exceptions\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\"\n" +
 	"\ftransactions\x18\x02 \x01(\fR\ftransactions\x12\x1c\n" +
 	"\twithdrawn\x18\x03 \x01(\fR\twithdrawn\x12(\n" +
-	"\x06values\x18\x04 \x03(\v2\x10.ebb.v1.ReplayedR\x06values\"d\n" +
+	"\x06values\x18\x04 \x03(\v2\x10.ebb.v1.ReplayedR\x06values\x12\x12\n" +
+	"\x04keys\x18\n" +
+	" \x01(\fR\x04keys\"d\n" +
 	"\bReplayed\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bswitched\x18\x02 \x01(\bR\bswitched\x12\x12\n" +

@@ -155,7 +155,9 @@ func (c *coordinator) attempt() {
 	})
 	if committed {
 		c.dropPlan()
-		c.unresolved = r.fencedSpans()
+		if c.job.List == nil { // or spared ranges have pieces to drop
+			c.unresolved = r.fencedSpans()
+		}
 		c.finish()
 		c.log.Info("rewind committed", "at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began)
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {

@@ -66,9 +66,9 @@ type Jobs struct {
 	cancel context.CancelFunc
 	tasks  *sched.Group
 
-	plans      *repair.Env
-	previews   *previews
-	maxRunning int
+	plans                  *repair.Env
+	previews               *previews
+	maxRunning, maxUploads int
 	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
 	crowded, swept atomic.Int64
 
@@ -82,12 +82,12 @@ func New(cfg Config) *Jobs {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	j := &Jobs{cfg: cfg, maxRunning: maxRunning, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}, waiters: map[uint64][]sched.Signal{}}
+	j := &Jobs{cfg: cfg, maxRunning: maxRunning, maxUploads: maxUploads, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}, waiters: map[uint64][]sched.Signal{}}
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits}
 	if cfg.Simulated {
-		j.plans.Limits = repair.SmallLimits
+		j.plans.Limits, j.maxUploads = repair.SmallLimits, maxRunning // every client there sends lists
 	}
 	return j
 }
@@ -201,7 +201,7 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 			problems = append(problems, stuck(job, now))
 		}
 	}
-	return problems, nil
+	return problems, j.dropUnclaimed(ctx, func(e meta.Entry, _ *pb.Job) bool { return j.ageOf(e) > uploadLife })
 }
 
 func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {

@@ -46,6 +46,9 @@ func (c *coordinator) prepare() bool {
 	if err == nil {
 		err = c.checkMatch(ctx)
 	}
+	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
+		err = c.stageList(ctx, attempt)
+	}
 	if err == nil && c.job.Rule.Selective() {
 		if err = c.catchUp(ctx, attempt); err == nil {
 			err = c.checkPriority(ctx, id)

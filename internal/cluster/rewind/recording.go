@@ -27,11 +27,16 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	}
 	job := &pb.Job{
 		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, MaxDiscards: plan.MaxDiscards,
-		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason,
+		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
 	if err := putSpans(tx, job, plan.Spans); err != nil {
 		return nil, err
+	}
+	if job.List != nil {
+		if err := claimList(tx, job); err != nil {
+			return nil, err
+		}
 	}
 	putJob(tx, job)
 	pinned := plan.Spans

@@ -87,6 +87,9 @@ func putJob(tx *meta.Tx, job *pb.Job) {
 	if ended(job) {
 		tx.Delete(keyOf(beatPrefix, job.Id))
 		tx.DropPin(pinName(job.Id))
+		if job.List != nil {
+			dropList(tx, job.List)
+		}
 	} else {
 		putBeat(tx, job.Id)
 	}

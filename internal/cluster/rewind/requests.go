@@ -32,8 +32,18 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	var err error
 	switch op := req.GetOp().(type) {
 	case *pb.Request_StartRewind:
-		if job, err = j.start(ctx, req.User, op.StartRewind); errors.Is(err, errNoTicket) {
+		start := op.StartRewind
+		if start.Piece != nil {
+			return &pb.Response{}, j.storePiece(ctx, req.User, start.List, start.Piece)
+		}
+		if job, err = j.start(ctx, req.User, start); errors.Is(err, errNoTicket) {
 			return j.issueTicket(ctx)
+		}
+		if start.List != nil && job.GetList().GetId() != start.List.Id && (err == nil || (trouble{err: err}).final() || pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_FUTURE)) {
+			// No job will claim it. If this fails, it expires.
+			_ = j.dropUnclaimed(ctx, func(_ meta.Entry, upload *pb.Job) bool {
+				return upload.List.Id == start.List.Id && upload.User == req.User
+			})
 		}
 	case *pb.Request_GetRewind:
 		job, err = j.get(ctx, op.GetRewind, time.Duration(req.TimeoutMs)*time.Millisecond)
@@ -137,6 +147,9 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
 // meaning encodes what a job does, in whichever disk format it was recorded.
 func meaning(job *pb.Job, spans []*pb.Span) []byte {
 	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: job.Leave, MaxDiscards: job.MaxDiscards}
+	if job.List != nil {
+		meant.List = &pb.KeyList{Digest: job.List.Digest}
+	}
 	meant.Rule = &pb.Rule{Filter: filterWith(job.Rule.GetFilter(), job.OnlyTag), Dependents: job.Rule.GetDependents()}
 	return encode(meant)
 }
@@ -156,10 +169,10 @@ func filterWith(f *pb.Filter, tag string) *pb.Filter {
 // plan returns what a request asks for, as a job with all its spans and no id.
 func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if req.Undoes == 0 {
-		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason}
-		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents}
+		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List}
+		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
 		// A node that has yet to be upgraded must not hold up a plain rewind, which format 1 can express.
-		if policy := j.cfg.Policy(); job.Rule.Filter == nil && policy.GetSettings() != nil && policy.ClusterVersion() < pb.Version2 {
+		if policy := j.cfg.Policy(); job.Rule.Filter == nil && req.List == nil && policy.GetSettings() != nil && policy.ClusterVersion() < pb.Version2 {
 			job.Rule = nil
 		}
 		return job, nil

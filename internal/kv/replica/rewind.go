@@ -89,9 +89,10 @@ func (s *state) marks(piece *pb.Stage) bool {
 	return slices.ContainsFunc(s.markers, func(m *pb.Marker) bool { return owns(m, piece) })
 }
 
-// abandons reports whether a resolve aborts an attempt that has pieces here.
+// abandons reports whether a resolve leaves pieces here of no use: their attempt has aborted, or has spared the range.
 func (s *state) abandons(res *pb.Resolve) bool {
-	return res.Outcome.GetAt() == 0 && slices.ContainsFunc(s.staged, stagedBy(res.Id))
+	i := slices.IndexFunc(s.staged, stagedBy(res.Id))
+	return i >= 0 && (res.Outcome.GetAt() == 0 || s.lock(res.Id) == nil && !s.marks(s.staged[i]))
 }
 
 // expireStaged drops the pieces that no fence can claim any more.

@@ -102,6 +102,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 		return job
 	}
 	job.Spans = keys.Subtract(spans, hidden)
+	job.List = nil // it counts keys that u may not see
 	// The account is of all the keys, and what went wrong may name any.
 	job.Partial, job.SpanCount, job.Account, job.Detail, job.Setbacks = true, uint64(len(job.Spans)), nil, "", nil
 	if job.Leave = keys.Common(job.Leave, visible); !allSpans {

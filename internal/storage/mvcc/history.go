@@ -105,7 +105,8 @@ func (h *History) covered(i int) bool {
 	memo := &h.memos[i]
 	if memo.serial != h.serial {
 		memo.serial, memo.resolved, memo.judged = h.serial, false, false
-		memo.covers = keys.Has(h.view.Markers[i].Spans, h.Key())
+		m := h.view.Markers[i]
+		memo.covers = keys.Has(m.Spans, h.Key()) && (!m.Rule.GetListed() || lists(h.exceptions(i), h.Key()))
 	}
 	return memo.covers
 }

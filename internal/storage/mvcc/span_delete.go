@@ -178,11 +178,15 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, m *pb.Marker) (changed bool) {
 		if c.Assign(m.To, m.Rule); !c.Decide(m.Rule, r.view.exceptions(m)) {
 			continue
 		}
-		outside := keys.Subtract(part.Spans, m.Spans)
+		inside := r.view.coveredBy(m, part.Spans)
+		if len(inside) == 0 {
+			continue
+		}
+		outside := keys.Subtract(part.Spans, inside)
 		if len(outside) > 0 {
 			d.Parts = append(d.Parts, &pb.SpanDelete_Part{Spans: outside, Switched: slices.Clone(part.Switched)})
 		}
-		part.Spans, part.Switched, changed = keys.Subtract(part.Spans, outside), append(part.Switched, m.At), true
+		part.Spans, part.Switched, changed = inside, append(part.Switched, m.At), true
 	}
 	return changed
 }

@@ -27,15 +27,22 @@ func (p *page) plan(q *pb.PlanQuery) error {
 	pl := planner{page: p, out: p.newChanges(q.GetSummary()), query: q, to: max(q.GetTo(), 0), onlyTag: q.GetOnlyTag()}
 	defer pl.out.finish()
 	return p.eachWritten(pl.to, func(c *mvcc.Cursor) bool {
+		newest := c.Newest()
+		if q.GetCommitted() { // only the rewind's own versions say which keys it listed
+			if newest.At != p.request.At {
+				return true
+			}
+			newest = c.Before(newest)
+		}
 		switch {
 		case q.GetDoubtfulOnly():
 			return true
-		case !pl.discards(c, c.Newest()):
+		case !pl.discards(c, newest):
 			return pl.conflict(c)
 		case q.GetConflictsOnly():
 			return true
 		default:
-			return pl.restore(c)
+			return pl.restore(c, newest)
 		}
 	})
 }
@@ -46,12 +53,11 @@ func (pl *planner) discards(c *mvcc.Cursor, v mvcc.Version) bool {
 }
 
 // restore reports a key that the rewind gives a new version, even one equal to the old.
-func (pl *planner) restore(c *mvcc.Cursor) bool {
+func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 	if pl.full() {
 		return false
 	}
-	v := c.Newest()
-	newest := *c.Load(v)
+	newest, newestAt := *c.Load(v), v.At
 	var change *pb.Change
 	if pl.out.wantsChange() {
 		change = &pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(v), Rewound: true}
@@ -71,13 +77,13 @@ func (pl *planner) restore(c *mvcc.Cursor) bool {
 			listed = pl.out.listDiscarded(change, c, v, listed)
 		}
 	}
-	pl.out.count(newest.Tag, c.Newest().At, newest.Exists, c.Load(v).Exists)
+	pl.out.count(newest.Tag, newestAt, newest.Exists, c.Load(v).Exists)
 	if change != nil {
 		change.After = c.Copy(v)
 		pl.out.add(change)
 	}
 	if stacked && pl.onlyTag == "" {
-		writes := c.Chain(pl.to, pl.request.At)
+		writes := c.Chain(pl.to, newestAt)
 		writes.Assign(pl.to, nil)
 		for _, w := range writes.Writes {
 			if w.Role == chain.Returns {

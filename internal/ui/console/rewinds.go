@@ -112,7 +112,7 @@ func (v *visit) job() error {
 	switch {
 	case v.Param("transactions") != "":
 		var again *client.RewindPlan
-		if head.Allowed && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans {
+		if head.Allowed && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 			again = new(view.PlanOf(r))
 		}
 		return v.listTransactions(again, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
@@ -133,7 +133,7 @@ func (v *visit) job() error {
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans)}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
-	if r.Phase == client.Failed && !r.Partial && len(r.Spans) <= linkedSpans {
+	if r.Phase == client.Failed && !r.Partial && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 		h.Again = new(planLink(view.PlanOf(r)))
 	}
 	if !r.Committed() {

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
-// PlanOf returns the plan that a rewind's record shows.
+// PlanOf returns the plan that a rewind's record shows. Of listed keys it has only the spans around them, which must not be rewound in their place.
 func PlanOf(r client.Rewind) client.RewindPlan {
 	if r.Undoes != 0 {
 		return client.RewindPlan{Undo: r.Undoes, Dependents: r.Dependents}
@@ -21,6 +21,9 @@ func PlanOf(r client.Rewind) client.RewindPlan {
 
 // Scope names the keys of a rewind's record.
 func Scope(r client.Rewind) string {
+	if r.ListedKeys > 0 && !r.Partial {
+		return text.Count(r.ListedKeys, "listed key") + " within " + Spans(r.Spans, r.SpanCount)
+	}
 	if r.Partial {
 		return Spans(r.Spans, r.SpanCount) + ", and keys that you may not see"
 	}
