@@ -37,6 +37,7 @@ func (p *Policy) Require(version uint32, feature string) error {
 	if p.ClusterVersion() >= version {
 		return nil
 	}
-	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d; `ebb status` says what holds it back",
+	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d until every node has run this build; "+
+		"`ebb status` names those that have not: start or upgrade each, or run `ebb nodes lost` for one that is gone for good",
 		feature, version, p.ClusterVersion())
 }

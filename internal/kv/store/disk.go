@@ -90,7 +90,7 @@ func (s *Store) seal() {
 // syncLog makes each fsync cover all that was sealed during the one before.
 func (s *Store) syncLog() {
 	for s.disk.sealed.Wait(s.ctx, sched.Forever) {
-		began := s.rt.Mono()
+		began, before := s.rt.Mono(), s.log.Synced()
 		sequence, err := s.log.Sync()
 		if err != nil {
 			s.fail(err)
@@ -100,7 +100,7 @@ func (s *Store) syncLog() {
 		s.disk.syncs.Add(1)
 		took := s.rt.Mono() - began
 		s.noteSync(took)
-		s.health.judge.Synced(took)
+		s.health.judge.Synced(took, s.log.Synced()-before)
 		s.loop.WakeHere()
 	}
 }

@@ -55,6 +55,8 @@ var measured = [measures]struct {
 const (
 	// ratio is how many times its neighbours' figure makes a node slow. It has recovered at half of that.
 	ratio = 4
+	// bytesPerMicrosecond is a speed that any sound disk has. A node that has more to write than the others is not slow.
+	bytesPerMicrosecond = 64
 	// late is the gap between two heartbeats that shows one to be lost or held up.
 	late = lease.Interval * 3 / 2
 	// forgetAfter is the silence after which a neighbour has no say.
@@ -80,9 +82,9 @@ type Judge struct {
 	unwell, proof time.Duration
 }
 
-// Synced takes the time of a sync of the log. It alone may be called from any task.
-func (j *Judge) Synced(took time.Duration) {
-	micros := min(took, time.Minute).Microseconds()
+// Synced takes the time and the size of a sync of the log. It alone may be called from any task.
+func (j *Judge) Synced(took time.Duration, bytes int64) {
+	micros := max(1, min(took, time.Minute).Microseconds()-bytes/bytesPerMicrosecond)
 	j.syncTime.Add(micros)
 	j.syncSquares.Add(micros * micros)
 }

@@ -17,6 +17,7 @@ type node struct {
 	sync, delay time.Duration
 	// loseEvery loses one in so many of the heartbeats that it sends.
 	loseEvery int
+	bytes     int64
 }
 
 type cluster struct {
@@ -43,7 +44,7 @@ func (c *cluster) run(d time.Duration) (slow string) {
 					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Pace: a.Tell(uint32(to), at)}, at+a.delay)
 				}
 			}
-			if a.Synced(a.sync); c.beats%10 == 0 {
+			if a.Synced(a.sync, a.bytes); c.beats%10 == 0 {
 				a.Tick(at)
 			}
 			if name := string(rune('0' + from)); a.Why() != "" && !strings.Contains(slow, name) {
@@ -83,6 +84,14 @@ func TestOneStallMakesNoNodeSlow(t *testing.T) {
 		if c.nodes[1].loseEvery = 0; slow+c.run(10*time.Second) != "" {
 			t.Errorf("a stall of %v makes a node slow", length)
 		}
+	}
+}
+
+func TestNodeWithMoreToWriteIsNotSlow(t *testing.T) {
+	c := three()
+	c.nodes[1].sync, c.nodes[1].bytes = 200*ms, 16<<20
+	if slow := c.run(time.Minute); slow != "" {
+		t.Errorf("the slow nodes are %q", slow)
 	}
 }
 

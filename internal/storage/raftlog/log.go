@@ -147,6 +147,9 @@ func (l *Log) Seal() uint64 {
 // After an error the log takes no more writes: a failed fsync may have lost anything it covered.
 func (l *Log) Sync() (uint64, error) { return l.writer.sync() }
 
+// Synced returns the bytes that the log has ever made durable. It belongs to the task that calls Sync.
+func (l *Log) Synced() int64 { return int64(l.writer.durable) }
+
 // Close syncs what is buffered and closes the files. Nothing else may be using the log.
 func (l *Log) Close() error {
 	l.Seal()

@@ -1,0 +1,19 @@
+package main
+
+func init() {
+	const file = "replication/slow/slow.go"
+	faults = append(faults, []fault{
+		{name: "slow: a slow node keeps its leaderships", scenario: "TestSlowNodeGivesUpItsLeaderships", edits: []edit{
+			{"kv/store/health.go", `why != "" {`, "false {"},
+		}},
+		{name: "slow: its handovers get no more time", scenario: "TestSlowNodeGivesUpItsLeaderships", edits: []edit{
+			{"kv/replica/move.go", "limit = reluctantLimit", "_ = reluctantLimit"},
+		}},
+		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
+			{file, " + ratio*others", ""},
+		}},
+		{name: "slow: a near miss does not lengthen the promises", scenario: "TestNearMissLengthensThePromises", edits: []edit{
+			{"replication/lease/lease.go", "p.noteRenewal(sent, t.now)", ""},
+		}},
+	}...)
+}
