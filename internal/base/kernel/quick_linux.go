@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -34,11 +33,4 @@ func Unread(fd int) int {
 func Poll(set int, buf []unix.EpollEvent) []unix.EpollEvent {
 	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&buf[0])), uintptr(len(buf)), 0, 0, 0)
 	return buf[:max(int(n), 0)]
-}
-
-// Clock reads one of the kernel's clocks.
-func Clock(id int) (time.Duration, unix.Errno) {
-	var ts unix.Timespec
-	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(id), uintptr(unsafe.Pointer(&ts)), 0)
-	return time.Duration(ts.Nano()), errno
 }
