@@ -6,7 +6,7 @@ import (
 )
 
 // BeatEvery is the time between two beats of a loop. A read waits half of it on average.
-const BeatEvery = 1500 * time.Microsecond
+const BeatEvery = 1300 * time.Microsecond
 
 // Turn is one step of a loop. It is told how long the loop has been wanted, and returns how long the next may wait.
 type Turn func(late time.Duration) (wait time.Duration)
@@ -22,11 +22,16 @@ type Loop interface {
 	WakeHere()
 	// Pass, called in a turn, lets what the turn has sent leave before it goes on.
 	Pass()
+	// Share has a task run soon, perhaps beside the turn. The task must not block.
+	Share(task func())
 	// Align gives the time on a clock that all nodes share, so that their beats fall together.
 	Align(shared time.Duration)
 	// Beat, called in a turn, returns the shared time of the last beat, if clients' requests are being brought on
 	// a beat, or else 0. Each beat is followed by a turn, which comes once all that it brought has been delivered.
 	Beat() time.Duration
+	// Backlog, called in a turn, returns the least time for which any of the clients that were read for it had been
+	// left unread, not counting the wait for a beat. It shows an overload that never reaches the loop's own queue.
+	Backlog() time.Duration
 }
 
 // NewLoop returns a loop whose turns all run on the task that calls Run.
@@ -50,5 +55,7 @@ func (l taskLoop) Wake()     { l.wanted.Notify() }
 func (l taskLoop) WakeHere() { l.wanted.Notify() }
 func (l taskLoop) Pass()     { l.rt.Pass() }
 
-func (taskLoop) Align(time.Duration) {}
-func (taskLoop) Beat() time.Duration { return 0 }
+func (taskLoop) Share(task func())      { task() }
+func (taskLoop) Align(time.Duration)    {}
+func (taskLoop) Beat() time.Duration    { return 0 }
+func (taskLoop) Backlog() time.Duration { return 0 }

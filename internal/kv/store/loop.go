@@ -88,6 +88,7 @@ func (s *Store) untilDue() time.Duration {
 // every request in the mail was sent, however long the turn takes.
 func (s *Store) turn(m *mail) {
 	s.env.Leases.Advance(s.cfg.Clock.Tick())
+	s.collectAnswers()
 	s.noticeRevert(m.packets...)
 	s.receiveAll(m.packets)
 	for _, call := range m.calls {
@@ -96,6 +97,8 @@ func (s *Store) turn(m *mail) {
 	if len(m.packets) > 0 {
 		s.sendConfirmed()
 	}
+	s.sendAnswers()
+	s.collectAnswers()
 	s.releaseSynced()
 	for _, q := range m.requests {
 		s.admit(q)
@@ -121,7 +124,8 @@ func (s *Store) turn(m *mail) {
 	s.scans.start()
 	s.plans.start()
 	s.loop.Pass()
-	s.commit()
+	s.sendAnswers()
+	s.commitSoon()
 }
 
 func (s *Store) runTimers() {
@@ -152,11 +156,4 @@ func (s *Store) advance() {
 		s.ready.eachWhile(func() bool { return copied() < limit }, s.advanceOne)
 	}
 	s.env.Stamped = 0
-}
-
-// commit makes what has been applied visible to readers.
-func (s *Store) commit() {
-	if !s.env.Batch.Empty() {
-		s.fail(s.env.Batch.Commit())
-	}
 }

@@ -61,8 +61,12 @@ func (s *Store) timeEchoes() {
 
 // pingsDue returns when sendPings may next have work.
 func (s *Store) pingsDue() time.Duration {
-	if !s.env.Confirming() {
+	switch {
+	case !s.env.Confirming():
 		return sched.Forever
+	case s.loop.Beat() != 0: // the next beat comes sooner than this, so the timer is set only once for each
+		return s.now() + sched.BeatEvery
+	default:
+		return s.pings.sent + pingGap
 	}
-	return s.pings.sent + pingGap
 }

@@ -8,17 +8,17 @@ import (
 )
 
 // A packet or a sync costs far more than the writes in it. So while the loop brings its clients' requests on a beat,
-// leaders propose at only every second beat, the same ones on every node. The log is synced a little later, once
+// leaders propose at only every third beat, the same ones on every node. The log is synced a little later, once
 // the neighbours' entries have come too. A loop without a beat adds no delay.
 //
-//	beats    ─┬─────────────────────────────┬─────────────────────────────┬─
-//	reads     ping, echo, answer            ping, echo, answer            ping
-//	writes    propose    sync, ack, answer                                propose
+//	beats    ─┬───────────────────┬───────────────────┬───────────────────┬─
+//	reads     ping, echo, answer  ping, echo, answer  ping, echo, answer  ping
+//	writes    propose  sync  ack, answer                                  propose
 
 const (
-	proposeEvery = 2 * sched.BeatEvery
+	proposeEvery = 3 * sched.BeatEvery
 	// syncAfter allows for the neighbours' turns, and for their packets' way.
-	syncAfter = 500 * time.Microsecond
+	syncAfter = 400 * time.Microsecond
 )
 
 type proposalBatching struct {

@@ -1,13 +1,13 @@
 // Package store runs a node's replicas: it gives them a clock, a disk and a network.
 //
 // One loop owns every replica, so the protocol needs no locks. In each turn it takes all that has
-// arrived, steps the replicas concerned, and ends with one write to the log, one packet to each
-// neighbour and one batch to the engine. The busier the node, the more each of those carries.
+// arrived, steps the replicas concerned, and ends with one write to the log and one packet to each
+// neighbour. The busier the node, the more each of those carries.
 // A turn runs on whichever thread brought its mail: see sched.Loop.
 // Whatever can block runs on other tasks and reports back through the inbox:
 //
 //	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
-//	                       ▲        ├─▶ log sync
+//	                       ▲        ├─▶ log sync, commits to the engine
 //	                       │        ├─▶ reads that miss the cache, scans
 //	                       └────────┴─▶ snapshots, settling, collection, splits
 package store
@@ -92,6 +92,8 @@ type Store struct {
 	budget      *budget.Budget
 	timings     *timings
 	inbox       inbox
+	outbox      outbox
+	committer   committer
 	intake      intake
 	gets, scans *lane
 	plans       *lane
@@ -137,6 +139,8 @@ type sizes struct {
 	indexChunk, indexTails int
 	// batchWrites is how many writes make a transaction a batch.
 	batchWrites int
+	// sharedAnswers is how many answers are worth handing to another thread, and commitBytes how much of a batch.
+	sharedAnswers, commitBytes int
 	// largeSnapshots is how many may be on their way out, and as many in.
 	largeSnapshots int
 }
@@ -155,7 +159,7 @@ func sizesFor(cfg Config) sizes {
 			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512,
-			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending,
+			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256,
 			pagers: 3, busyAt: 8, budget: simulatedBudget(cfg.Runtime),
 		}
 	}
@@ -165,6 +169,7 @@ func sizesFor(cfg Config) sizes {
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128),
+		sharedAnswers: 32, commitBytes: 32 << 10,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},
 	}
@@ -200,7 +205,7 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.openFiles(); err != nil {
 		return nil, err
 	}
-	s.env = s.newEnv()
+	s.env, s.committer.batch, s.committer.handed = s.newEnv(), s.engine.NewBatch(), rt.NewSignal()
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
 	}
@@ -215,6 +220,7 @@ func Open(cfg Config) (*Store, error) {
 	s.tasks.Go(s.watchLinks)
 	s.tasks.Go(s.watchRoom)
 	s.tasks.Go(s.syncLog)
+	s.tasks.Go(s.runCommitter)
 	s.tasks.Go(s.maintain)
 	return s, nil
 }

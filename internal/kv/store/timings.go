@@ -73,18 +73,27 @@ func (s *Store) Timings() []prometheus.Collector { return s.timings.all }
 // Budget returns what background work and long reads spend from.
 func (s *Store) Budget() *budget.Budget { return s.budget }
 
-// timed returns a request whose answer is recorded on its way to done.
+// timedRequest is a request whose answer is recorded on its way to done.
+type timedRequest struct {
+	replica.Request
+	arrived   time.Duration
+	operation int
+	done      func(*pb.Response)
+}
+
 func (s *Store) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q, arrived, operation := &replica.Request{Request: req}, s.rt.Mono(), operationOf(req)
-	q.Timeline.Enter(replica.Queue, arrived)
-	q.Done = func(response *pb.Response) {
-		now := s.rt.Mono()
-		if s.timings.requests[operation].Observe((now - arrived).Seconds()); now-arrived >= slowRequest {
-			s.timings.noteStages(q.Timeline, now)
-		}
-		done(response)
+	q := &timedRequest{Request: replica.Request{Request: req}, arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+	q.Timeline.Enter(replica.Queue, q.arrived)
+	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
+	return &q.Request
+}
+
+func (s *Store) finish(q *timedRequest, response *pb.Response) {
+	now := s.rt.Mono()
+	if s.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
+		s.timings.noteStages(q.Timeline, now)
 	}
-	return q
+	q.done(response)
 }
 
 func (t *timings) noteStages(line replica.Timeline, now time.Duration) {

@@ -102,6 +102,9 @@ func (b *Batch) Apply(edits *Edits) {
 // Empty reports whether Commit has nothing to do.
 func (b *Batch) Empty() bool { return b.batch.Empty() && len(b.replaced) == 0 && b.err == nil }
 
+// Len returns the size of the changes that have yet to be committed.
+func (b *Batch) Len() int { return b.batch.Len() }
+
 // Written returns the size of all the changes that the batch has been given, committed or not.
 func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
 

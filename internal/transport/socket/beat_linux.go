@@ -12,14 +12,14 @@ import (
 // beat says when the clients' connections are read: as they become ready, or as the gatherer has decided.
 type beat struct {
 	gatherer
-	// offset turns the poller's time into the cluster's. at is the next beat, in the poller's, and number is its number.
+	// offset turns the poller's time into the cluster's. at is when the clients are due to be read, in the poller's.
+	// While they are held, that is the beat with the given number.
 	offset, at time.Duration
 	number     int64
 	// read is the cluster's time of the last beat at which clients were read, or 0 if gathering is not on.
 	read time.Duration
-	// waiting says that the clients' set has events, and looked is when it was last emptied. busy keeps out a second worker.
+	// waiting says that the clients' set has events. busy keeps out a second worker.
 	waiting, busy bool
-	looked        time.Duration
 	// unanswered says that some client has been read since any was written.
 	unanswered bool
 	// held are the events that have been taken from the set and not yet acted on.
@@ -57,10 +57,10 @@ func (w *worker) lookAtClients(now time.Duration) {
 		return
 	}
 	// The requests that have been read are served before more are.
-	if w.clientReads.len() > 0 || w.clientWrites.len() > 0 && now-max(b.at, b.looked) < longestDeferral {
+	if w.clientReads.len() > 0 || w.clientWrites.len() > 0 && now-b.at < longestDeferral {
 		return
 	}
-	measures := b.holding && b.measures(b.number)
+	due, measures := b.at, b.holding && b.measures(b.number)
 	b.busy, b.waiting = true, false
 	w.mu.Unlock()
 	for found := w.events; len(found) == len(w.events); b.held = append(b.held, found...) {
@@ -72,8 +72,8 @@ func (w *worker) lookAtClients(now time.Duration) {
 	}
 	w.mu.Lock()
 	if b.busy = false; !b.holding || w.passBeat(now, bytes) {
-		w.takeEvents(b.held)
-		b.held, b.looked = b.held[:0], now
+		w.takeEvents(b.held, due)
+		b.held = b.held[:0]
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	beatEvery = sched.BeatEvery
 
 	// A sample begins at every sampleEvery-th beat. While none is good they grow rarer, up to rarestSamples.
-	sampleEvery, rarestSamples = 32, 512
+	sampleEvery, rarestSamples = 30, 480
 	// A node that is not gathering takes a sample only if, in the period before, so many requests came while
 	// another was unanswered. A lone caller therefore never waits.
 	overlapsToSample = 2

@@ -19,11 +19,13 @@ type role struct {
 	since, deadline time.Duration
 	// beat is the last that had been read as the turn began.
 	beat time.Duration
+	// leastUnread is the least that any client had waited, of those read since the last turn began. backlog is this turn's.
+	leastUnread, backlog time.Duration
 	// holder is running a turn, or is nil. turns counts those begun, and cost is the usual time of one.
 	holder       *worker
 	guest, stuck bool
 	turns        uint64
-	cost         time.Duration
+	cost         estimate
 	ended        *sync.Cond
 }
 
@@ -31,7 +33,7 @@ func (r *role) ready() bool { return r.wanted && r.holder == nil && r.turn != ni
 
 func (r *role) work() time.Duration {
 	if r.ready() {
-		return r.cost
+		return r.cost.get()
 	}
 	return 0
 }
@@ -67,8 +69,9 @@ func (p *Poller) Run(ctx context.Context, turn sched.Turn) {
 	r := &p.loop
 	p.mu.Lock()
 	r.turn = turn
+	r.want(p.now())
+	p.staff()
 	p.mu.Unlock()
-	p.Wake()
 	ticker := time.NewTicker(stuckAfter)
 	defer ticker.Stop()
 	for seen := uint64(0); ctx.Err() == nil; {
@@ -77,8 +80,10 @@ func (p *Poller) Run(ctx context.Context, turn sched.Turn) {
 		case <-ticker.C:
 		}
 		p.mu.Lock()
-		r.stuck, seen = r.holder != nil && r.turns == seen, r.turns
-		p.staff()
+		if r.stuck, seen = r.holder != nil && r.turns == seen, r.turns; r.stuck {
+			p.setAlarm()
+			p.staff()
+		}
 		p.mu.Unlock()
 	}
 	p.mu.Lock()
@@ -112,8 +117,7 @@ func (p *Poller) WakeHere() {
 		w.Poller, p.loop.guest = p, true
 		p.guests++
 		w.turn()
-		w.serve(&p.urgentWrites)
-		w.serve(&p.clientWrites)
+		w.send()
 		p.guests--
 		p.loop.ended.Broadcast()
 		p.setAlarm()
@@ -132,17 +136,35 @@ func (p *Poller) Pass() {
 	}
 }
 
+// Backlog implements [sched.Loop]. Only a turn's holder sets or reads the value.
+func (p *Poller) Backlog() time.Duration { return p.loop.backlog }
+
+// Share implements [sched.Loop].
+func (p *Poller) Share(f func()) { p.join(&p.shared, task(f)) }
+
+type task func()
+
+func (f task) do(*worker) (read bool) {
+	f()
+	return false
+}
+
 func (w *worker) turn() {
 	r, began := &w.loop, w.now()
 	w.staff()
 	turn, late := r.turn, began-r.since
 	r.holder, r.wanted, r.deadline, r.beat = w, false, sched.Forever, w.beat.read
 	r.turns++
+	if r.leastUnread != sched.Forever {
+		r.backlog, r.leastUnread = max(0, r.leastUnread), sched.Forever
+	} else if w.clientReads.len()+w.urgentReads.len() == 0 && !w.beat.waiting && began < w.beat.next() {
+		r.backlog = 0
+	}
 	w.mu.Unlock()
 	wait := turn(late)
 	ended := w.now()
 	w.mu.Lock()
-	learn(&r.cost, ended-began)
+	r.cost.learn(ended - began)
 	r.holder, r.guest, r.stuck, r.deadline = nil, false, false, ended+min(wait, time.Hour)
 	r.tick(ended)
 	r.ended.Broadcast()

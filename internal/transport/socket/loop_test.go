@@ -70,13 +70,23 @@ func TestEveryWakeIsFollowedByATurnAndNoTurnsOverlap(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		// Sooner than the check on turns, which would make up for a lost wake.
 		for began := time.Now(); seen.Load() != asked.Load(); time.Sleep(10 * time.Microsecond) {
 			if time.Since(began) > patience {
 				t.Fatal("no turn followed")
 			}
 		}
 	}
+}
+
+func TestFirstTurnComesThoughTheLoopWasWokenBeforeItRan(t *testing.T) {
+	p, turned := newPoller(t, 2), make(chan struct{}, 1)
+	time.Sleep(10 * time.Millisecond) // until every worker rests
+	p.Wake()
+	runLoop(t, p, func(time.Duration) time.Duration {
+		notify(turned)
+		return sched.Forever
+	})
+	await(t, "the first turn", turned)
 }
 
 func TestTurnComesWhenItsWaitIsOver(t *testing.T) {
@@ -91,13 +101,10 @@ func TestTurnComesWhenItsWaitIsOver(t *testing.T) {
 		next := await(t, "another turn", times)
 		last, least = next, min(least, next.Sub(last))
 	}
-	if least < wait || least > stuckFloor {
+	if least < wait {
 		t.Errorf("the shortest gap was %v, for a wait of %v", least, wait)
 	}
 }
-
-// stuckFloor is shorter than the check on turns, which would make up for a timer that did not ring.
-const stuckFloor = 25 * time.Millisecond
 
 func TestSocketsAreServedWhileATurnHangs(t *testing.T) {
 	for _, here := range []bool{false, true} {

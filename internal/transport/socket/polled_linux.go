@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,8 @@ type polled struct {
 	paused, closed   atomic.Bool
 	// ending says that the other end has closed or failed, which no further event will show.
 	ending atomic.Bool
+	// unread is since when, in the poller's time, bytes may have been waiting to be read.
+	unread atomic.Int64
 	// blocked says that the kernel has refused output, which is kept in unsent.
 	blocked atomic.Bool
 	unsent  []byte
@@ -115,23 +118,25 @@ func (c *polled) Start() {
 		c.Close(err)
 	} else {
 		p.conns[int32(c.fd)] = c
-		p.urgentReads.push(c)
-		p.urgentWrites.push(c)
+		c.unread.Store(int64(p.now()))
+		p.urgentReads.push(reader{c})
+		p.urgentWrites.push(writer{c})
 		p.staff()
 	}
 }
 
 // notice acts on events, with the poller's mutex held. They may be for an earlier connection with the same descriptor.
-func (c *polled) notice(events uint32) {
+func (c *polled) notice(events uint32, since time.Duration) {
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&ended != 0 {
 		c.ending.Store(true)
 	}
 	if events&(unix.EPOLLIN|ended) != 0 && c.reading.want() {
-		c.queue(&c.poller.urgentReads, &c.poller.clientReads).push(c)
+		c.unread.Store(int64(since))
+		c.queue(&c.poller.urgentReads, &c.poller.clientReads).push(reader{c})
 	}
 	if events&(unix.EPOLLOUT|ended) != 0 && c.blocked.Load() && c.writing.want() {
-		c.poller.urgentWrites.push(c)
+		c.poller.urgentWrites.push(writer{c})
 	}
 }
 
@@ -142,23 +147,16 @@ func (c *polled) queue(urgent, clients *queue) *queue {
 	return clients
 }
 
-func (c *polled) join(q *queue) {
-	c.poller.mu.Lock()
-	defer c.poller.mu.Unlock()
-	q.push(c)
-	c.poller.staff()
-}
-
 func (c *polled) Flush() {
 	if c.writing.want() {
-		c.join(c.queue(&c.poller.urgentWrites, &c.poller.clientWrites))
+		c.poller.join(c.queue(&c.poller.urgentWrites, &c.poller.clientWrites), writer{c})
 	}
 }
 
 func (c *polled) FlushNow() {
 	if c.writing.want() {
 		w := guests.Get().(*worker)
-		c.write(&w.out)
+		writer{c}.do(w)
 		guests.Put(w)
 	}
 }
@@ -167,7 +165,8 @@ func (c *polled) Pause() { c.paused.Store(true) }
 
 func (c *polled) Resume() {
 	if c.paused.Swap(false) && c.reading.want() {
-		c.join(&c.poller.urgentReads)
+		c.unread.Store(int64(c.poller.now()))
+		c.poller.join(&c.poller.urgentReads, reader{c})
 	}
 }
 
@@ -199,19 +198,27 @@ func (c *polled) release() {
 	_ = unix.Close(c.fd)
 }
 
-// read gives the protocol what has arrived, through a worker's buffer, and reports whether there was anything.
-func (c *polled) read(buf *[]byte) (got bool) {
-	if *buf == nil {
-		*buf = make([]byte, mostRead)
+// reader gives the protocol what has arrived.
+type reader struct{ *polled }
+
+func (c reader) do(w *worker) (read bool) {
+	if w.in == nil {
+		w.in = make([]byte, mostRead)
 	}
 	c.reading.begin()
-	n, err := c.receive(*buf)
+	n, err := c.receive(w.in)
 	if err != nil {
 		c.Close(err)
 	}
+	if n > 0 && !c.urgent {
+		w.leastUnread = min(w.leastUnread, w.began-time.Duration(c.unread.Load()))
+	}
 	// A read that does not fill the buffer has emptied the socket, and whatever comes next brings an event.
-	if c.reading.end(n == len(*buf) || n > 0 && c.ending.Load()) {
-		c.join(&c.poller.urgentReads)
+	if n < len(w.in) {
+		c.unread.Store(int64(w.began))
+	}
+	if c.reading.end(n == len(w.in) || n > 0 && c.ending.Load()) {
+		c.poller.join(&c.poller.urgentReads, c)
 	}
 	return n > 0
 }
@@ -238,16 +245,19 @@ func (c *polled) receive(buf []byte) (int, error) {
 	}
 }
 
-// write gives the kernel the protocol's output, through a worker's buffer.
-func (c *polled) write(buf *[]byte) {
+// writer gives the kernel the protocol's output.
+type writer struct{ *polled }
+
+func (c writer) do(w *worker) (read bool) {
 	c.writing.begin()
-	more, err := c.send(buf)
+	more, err := c.send(&w.out)
 	if err != nil {
 		c.Close(err)
 	}
 	if c.writing.end(more) {
-		c.join(&c.poller.urgentWrites)
+		c.poller.join(&c.poller.urgentWrites, c)
 	}
+	return false
 }
 
 func (c *polled) send(buf *[]byte) (more bool, err error) {

@@ -30,7 +30,7 @@ type Poller struct {
 	urgent, clients, timer int
 	file                   *os.File // the urgent set
 	raw                    syscall.RawConn
-	began                  time.Time
+	opened                 time.Time
 	// recruits has a token for each idle worker that is to wake.
 	recruits chan struct{}
 	workers  sync.WaitGroup
@@ -40,8 +40,10 @@ type Poller struct {
 	conns  map[int32]*polled
 	// A connection with more to do than one go allows joins the urgent queue, so that the clients' queues run dry.
 	urgentReads, urgentWrites, clientReads, clientWrites queue
-	loop                                                 role
-	beat                                                 beat
+	// shared are the tasks that turns have left to others.
+	shared queue
+	loop   role
+	beat   beat
 	// active and idle count workers, and guests the callers of WakeHere. watched says that a worker waits for events.
 	active, idle, guests int
 	watched              bool
@@ -61,8 +63,7 @@ const (
 
 // NewPoller returns a poller that uses up to so many cores.
 func NewPoller(cores int) (*Poller, error) {
-	p := &Poller{cores: cores, began: time.Now(), recruits: make(chan struct{}, cores+spareWorkers), conns: map[int32]*polled{}}
-	p.urgentWrites.writes, p.clientWrites.writes = true, true
+	p := &Poller{cores: cores, opened: time.Now(), recruits: make(chan struct{}, cores+spareWorkers), conns: map[int32]*polled{}}
 	p.loop.deadline, p.loop.ended, p.alarm = sched.Forever, sync.NewCond(&p.mu), sched.Forever
 	if err := p.open(); err != nil {
 		p.closeFiles()
@@ -110,7 +111,7 @@ func (p *Poller) Close() {
 	for _, c := range conns {
 		c.Close(net.ErrClosed)
 	}
-	_ = p.file.SetReadDeadline(p.began)
+	_ = p.file.SetReadDeadline(p.opened)
 	p.workers.Wait()
 	p.closeFiles()
 }
@@ -119,11 +120,19 @@ func (p *Poller) closeFiles() {
 	_ = errors.Join(p.file.Close(), unix.Close(p.clients), unix.Close(p.timer))
 }
 
-func (p *Poller) now() time.Duration { return time.Since(p.began) }
+func (p *Poller) now() time.Duration { return time.Since(p.opened) }
 
-// hasWork reports whether a worker would find anything to do without looking at the sockets.
-func (p *Poller) hasWork() bool {
-	return p.urgentReads.len()+p.urgentWrites.len()+p.clientReads.len()+p.clientWrites.len() > 0 || p.loop.ready()
+// workWaiting returns how long the waiting work is likely to take. It is 0 only if there is none.
+func (p *Poller) workWaiting() time.Duration {
+	return p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.shared.work() + p.loop.work()
+}
+
+// join queues a chore.
+func (p *Poller) join(q *queue, c chore) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q.push(c)
+	p.staff()
 }
 
 // staff wakes a worker if there is work and nobody to do it, or too much for those who are awake.
@@ -132,8 +141,8 @@ func (p *Poller) staff() {
 	if p.loop.stuck {
 		awake--
 	}
-	backlog := p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.loop.work()
-	if awake == 0 && (p.hasWork() || !p.watched) || awake < p.cores && backlog > worthAWorker*time.Duration(awake) {
+	work := p.workWaiting()
+	if awake == 0 && (work > 0 || !p.watched) || awake < p.cores && work > worthAWorker*time.Duration(awake) {
 		if p.idle > 0 && !p.closed {
 			p.idle, p.active = p.idle-1, p.active+1
 			p.recruits <- struct{}{}
@@ -141,7 +150,7 @@ func (p *Poller) staff() {
 	}
 }
 
-// setAlarm makes the timer ring when time next brings work. Whoever stops working calls it.
+// setAlarm makes the timer ring when time next brings work. Whoever leaves no worker to watch the clock calls it.
 func (p *Poller) setAlarm() {
 	due := min(p.loop.next(), p.beat.next())
 	now := p.now()
@@ -153,38 +162,4 @@ func (p *Poller) setAlarm() {
 		setting.Value = unix.NsecToTimespec(int64(max(due-now, 1)))
 	}
 	_ = unix.TimerfdSettime(p.timer, 0, &setting, nil) // it fails only for a bad argument
-}
-
-// queue is the connections that wait to be read, or to be written.
-type queue struct {
-	writes bool
-	conns  []*polled
-	head   int
-	// cost is the usual time that one takes.
-	cost time.Duration
-}
-
-func (q *queue) len() int            { return len(q.conns) - q.head }
-func (q *queue) work() time.Duration { return time.Duration(q.len()) * q.cost }
-
-func (q *queue) push(c *polled) {
-	if q.head > len(q.conns)/2 {
-		kept := copy(q.conns, q.conns[q.head:])
-		clear(q.conns[kept:])
-		q.conns, q.head = q.conns[:kept], 0
-	}
-	q.conns = append(q.conns, c)
-}
-
-// take appends to buf the first connections, as many as usually take the given time.
-func (q *queue) take(buf []*polled, worth time.Duration) []*polled {
-	taken := q.conns[q.head:][:min(q.len(), cap(buf), 1+int(worth/max(q.cost, 1)))]
-	buf, q.head = append(buf, taken...), q.head+len(taken)
-	clear(taken)
-	return buf
-}
-
-// learn moves an estimate of a cost towards a measurement. One that was stretched by a pause counts for little.
-func learn(cost *time.Duration, measured time.Duration) {
-	*cost += (min(measured, 4**cost+worthAWorker/4) - *cost) / 8
 }

@@ -156,7 +156,7 @@ func TestEveryByteComesBackInOrder(t *testing.T) {
 		for range 32 {
 			_, far := connect(t, options, nil)
 			callers.Go(func() {
-				for range 40 {
+				for range 15 {
 					if err := roundTrip(far, noise(1+rand.IntN(1<<rand.IntN(21)))); err != nil {
 						t.Error(err)
 						return

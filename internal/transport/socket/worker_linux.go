@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 const (
@@ -22,14 +23,16 @@ const (
 type worker struct {
 	*Poller
 	events, found []unix.EpollEvent
-	batch         []*polled
+	batch         []chore
 	in, out       []byte
 	// yielded is when the worker last let go of its processor.
 	yielded time.Duration
+	// began is when it took up its present chores, and leastUnread the least that a client among them had waited.
+	began, leastUnread time.Duration
 }
 
 func newWorker(p *Poller) *worker {
-	return &worker{Poller: p, events: make([]unix.EpollEvent, 256), batch: make([]*polled, 0, 32)}
+	return &worker{Poller: p, events: make([]unix.EpollEvent, 256), batch: make([]chore, 0, 32)}
 }
 
 func (w *worker) run() {
@@ -41,7 +44,7 @@ func (w *worker) run() {
 	defer w.mu.Unlock()
 	for !w.closed {
 		w.cycle()
-		if !w.hasWork() {
+		if w.workWaiting() == 0 {
 			w.rest(polled)
 			continue
 		}
@@ -58,7 +61,7 @@ func (w *worker) run() {
 // cycle does a little of each kind of work, in the order in which a request needs them.
 func (w *worker) cycle() {
 	now := w.now()
-	w.takeEvents(w.found)
+	w.takeEvents(w.found, now)
 	w.found = nil
 	w.lookAtClients(now)
 	w.loop.tick(now)
@@ -67,15 +70,24 @@ func (w *worker) cycle() {
 	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > longestDeferral) {
 		w.turn()
 	}
+	w.send()
+}
+
+// send does some of the work that a turn leaves.
+func (w *worker) send() {
 	w.serve(&w.urgentWrites)
+	w.serve(&w.shared)
 	w.serve(&w.clientWrites)
 }
 
 // rest waits for events if no other worker is going to look for them, or else until this one is needed.
 func (w *worker) rest(polled func(uintptr) bool) {
 	w.active--
-	w.setAlarm()
-	if lookers := w.active - w.loop.workersInTurn(); w.watched || lookers > 0 {
+	lookers := w.active - w.loop.workersInTurn()
+	if lookers == 0 {
+		w.setAlarm()
+	}
+	if w.watched || lookers > 0 {
 		w.idle++
 		w.mu.Unlock()
 		<-w.recruits
@@ -93,17 +105,17 @@ func (w *worker) rest(polled func(uintptr) bool) {
 }
 
 // takeEvents queues the connections that events name.
-func (w *worker) takeEvents(events []unix.EpollEvent) {
+func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 	for _, e := range events {
 		if c := w.conns[e.Fd]; c != nil {
-			c.notice(e.Events)
-		} else if int(e.Fd) == w.clients {
-			w.beat.waiting = true
+			c.notice(e.Events, since)
+		} else if b := &w.beat; int(e.Fd) == w.clients && !b.holding && !b.waiting {
+			b.waiting, b.at = true, since
 		}
 	}
 }
 
-// serve reads or writes the first connections of a queue.
+// serve does the first chores of a queue.
 func (w *worker) serve(q *queue) {
 	if q.len() == 0 {
 		return
@@ -111,18 +123,18 @@ func (w *worker) serve(q *queue) {
 	batch := q.take(w.batch, serveFor)
 	w.staff()
 	w.mu.Unlock()
-	began, moved := w.now(), 0
+	moved := 0
+	w.began, w.leastUnread = w.now(), sched.Forever
 	for _, c := range batch {
-		if q.writes {
-			c.write(&w.out)
-		} else if c.read(&w.in) {
+		if c.do(w) {
 			moved++
 		}
 	}
 	ended := w.now()
 	w.mu.Lock()
-	learn(&q.cost, (ended-began)/time.Duration(len(batch)))
+	q.cost.learn((ended - w.began) / time.Duration(len(batch)))
 	clear(batch)
+	w.loop.leastUnread = min(w.loop.leastUnread, w.leastUnread)
 	switch q {
 	case &w.clientReads:
 		w.heardClients(ended, moved)

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Sending an answer touches its connection, which another core has just used, so it takes about as long as working
+// the answer out. A turn therefore only collects its answers. If they are many, the loop shares them out.
+
+// outbox is the answers of the turn in progress. Reads that finish off the loop may add to it too.
+type outbox struct {
+	mu      sync.Mutex
+	open    bool
+	answers []answer
+}
+
+// answer is a response that has yet to be timed and sent.
+type answer struct {
+	to       *timedRequest
+	response *pb.Response
+}
+
+func (s *Store) sendAll(answers []answer) {
+	for _, a := range answers {
+		s.finish(a.to, a.response)
+	}
+}
+
+// post sends an answer now, or by the end of the turn.
+func (s *Store) post(a answer) {
+	o := &s.outbox
+	o.mu.Lock()
+	open := o.open
+	var full []answer
+	if open {
+		if o.answers = append(o.answers, a); len(o.answers) >= s.sizes.sharedAnswers {
+			full, o.answers = o.answers, make([]answer, 0, s.sizes.sharedAnswers)
+		}
+	}
+	o.mu.Unlock()
+	if !open {
+		s.finish(a.to, a.response)
+	} else if full != nil {
+		s.share(full)
+	}
+}
+
+func (s *Store) share(answers []answer) { s.loop.Share(func() { s.sendAll(answers) }) }
+
+// collectAnswers begins a part of a turn.
+func (s *Store) collectAnswers() {
+	s.outbox.mu.Lock()
+	defer s.outbox.mu.Unlock()
+	s.outbox.open = true
+}
+
+// sendAnswers ends it.
+func (s *Store) sendAnswers() {
+	o := &s.outbox
+	o.mu.Lock()
+	o.open = false
+	o.mu.Unlock()
+	s.sendAll(o.answers)
+	clear(o.answers)
+	o.answers = o.answers[:0]
+}

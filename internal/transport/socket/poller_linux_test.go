@@ -1,0 +1,107 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+func TestBacklogShowsClientsThatAreLeftUnread(t *testing.T) {
+	const clients, each = 20, 2 * time.Millisecond
+	p := newPoller(t, 1)
+	var most, last atomic.Int64
+	runLoop(t, p, func(time.Duration) time.Duration {
+		last.Store(int64(p.Backlog()))
+		most.Store(max(most.Load(), last.Load()))
+		return time.Millisecond
+	})
+	var read sync.WaitGroup
+	var sends []func()
+	for range clients {
+		_, far := connect(t, Options{Poller: p}, func(*mirror, []byte) {
+			time.Sleep(each) // as if the request were dear
+			p.Wake()
+			read.Done()
+		})
+		sends = append(sends, func() { _, _ = far.Write([]byte("x")) })
+	}
+	eventually(t, "a backlog", func() bool {
+		read.Add(clients)
+		for _, send := range sends {
+			send()
+		}
+		read.Wait()
+		return time.Duration(most.Load()) > clients*each/2
+	})
+	eventually(t, "the end of the backlog", func() bool { return last.Load() == 0 })
+}
+
+// gathering runs a loop that answers after a moment, as one does that waits for an echo. It counts the turns with a beat.
+func gathering(t *testing.T) (p *Poller, heard func(*mirror, []byte), beats *atomic.Int64) {
+	p, beats = newPoller(t, 2), new(atomic.Int64)
+	runLoop(t, p, func(time.Duration) time.Duration {
+		if beat := p.Beat(); beat%sched.BeatEvery != 0 {
+			t.Errorf("a beat at %v", beat)
+		} else if beat != 0 {
+			beats.Add(1)
+		}
+		return sched.Forever
+	})
+	return p, func(m *mirror, data []byte) {
+		m.add(data)
+		time.AfterFunc(200*time.Microsecond, m.conn.Flush)
+	}, beats
+}
+
+func TestIndependentRequestsBringABeatThatEndsWithThem(t *testing.T) {
+	p, heard, beats := gathering(t)
+	var fars []*net.TCPConn
+	for range 16 {
+		_, far := connect(t, Options{Poller: p}, heard)
+		fars = append(fars, far)
+	}
+	sent := 0
+	for end := time.Now().Add(3 * patience); beats.Load() < 100; sent++ {
+		if time.Now().After(end) {
+			t.Fatal("no beat began")
+		}
+		_, _ = fars[sent%len(fars)].Write([]byte("x"))
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: 50_000}, nil) // Go's timers are too coarse
+	}
+	for i, far := range fars {
+		if _, err := io.ReadFull(far, make([]byte, (sent-i+len(fars)-1)/len(fars))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually(t, "the end of the beat", func() bool {
+		before := beats.Load()
+		time.Sleep(20 * sched.BeatEvery)
+		return beats.Load() == before
+	})
+	if err := roundTrip(fars[0], noise(10)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLoneCallerIsNeverHeld(t *testing.T) {
+	p, heard, _ := gathering(t)
+	_, far := connect(t, Options{Poller: p}, func(m *mirror, data []byte) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if heard(m, data); p.beat.holding {
+			t.Error("the clients are being held")
+		}
+	})
+	for end := time.Now().Add(5 * sampleEvery * beatEvery); time.Now().Before(end); {
+		if err := roundTrip(far, noise(10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
