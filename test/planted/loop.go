@@ -8,7 +8,7 @@ func init() {
 		{name: "loop: reading before the handed batch commits", edits: []edit{
 			{"kv/store/commit.go", "\ts.commitInOrder(c.batch)\n\ts.commitInOrder(s.env.Batch)", "s.commitInOrder(s.env.Batch)"},
 		}},
-		{name: "loop: acknowledging while the log is left open", edits: []edit{
+		{name: "loop: acknowledging while the log is left open", scenario: "TestAllLosePowerAsAWriteIsAcknowledgedOnTheBeat", edits: []edit{
 			{"kv/store/disk.go", "n < len(d.waiting)-d.unsealed &&", "n < len(d.waiting) &&"},
 			{"kv/store/disk.go", "d.waiting = slices.Delete(d.waiting, 0, n)", "$0\nd.unsealed = min(d.unsealed, len(d.waiting))"},
 		}},
