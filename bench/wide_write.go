@@ -11,11 +11,14 @@ import (
 )
 
 func init() {
-	scenarios = append(scenarios, scenario{name: "wide-write", about: "one client writes 100 keys at once, in 3 ranges and in all 30", shares: true, run: (*trial).wideWrite})
+	scenarios = append(scenarios, scenario{name: "wide-write", about: "one client writes 100 keys at once, in 3 ranges and in all 30", run: (*trial).wideWrite})
 }
 
 // wideWrite writes keys drawn at random from the first few ranges, or from all, and then reads some back.
 func (t *trial) wideWrite(ctx context.Context) error {
+	if err := t.start(ctx, 0, 0); err != nil {
+		return err
+	}
 	for _, width := range []struct {
 		what   string
 		ranges int

@@ -29,14 +29,14 @@ func init() {
 		{name: "a group commits after it was aborted", edits: []edit{
 			{"kv/replica/group.go", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
 		}},
-		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", edits: []edit{
+		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", takesPeers: true, edits: []edit{
 			{"kv/replica/pipeline.go", " && !gathered[i-1].bound", " && i > 0"},
 		}},
 		{name: "a split drops the members of a group's lock", edits: []edit{
 			{"kv/replica/split.go", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
 		}},
 		{name: "a group's commit is taken for lost when it is interrupted", edits: []edit{
-			{"kv/txn/group.go", "if pb.Is(err, pb.Code_UNKNOWN_OUTCOME) ||", "if false &&"},
+			{"kv/txn/group.go", "forSender(err); pb.Is(err, pb.Code_INTERRUPTED)", "$0 && false"},
 		}},
 
 		// Exactly once.
@@ -51,6 +51,9 @@ func init() {
 		}},
 		{name: "a retry across ranges looks for no earlier try", edits: []edit{
 			{"kv/replica/across.go", "if t.Attempt == 0 {", "if true {"},
+		}},
+		{name: "a delegated transaction is said not to have run when its answer is lost", edits: []edit{
+			{"kv/txn/delegate.go", "m.answer(pb.Failure(forSender(err)))", "m.answer(pb.Failure(errTaken))"},
 		}},
 
 		// Freezes.

@@ -37,8 +37,10 @@ type Group struct {
 	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	// In a commit, what the prepares read.
 	Locked []*Locked `protobuf:"bytes,5,rep,name=locked,proto3" json:"locked,omitempty"`
-	// The next group is waiting for this one's keys.
-	Urgent        bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Others are likely to be waiting for the group to end.
+	Urgent bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// In a commit: nothing has been prepared, and the receiving node is to coordinate the one member.
+	Delegated     bool `protobuf:"varint,7,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Group) GetLocked() []*Locked {
 func (x *Group) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Group) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
 	}
 	return false
 }
@@ -359,14 +368,15 @@ var File_group_proto protoreflect.FileDescriptor
 const file_group_proto_rawDesc = "" +
 	"\n" +
 	"\vgroup.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xbc\x01\n" +
+	"data.proto\"\xda\x01\n" +
 	"\x05Group\x12%\n" +
 	"\amembers\x18\x01 \x03(\v2\v.ebb.v1.TxnR\amembers\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x18\n" +
 	"\aawaited\x18\x03 \x03(\fR\aawaited\x12\x10\n" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\x12&\n" +
 	"\x06locked\x18\x05 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12\x16\n" +
-	"\x06urgent\x18\x06 \x01(\bR\x06urgent\"E\n" +
+	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x1c\n" +
+	"\tdelegated\x18\a \x01(\bR\tdelegated\"E\n" +
 	"\x06Locked\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xb0\x01\n" +

@@ -21,7 +21,7 @@ func check(req *pb.Request) error {
 		lock := op.Prepare.GetLock()
 		complete = lock.GetId() != nil && isSet(lock.Spans) && (lock.Txn != nil || lock.Fence != nil || op.Prepare.Group != nil) && isGroup(op.Prepare.Group, false)
 	case *pb.Request_Commit:
-		complete = op.Commit.GetId() != nil && (op.Commit.Txn != nil) != (op.Commit.Group != nil) && isGroup(op.Commit.Group, true) && len(op.Commit.Anchor) > 0
+		complete = op.Commit.GetId() != nil && (op.Commit.Txn != nil) != (op.Commit.Group != nil) && isGroup(op.Commit.Group, !op.Commit.Group.GetDelegated()) && len(op.Commit.Anchor) > 0
 	case *pb.Request_Resolve:
 		complete = op.Resolve.GetId() != nil && isSet(op.Resolve.Spans)
 	case *pb.Request_Decide:

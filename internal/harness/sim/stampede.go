@@ -61,6 +61,7 @@ func (a *actor) smallTxn(keys []string) *check.Txn {
 const (
 	groupsOfSeveral      = "groups of several transactions"
 	groupsAwayFromAnchor = "groups decided away from their anchors"
+	delegated            = "transactions delegated to their home"
 	groupsThatWaited     = "groups that waited for a key"
 )
 
@@ -69,7 +70,9 @@ func (c *cluster) countGroups(r *pb.Request) {
 	if len(prepare.GetMembers()) > 1 || len(commit.GetMembers()) > 1 {
 		c.counts[groupsOfSeveral]++
 	}
-	if commit != nil {
+	if commit.GetDelegated() {
+		c.counts[delegated]++
+	} else if commit != nil {
 		c.counts[groupsAwayFromAnchor]++
 	}
 	if len(prepare.GetAwaited()) > 0 {

@@ -69,3 +69,13 @@ func (d *Directory) Bounds(key []byte) *pb.Span {
 	}
 	return nil
 }
+
+// LedElsewhere reports whether another node is known to lead the range of a key.
+func (r *Router) LedElsewhere(key []byte) bool {
+	seg := r.dir.find(key)
+	if seg == nil {
+		return false
+	}
+	leader := seg.route.Load().Leader
+	return leader != 0 && leader != r.cfg.Self
+}

@@ -11,7 +11,7 @@
 // a range with an overdue lock asks the home, which logs "aborted" unless it has decided.
 //
 // Small transactions go through these steps in groups (queue.go, group.go), whose home is at their
-// hottest key (heat.go). Any other runs alone, with a task of its own and its home at its anchor (attempt.go).
+// hottest key (heat.go, delegate.go). Any other runs alone, with a task of its own and its home at its anchor (attempt.go).
 package txn
 
 import (
@@ -74,6 +74,7 @@ type Coordinator struct {
 func New(cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, rt: cfg.Runtime, router: cfg.Router, clock: cfg.Clock, tasks: sched.NewGroup(cfg.Runtime)}
 	c.life, c.end = c.rt.WithCancel(context.Background())
+	c.queues.byName, c.queues.contended = map[string]*queue{}, map[string]int{}
 	c.starter = route.Starter{Router: c.router, Life: c.life, Spawn: c.spawn}
 	return c
 }
@@ -102,14 +103,9 @@ var errStopping = pb.Errorf(pb.Code_NOT_LEADER, "the node is stopping")
 // Run runs a transaction whose anchor is in anchorRange, which this node leads, until a deadline in monotonic
 // time. No earlier try can still commit, and earlier is the result of the one that has, if any. Run never blocks.
 func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult, deadline time.Duration, done func(*pb.Response)) {
-	m := &member{txn: t, size: t.SizeVT(), deadline: deadline, anchorRange: anchorRange, allowed: lifetime, pause: time.Millisecond}
-	m.answer = func(response *pb.Response) {
-		c.running.Add(-1)
-		done(response)
-	}
-	switch {
-	case c.running.Add(1) > maxRunning:
-		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is coordinating too many transactions")))
+	m, ok := c.admit(t, deadline, done)
+	switch m.anchorRange = anchorRange; {
+	case !ok:
 	case earlier != nil:
 		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.readSums(t, earlier, deadline))) })
 	case isSmall(t, m.size):
@@ -117,6 +113,19 @@ func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult
 	default:
 		c.aside([]*member{m}, func() { c.runAlone(m) })
 	}
+}
+
+// admit counts a transaction as running until it is answered. If not ok, it has been refused.
+func (c *Coordinator) admit(t *pb.Txn, deadline time.Duration, done func(*pb.Response)) (m *member, ok bool) {
+	m = &member{txn: t, size: t.SizeVT(), deadline: deadline, allowed: lifetime, pause: time.Millisecond}
+	m.answer = func(response *pb.Response) {
+		c.running.Add(-1)
+		done(response)
+	}
+	if ok = c.running.Add(1) <= maxRunning; !ok {
+		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is coordinating too many transactions")))
+	}
+	return m, ok
 }
 
 // until returns a context that ends at a deadline in monotonic time, or at Close.

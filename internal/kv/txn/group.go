@@ -22,7 +22,7 @@ type group struct {
 	// began and deadline are in monotonic time.
 	began, deadline time.Duration
 	age             int64
-	// urgent says that the queue's next group needs a key that this one locks.
+	// urgent says that the queue is busy, or that its next group needs a key that this one locks.
 	urgent bool
 
 	decision *pb.Decision
@@ -55,7 +55,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	for i, m := range members {
 		g.txns[i], g.age, allowed = m.txn, min(g.age, m.txn.Start), max(allowed, m.allowed)
 	}
-	g.urgent = slices.ContainsFunc(q.contended, func(key []byte) bool { return !keys.Contains(q.ranges[0], key) })
+	g.urgent = len(members) > 1 || locksAny(q.ranges[0], q.contended)
 	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	g.shares = make([]share, len(q.ranges)-1)
 	for i := range g.shares {
@@ -147,6 +147,8 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 			g.again = append(g.again, m)
 		case !m.unread:
 			m.unread, g.again = true, append(g.again, m)
+		case m.delegated:
+			m.answer(&pb.Response{})
 		default:
 			g.aside([]*member{m}, func() { g.runAlone(m) })
 		}
@@ -167,9 +169,8 @@ func (g *group) requeue() {
 }
 
 func (g *group) committed(response *pb.Response, err error) {
-	if pb.Is(err, pb.Code_UNKNOWN_OUTCOME) || pb.Is(err, pb.Code_INTERRUPTED) {
-		// The senders retry, and their anchors tell those tries whether this one committed.
-		g.answerAll(pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message))
+	if err = forSender(err); pb.Is(err, pb.Code_INTERRUPTED) {
+		g.answerAll(err)
 		g.spawn(func() { g.cleanUp(g.decision) })
 		g.end()
 		return

@@ -32,8 +32,9 @@ type member struct {
 	size     int
 	deadline time.Duration
 	answer   func(*pb.Response)
-	// anchorRange is for running it alone.
+	// anchorRange is for running it alone. One that another node has delegated has none, and goes back for that.
 	anchorRange *pb.Span
+	delegated   bool
 
 	// home is the key whose range is to log the decision.
 	home []byte
@@ -71,7 +72,7 @@ type queue struct {
 type queues struct {
 	mu     sync.Mutex
 	byName map[string]*queue
-	// contended counts the queues for each key.
+	// contended counts the queues, and the delegated members, that wait for each key.
 	contended map[string]int
 }
 
@@ -84,6 +85,8 @@ func (c *Coordinator) enqueue(m *member) {
 	ranges := c.rangesOf(m, room[:0])
 	if ranges == nil {
 		c.locate(m)
+	} else if c.queues.mark(m); c.mayDelegate(m, ranges[0]) {
+		c.delegate(m)
 	} else if q := c.queues.join(m, ranges, c.rt.Mono); q != nil {
 		c.startGroup(q)
 	}
@@ -126,17 +129,41 @@ func (c *Coordinator) aside(members []*member, task func()) {
 	}
 }
 
+// locksAny reports whether any of some keys is outside a home.
+func locksAny(home *pb.Span, some [][]byte) bool {
+	return slices.ContainsFunc(some, func(key []byte) bool { return !keys.Contains(home, key) })
+}
+
+// mark tells a member which of its keys others are waiting for.
+func (qs *queues) mark(m *member) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	for key := range keys.NamedBy(m.txn) {
+		if qs.contended[string(key)] > 0 {
+			m.contend(key)
+		}
+	}
+}
+
+// contend changes the number of those that wait for some keys.
+func (qs *queues) contend(some [][]byte, by int) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.contendLocked(some, by)
+}
+
+func (qs *queues) contendLocked(some [][]byte, by int) {
+	for _, key := range some {
+		if qs.contended[string(key)] += by; qs.contended[string(key)] == 0 {
+			delete(qs.contended, string(key))
+		}
+	}
+}
+
 // join adds a member to its queue. It returns the queue if that is new, for the caller to start.
 func (qs *queues) join(m *member, ranges []*pb.Span, now func() time.Duration) *queue {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	if len(qs.contended) > 0 {
-		for key := range keys.NamedBy(m.txn) {
-			if qs.contended[string(key)] > 0 {
-				m.contend(key)
-			}
-		}
-	}
 	var room [256]byte
 	name := nameOf(m, ranges, room[:0])
 	// Nothing wakes a queue but the end of its group, so a member that cannot wait that long starts another.
@@ -144,14 +171,9 @@ func (qs *queues) join(m *member, ranges []*pb.Span, now func() time.Duration) *
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
-	if qs.byName == nil {
-		qs.byName, qs.contended = map[string]*queue{}, map[string]int{}
-	}
 	q := &queue{name: string(name), ranges: slices.Clone(ranges), contended: m.contended, waiting: []*member{m}, until: m.deadline}
 	qs.byName[q.name] = q
-	for _, key := range q.contended {
-		qs.contended[string(key)]++
-	}
+	qs.contendLocked(q.contended, 1)
 	return q
 }
 
@@ -180,11 +202,7 @@ func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
 		if qs.byName[q.name] == q {
 			delete(qs.byName, q.name)
 		}
-		for _, key := range q.contended {
-			if qs.contended[string(key)]--; qs.contended[string(key)] == 0 {
-				delete(qs.contended, string(key))
-			}
-		}
+		qs.contendLocked(q.contended, -1)
 		return nil, 0
 	}
 	n, size := 0, 0

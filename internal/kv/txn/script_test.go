@@ -48,7 +48,7 @@ type script struct {
 func (s *script) run(lines []*kvtest.Line) {
 	ranges := []*pb.Span{{End: []byte("g")}, {Start: []byte("g"), End: []byte("p")}, {Start: []byte("p")}}
 	clock := hlc.New(s.rt)
-	router := route.New(route.Config{Runtime: s.rt, Clock: clock, Self: 1, Local: s.send})
+	router := route.New(route.Config{Runtime: s.rt, Clock: clock, Self: 1, Local: s.send, Network: s})
 	for i, span := range ranges {
 		desc := &pb.Range{Id: uint64(2 + i), Span: span, Generation: 1, Members: []*pb.Member{{Node: 1, Since: 1}}}
 		router.Directory().Learn(&pb.Route{Range: desc, Leader: 1, Term: 1})
@@ -72,6 +72,10 @@ func (s *script) run(lines []*kvtest.Line) {
 				at, err := c.Instant(life, in)
 				s.printf("answer: %d, %v", at, err)
 			})
+		case "led-elsewhere": // KEY
+			route := router.Directory().Routes(keys.Point(l.Key()), 1)[0]
+			router.Directory().SetNodes([]*pb.Node{{Id: 2, Address: "other"}})
+			router.Directory().Learn(&pb.Route{Range: route.Range, Leader: 2, Term: 2})
 		case "wait":
 			d, err := time.ParseDuration(l.Word())
 			l.Check(err)
@@ -100,6 +104,9 @@ func (s *script) run(lines []*kvtest.Line) {
 }
 
 func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+// Send implements route.Network.
+func (s *script) Send(_ string, req *pb.Request, done func(*pb.Response)) { s.send(req, done) }
 
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
