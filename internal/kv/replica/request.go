@@ -20,6 +20,8 @@ type Request struct {
 	Done func(*pb.Response)
 	// Deadline is when to give up waiting, in monotonic time.
 	Deadline time.Duration
+	// Turn, if set, is an earlier turn in which the request arrived. Echoes since then confirm its answer.
+	Turn uint64
 	// RightID and LeftShare complete a Split.
 	RightID   uint64
 	LeftShare float32
@@ -210,7 +212,7 @@ func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
 	q.arrived, q.since = r.now(), r.env.Clock.Now()
 	q.age = ageOf(q.Request, q.since)
-	q.confirmation.turn = r.env.Leases.Turn()
+	q.confirmation.turn = cmp.Or(q.Turn, r.env.Leases.Turn())
 	r.load.count(q)
 	if g := q.group(); g != nil {
 		q.part, q.age = awaitedPart(g), g.Age

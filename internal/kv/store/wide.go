@@ -17,7 +17,7 @@ import (
 
 const (
 	// wideStep is how many ranges a wide request starts on in one turn, so that other requests pass between.
-	wideStep = 512
+	wideStep = 256
 	// widePages is how many pages of one request may be under way, since each holds a reader and may be large.
 	widePages = 8
 	// wideBytes is the size of the answer at which no more ranges are started.
@@ -59,6 +59,8 @@ type spread struct {
 	*Store
 	request  *replica.Request
 	deadline time.Duration
+	// turn is that of its arrival. The echoes that the first ranges ask for serve the later ones too.
+	turn uint64
 	// window is how many ranges may be under way.
 	window int
 	// What has not been started is the keys of rest from the key from onward. Both belong to the loop.
@@ -78,7 +80,7 @@ type spread struct {
 
 // spreadOut starts on a wide request.
 func (s *Store) spreadOut(q *replica.Request) {
-	w := &spread{Store: s, request: q, deadline: s.now() + patience(q.Request), window: 1 << 30, rest: spansOf(q.Request), result: new(pb.WideResult), stepping: true}
+	w := &spread{Store: s, request: q, turn: s.env.Leases.Turn(), deadline: s.now() + patience(q.Request), window: 1 << 30, rest: spansOf(q.Request), result: new(pb.WideResult), stepping: true}
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}
@@ -131,7 +133,7 @@ func (w *spread) start() {
 		spans = keys.Clip(spans, bounds)
 	}
 	w.from = bounds.End
-	q := &replica.Request{Request: narrowed(w.request.Request, spans), Deadline: w.deadline}
+	q := &replica.Request{Request: narrowed(w.request.Request, spans), Deadline: w.deadline, Turn: w.turn}
 	if q.Done = func(response *pb.Response) { w.take(bounds, response) }; r != nil {
 		r.Submit(q)
 	} else {
