@@ -1229,7 +1229,9 @@ type Applied struct {
 	Collected  int64  `protobuf:"varint,7,opt,name=collected,proto3" json:"collected,omitempty"`                     // the threshold of the last finished collection
 	FirstWrite int64  `protobuf:"varint,8,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"` // at or below every write above the threshold; 0 if there is none
 	// The latest rewind that has a rule. Until the threshold passes it, collection looks for history that such rewinds hold.
-	Rewound       int64 `protobuf:"varint,30,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	Rewound int64 `protobuf:"varint,30,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	// Many deletions have yet to be surveyed for dead spans. It is local to the replica.
+	Unsurveyed    bool `protobuf:"varint,45,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1327,13 @@ func (x *Applied) GetRewound() int64 {
 		return x.Rewound
 	}
 	return 0
+}
+
+func (x *Applied) GetUnsurveyed() bool {
+	if x != nil {
+		return x.Unsurveyed
+	}
+	return false
 }
 
 // SnapshotChunk is one piece of a replica on its way to another node.
@@ -1552,7 +1561,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
-	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"\xf5\x01\n" +
+	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"\x95\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1564,7 +1573,10 @@ const file_replication_proto_rawDesc = "" +
 	"\tcollected\x18\a \x01(\x03R\tcollected\x12\x1f\n" +
 	"\vfirst_write\x18\b \x01(\x03R\n" +
 	"firstWrite\x12\x18\n" +
-	"\arewound\x18\x1e \x01(\x03R\arewound\"\xd2\x01\n" +
+	"\arewound\x18\x1e \x01(\x03R\arewound\x12\x1e\n" +
+	"\n" +
+	"unsurveyed\x18- \x01(\bR\n" +
+	"unsurveyed\"\xd2\x01\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +

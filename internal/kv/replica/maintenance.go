@@ -80,19 +80,18 @@ func (r *Replica) collectAgain(after int64) {
 	r.maintenance.reached = min(r.maintenance.reached, after)
 }
 
-// maySurvey waits for deletions that would take a sixteenth of a page's work. The first reader after a change of leader
+func (r *Replica) maySurvey() bool { return r.applied.Unsurveyed }
+
+// surveyDue waits for deletions that would take a sixteenth of a page's work. The first reader after a change of leader
 // may have to step over that many.
-func (r *Replica) maySurvey() bool {
+func (r *Replica) surveyDue() bool {
 	return r.indexed() && r.maintenance.surveyor.Due(max(r.env.PageLimits.Work/16, 1))
 }
 
 // noteDeletion has the dead spans found that a user's deletions leave.
 func (r *Replica) noteDeletion(key []byte) {
-	if !r.indexed() {
-		return
-	}
-	due := r.maySurvey()
-	if r.maintenance.surveyor.Note(key); !due && r.maySurvey() {
+	if r.maintenance.surveyor.Note(key); !r.applied.Unsurveyed && r.surveyDue() {
+		r.applied.Unsurveyed = true
 		r.checkMaintenance()
 	}
 }
@@ -148,6 +147,9 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 			step.strides = 1
 		}
 	case r.maySurvey():
+		if !r.surveyDue() { // a crash or a split has lost the surveyor
+			t.surveyor.Everything()
+		}
 		step.survey = new(t.surveyor.Begin())
 	case !r.mayCollect():
 		if t.rebuild == nil {
@@ -207,6 +209,7 @@ func (r *Replica) count(c mvcc.Change) {
 	r.env.Settled, r.env.Collected = r.env.Settled+c.Added, r.env.Collected+c.Freed
 	r.maintenance.stored = r.maintenance.stored || c.Added > 0
 	r.maintenance.surveyor.Add(c.Deletions)
+	r.applied.Unsurveyed = r.applied.Unsurveyed || r.surveyDue()
 }
 
 // End applies the edits, unless the replica's data has been split or replaced meanwhile.
@@ -219,6 +222,8 @@ func (c *MaintenanceStep) End() {
 	r.count(c.stored)
 	if c.survey != nil {
 		t.surveyor.End(*c.survey)
+		r.applied.Unsurveyed = r.surveyDue()
+		r.saveApplied(b)
 		return
 	}
 	if c.settles && c.edits.Added > 0 && r.env.Settling == SettleNone {

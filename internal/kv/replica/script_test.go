@@ -258,6 +258,17 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "little-headroom": // and whether there is maintenance to do
 		s.env.Settling = SettleNeeded
 		s.printf("settles=%t", first.maySettle())
+	case "survey": // until none is due
+		steps := 0
+		for ; first.maySurvey(); steps++ {
+			step, err := first.BeginMaintenance()
+			l.Check(err)
+			l.Check(step.Run(math.MaxInt32))
+			step.End()
+		}
+		s.printf("survey steps=%d", steps)
+	case "survey-every-deletion":
+		s.env.PageLimits.Work = 16
 	case "remove-learner":
 		first.Order(&pb.Order{Generation: first.desc.Generation, Remove: 2})
 	case "publish":

@@ -62,6 +62,11 @@ func (s *Surveyor) Due(deletions int) bool {
 	return s.count >= deletions
 }
 
+// Everything makes the next pass one over every key.
+func (s *Surveyor) Everything() {
+	*s = Surveyor{Deletions: Deletions{last: bytes.Clone(pastEveryKey), count: mostCredit}}
+}
+
 // Begin returns the pass, for a step. End must follow before the next.
 func (s *Surveyor) Begin() Survey {
 	credit := min(s.pass.credit+livePerDeletion*(s.count-s.credited), mostCredit)
