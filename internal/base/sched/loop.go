@@ -20,8 +20,6 @@ type Loop interface {
 	Wake()
 	// WakeHere is Wake for a task that holds no lock and is about to wait. It may run that turn itself.
 	WakeHere()
-	// Pass, called in a turn, lets what the turn has sent leave before it goes on.
-	Pass()
 	// Share has a task run soon, perhaps beside the turn. The task must not block.
 	Share(task func())
 	// Align gives the time on a clock that all nodes share, so that their beats fall together.
@@ -53,7 +51,6 @@ func (l taskLoop) Run(ctx context.Context, turn Turn) {
 
 func (l taskLoop) Wake()     { l.wanted.Notify() }
 func (l taskLoop) WakeHere() { l.wanted.Notify() }
-func (l taskLoop) Pass()     { l.rt.Pass() }
 
 func (taskLoop) Share(task func())      { task() }
 func (taskLoop) Align(time.Duration)    {}

@@ -29,8 +29,6 @@ type Runtime interface {
 	Uint64() uint64
 	// Go starts a task.
 	Go(task func())
-	// Pass lets the tasks that the caller has just woken go first.
-	Pass()
 	// Yield lets every other task, and whatever the network has brought, go first. Long work that nobody
 	// is urgently waiting for calls it a few times a millisecond, with no mutex held.
 	Yield()

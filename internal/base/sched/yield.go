@@ -31,8 +31,6 @@ func newEcho() (e *echo, err error) {
 	return e, err
 }
 
-func (machine) Pass() { runtime.Gosched() }
-
 func (machine) Yield() {
 	e, _ := echoes.Get().(*echo)
 	var err error

@@ -123,7 +123,6 @@ func (s *Store) turn(m *mail) {
 	s.gets.start()
 	s.scans.start()
 	s.plans.start()
-	s.loop.Pass()
 	s.sendAnswers()
 	s.commitSoon()
 }

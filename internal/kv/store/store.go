@@ -61,8 +61,6 @@ type Config struct {
 	Loop sched.Loop
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
-	// Usage, if set, measures the process.
-	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// Fatal is told of a failure after which the store serves nothing.
 	Fatal func(error)
 	// NewLife is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.

@@ -21,15 +21,14 @@ type role struct {
 	beat time.Duration
 	// leastUnread is the least that any client had waited, of those read since the last turn began. backlog is this turn's.
 	leastUnread, backlog time.Duration
-	// holder is running a turn, or is nil. turns counts those begun, and cost is the usual time of one.
-	holder       *worker
-	guest, stuck bool
-	turns        uint64
-	cost         estimate
-	ended        *sync.Cond
+	// running says that a turn is under way, and guest that no worker has it. turns counts those begun, and cost is the usual time of one.
+	running, guest, stuck bool
+	turns                 uint64
+	cost                  estimate
+	ended                 *sync.Cond
 }
 
-func (r *role) ready() bool { return r.wanted && r.holder == nil && r.turn != nil }
+func (r *role) ready() bool { return r.wanted && !r.running && r.turn != nil }
 
 func (r *role) work() time.Duration {
 	if r.ready() {
@@ -39,7 +38,7 @@ func (r *role) work() time.Duration {
 }
 
 func (r *role) workersInTurn() int {
-	if r.holder != nil && !r.guest {
+	if r.running && !r.guest {
 		return 1
 	}
 	return 0
@@ -80,7 +79,7 @@ func (p *Poller) Run(ctx context.Context, turn sched.Turn) {
 		case <-ticker.C:
 		}
 		p.mu.Lock()
-		if r.stuck, seen = r.holder != nil && r.turns == seen, r.turns; r.stuck {
+		if r.stuck, seen = r.running && r.turns == seen, r.turns; r.stuck {
 			p.setAlarm()
 			p.staff()
 		}
@@ -88,7 +87,7 @@ func (p *Poller) Run(ctx context.Context, turn sched.Turn) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for r.turn = nil; r.holder != nil; {
+	for r.turn = nil; r.running; {
 		r.stuck = true
 		p.staff()
 		r.ended.Wait()
@@ -127,15 +126,6 @@ func (p *Poller) WakeHere() {
 	p.staff()
 }
 
-// Pass implements [sched.Loop]. Other nodes are written at once, unless another worker is awake to do it.
-func (p *Poller) Pass() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.active+p.guests == 1 {
-		p.loop.holder.serve(&p.urgentWrites)
-	}
-}
-
 // Backlog implements [sched.Loop]. Only a turn's holder sets or reads the value.
 func (p *Poller) Backlog() time.Duration { return p.loop.backlog }
 
@@ -153,7 +143,7 @@ func (w *worker) turn() {
 	r, began := &w.loop, w.now()
 	w.staff()
 	turn, late := r.turn, began-r.since
-	r.holder, r.wanted, r.deadline, r.beat = w, false, sched.Forever, w.beat.read
+	r.running, r.wanted, r.deadline, r.beat = true, false, sched.Forever, w.beat.read
 	r.turns++
 	if r.leastUnread != sched.Forever {
 		r.backlog, r.leastUnread = max(0, r.leastUnread), sched.Forever
@@ -165,7 +155,7 @@ func (w *worker) turn() {
 	ended := w.now()
 	w.mu.Lock()
 	r.cost.learn(ended - began)
-	r.holder, r.guest, r.stuck, r.deadline = nil, false, false, ended+min(wait, time.Hour)
+	r.running, r.guest, r.stuck, r.deadline = false, false, false, ended+min(wait, time.Hour)
 	r.tick(ended)
 	r.ended.Broadcast()
 }

@@ -33,7 +33,6 @@ func throughLoop(t testing.TB, p *Poller) func(*mirror, []byte) {
 		for _, answer := range taken {
 			answer()
 		}
-		p.Pass()
 		return sched.Forever
 	})
 	return func(m *mirror, data []byte) {

@@ -70,9 +70,6 @@ type signal struct {
 	first    [1]*task // backs waiters in the usual case
 }
 
-// Pass does nothing, since work takes no simulated time.
-func (p *Process) Pass() {}
-
 // Yield does nothing, since work takes no simulated time.
 func (p *Process) Yield() {}
 
