@@ -13,12 +13,13 @@ func init() {
 		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.Markers[i].Rule, v.Markers[i].To, s.After)", "return s, true"),
 		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // the pass", "// the pass"),
 		inRule("a crash's gap is taken to have its writes", index, "x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed", "x.onlyRewinds = true"),
-		inRule("a chain that is continued loses a page", chains, "case q.Skip > 0 || len(", "case len("),
+		inPlan("a chain that is continued loses a page", "TestAChainThatWasBegunIsFinished", chains, "case q.Skip > 0 || len(", "case len("),
 		inRule("a chain that is continued loses a round", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),
-		inRule("a span delete returns over keys that nobody read", chains, "c.passes != nil && c.passes.returning", "false"),
+		inPlan("a span delete returns over keys that nobody read", "TestASpanDeleteDoesNotReturnOverAKeyRevivedSince", chains, "c.passes != nil && c.passes.returning", "false"),
 		inRule("the count of left keys stops early", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
 		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
+		inPlan("a plan reads every key written since", "TestAPlanFollowsTheDamage", chains, "case !q.Rule.Selective():", "case true:"),
 
 		// The census.
 		inRule("a put over a bad write is inert", census, "on && moving && w.Kind != Add", "false"),
@@ -36,6 +37,11 @@ func init() {
 		inRule("a listing does not name a marked add", listing, "marks = append(marks, l.marks...)", "marks = marks[:0]"),
 		fault{name: "a node's sum of pages loses those that have more", edits: []edit{{"kv/store/wide.go", " && !page.More && rows.Totals", " && rows.Totals"}}},
 	)
+}
+
+// inPlan is a fault that one of the planner's own tests catches.
+func inPlan(name, test, file, old, replacement string) fault {
+	return fault{name: "repair: " + name, unit: test, unitIn: "cluster/repair", edits: []edit{{file, old, replacement}}}
 }
 
 // and adds an edit to a fault.

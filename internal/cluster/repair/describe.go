@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -81,7 +82,7 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 	sum.AddSummary(p.summary.Summary())
 	_, excepted := p.atlases()
 	unforeseen := newAtlas(p.nodesOf(p.parts, unheldWrites, p.exceptions))
-	err := p.askAll(ctx, unforeseen.stretches(p.Spans), func(_ int, stretch *pb.Span) *pb.PlanQuery {
+	err := p.askAll(ctx, unforeseen.stretches(p.Spans, math.MaxInt), func(_ int, stretch *pb.Span) *pb.PlanQuery {
 		q := p.ask(excepted.within(stretch), unforeseen.within(stretch))
 		q.Summary, q.Correction = true, true
 		return q
@@ -107,22 +108,41 @@ var errEnough = errors.New("enough")
 
 // Changes returns the first page of the rewind's changes in the spans of a query.
 func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, error) {
-	result, options := &pb.PageResult{At: p.At()}, query.GetPlan()
 	where, excepted := p.atlases()
-	if options.GetConflictsOnly() {
-		where = excepted
+	together := 1
+	if query.GetPlan().GetConflictsOnly() {
+		if where = excepted; query.Limit == 0 {
+			together = conflictStretches
+		}
 	}
-	stretch := where.first(keys.Common(query.Spans, p.Spans))
-	if stretch == nil {
-		return result, nil
+	stretches := where.stretches(keys.Common(query.Spans, p.Spans), together)
+	pages := make([]*pb.PageResult, len(stretches))
+	err := p.parallel(route.Evenly(ctx), len(stretches), together, func(ctx context.Context, i int) (err error) {
+		pages[i], err = p.firstChanges(ctx, stretches[i], query, excepted.within(keys.Hull(stretches[i])))
+		return err
+	})
+	result := &pb.PageResult{At: p.At()}
+	for i, size := 0, 0; err == nil && i < len(pages) && size < p.env.ListingBytes/4; i++ {
+		page := pages[i]
+		result.Changes, result.Count, size = append(result.Changes, page.Changes...), result.Count+page.Count, size+page.SizeVT()
+		if result.More, result.Resume = page.More, page.Resume; len(remainder(stretches[i], page)) > 0 {
+			break
+		}
 	}
-	exceptions := excepted.within(keys.Hull(stretch))
-	q := p.ask(exceptions, nil)
+	return result, err
+}
+
+// conflictStretches is how many stretches are asked for their conflicts at once. Each has few as a rule, and a seek for each.
+const conflictStretches = 16
+
+// firstChanges returns the first page of a stretch.
+func (p *Plan) firstChanges(ctx context.Context, stretch []*pb.Span, query *pb.Page, exceptions []uint32) (result *pb.PageResult, err error) {
+	options, q := query.GetPlan(), p.ask(exceptions, nil)
 	if options.GetConflictsOnly() {
 		q = p.ask(exceptions, exceptions)
 	}
 	q.ConflictsOnly, q.DoubtfulOnly, q.Discarded = options.GetConflictsOnly(), options.GetDoubtfulOnly(), options.GetDiscarded()
-	err := p.env.Router.Each(ctx, stretch, 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
+	err = p.env.Router.Each(ctx, stretch, 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
 		if result, err = p.page(ctx, spans, p.At(), &pb.Page{Limit: query.Limit, Query: &pb.Page_Plan{Plan: q}}); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -124,7 +125,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 	byTxn, size, last := make(map[uint64][]*pb.ListedWrite, len(listed)), 0, listed[len(listed)-1].at
 	switched, left := p.whereabouts(listed)
 	wanted := func(a *atlas[named], spans []*pb.Span) [][]*pb.Span {
-		return slices.DeleteFunc(a.stretches(spans), func(stretch []*pb.Span) bool {
+		return slices.DeleteFunc(a.stretches(spans, math.MaxInt), func(stretch []*pb.Span) bool {
 			return !slices.ContainsFunc(a.within(keys.Hull(stretch)), func(n named) bool { return !n.exception })
 		})
 	}

@@ -123,25 +123,15 @@ func (a *atlas[T]) stretch(i int, spans []*pb.Span) []*pb.Span {
 	return keys.Clip(spans, keys.Intersect(a.parts[i].span, rest))
 }
 
-// stretches returns the shares that are not empty, in key order.
-func (a *atlas[T]) stretches(spans []*pb.Span) (found [][]*pb.Span) {
-	for i := range a.parts {
+// stretches returns the first so many of the shares that are not empty, in key order.
+func (a *atlas[T]) stretches(spans []*pb.Span, most int) (found [][]*pb.Span) {
+	if len(spans) == 0 {
+		return nil
+	}
+	for i := a.reaching(spans[0].Start); i < len(a.parts) && len(found) < most; i++ {
 		if stretch := a.stretch(i, spans); len(stretch) > 0 {
 			found = append(found, stretch)
 		}
 	}
 	return found
-}
-
-// first returns the first of those, or nil.
-func (a *atlas[T]) first(spans []*pb.Span) []*pb.Span {
-	if len(spans) == 0 {
-		return nil
-	}
-	for i := a.reaching(spans[0].Start); i < len(a.parts); i++ {
-		if stretch := a.stretch(i, spans); len(stretch) > 0 {
-			return stretch
-		}
-	}
-	return nil
 }

@@ -219,16 +219,30 @@ func (c current) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) 
 	return c.ledger.Do(ctx, req)
 }
 
-func (l *ledger) listKeys(plan *repair.Plan, report *eager.Report) error {
-	var changes []*pb.Change
+func (l *ledger) planChanges(plan *repair.Plan, q *pb.PlanQuery) (changes []*pb.Change, err error) {
 	for rest := plan.Spans; len(rest) > 0; {
-		page, err := plan.Changes(l.t.Context(), &pb.Page{Spans: rest, Query: &pb.Page_Plan{Plan: &pb.PlanQuery{}}})
+		page, err := plan.Changes(l.t.Context(), &pb.Page{Spans: rest, Query: &pb.Page_Plan{Plan: q}})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if changes, rest = append(changes, page.Changes...), keys.Clip(rest, &pb.Span{Start: page.Resume}); !page.More {
 			break
 		}
+	}
+	return changes, nil
+}
+
+func (l *ledger) listKeys(plan *repair.Plan, report *eager.Report) error {
+	alike := func(a, b *pb.Change) bool {
+		return bytes.Equal(a.Key, b.Key) && a.Conflict == b.Conflict && a.Rewound == b.Rewound && bytes.Equal(a.After.Value, b.After.Value)
+	}
+	changes, err := l.planChanges(plan, &pb.PlanQuery{})
+	conflicts, failed := l.planChanges(plan, &pb.PlanQuery{ConflictsOnly: true})
+	if err = errors.Join(err, failed); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(conflicts, slices.DeleteFunc(slices.Clone(changes), func(c *pb.Change) bool { return !c.Conflict }), alike) {
+		return fmt.Errorf("the conflicts are %v, and the list has %v", conflicts, changes)
 	}
 	report.Keys = keyReports(changes)
 	page, err := plan.Summary(l.t.Context())
@@ -239,9 +253,6 @@ func (l *ledger) listKeys(plan *repair.Plan, report *eager.Report) error {
 	for _, tag := range page.Summary.Tags {
 		t.Changed, t.Created, t.Deleted = t.Changed+int(tag.Changed), t.Created+int(tag.Created), t.Deleted+int(tag.Deleted)
 		t.Conflicts, t.Discarded = t.Conflicts+int(tag.Conflicts), t.Discarded+int(tag.Discarded)
-	}
-	alike := func(a, b *pb.Change) bool {
-		return bytes.Equal(a.Key, b.Key) && a.Conflict == b.Conflict && a.Rewound == b.Rewound && bytes.Equal(a.After.Value, b.After.Value)
 	}
 	if report.Totals = t; !slices.EqualFunc(page.Summary.Samples, changes[:min(len(changes), rows.MaxSamples)], alike) {
 		return fmt.Errorf("the summary's samples are %v, and the list has %v", page.Summary.Samples, changes)
