@@ -1857,7 +1857,7 @@ type PlanQuery struct {
 	Writes *WritesQuery `protobuf:"bytes,10,opt,name=writes,proto3" json:"writes,omitempty"`
 	// If set, only the keys that were written at these timestamps matter. They are sorted.
 	Times []int64 `protobuf:"varint,11,rep,packed,name=times,proto3" json:"times,omitempty"`
-	// The summary is what the exceptions add to the one that there would be without them. Its counts wrap around below zero.
+	// The summary is what the exceptions add to that of a ChainsQuery. Its counts wrap around below zero.
 	Correction    bool `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1985,7 +1985,7 @@ type WritesQuery struct {
 	Last         int64                  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	// The spans are left alone by the rewind.
 	Left bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
-	// The adds that could not otherwise be replayed, and so build on the writes beneath them. A list of chain.Mark.
+	// The adds that could not otherwise be replayed, and so build on the writes beneath them. A list of chain.Mark and chain.OnlyAdded.
 	Marked        []byte `protobuf:"bytes,5,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2170,7 +2170,7 @@ type ChainsQuery struct {
 	Skip uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
 	// With tally, it wants the keys too.
 	Locate bool `protobuf:"varint,7,opt,name=locate,proto3" json:"locate,omitempty"`
-	// It also wants the summary that the rewind would have without exceptions.
+	// It also wants the summary that the rewind would have if the only exceptions were those that each key shows by itself.
 	Summary       bool `protobuf:"varint,8,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2342,7 +2342,8 @@ func (x *Census) GetLastChosen() int64 {
 	return 0
 }
 
-// ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag.
+// ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag and in no order.
+// With Page.limit it may stop at the first.
 type ActivityQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
