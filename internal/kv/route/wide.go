@@ -25,7 +25,7 @@ const (
 	shareBytes = 1 << 20
 	// allShares is how many shares are asked at once by default, and allRanges how many of one share's ranges.
 	allShares = 1024
-	allRanges = 4096
+	allRanges = 1024
 )
 
 // Division is a set of spans, divided among the nodes that lead its ranges. It may serve for many questions,

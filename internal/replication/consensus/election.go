@@ -44,6 +44,8 @@ type election struct {
 	likely uint64
 	// invited says that this replica last stood because its leader asked it to.
 	invited bool
+	// ticket is its place in the node's queue for elections, or 0.
+	ticket uint64
 }
 
 func (g *Group) supporting() bool {
@@ -54,7 +56,7 @@ func (g *Group) supporting() bool {
 // back supports the current leader, if there is a promise to do it under.
 func (g *Group) back(peer *lease.Peer) {
 	e := &g.election
-	e.heard, e.candidacies, e.likely = g.now(), 0, 0
+	e.heard, e.candidacies, e.likely, e.ticket = g.now(), 0, 0, 0
 	was := g.supporting()
 	e.support = support{leader: g.lead, term: g.term, peer: peer, epoch: peer.Given()}
 	if was && !g.supporting() {
@@ -126,7 +128,7 @@ func (g *Group) tickFollower(covered bool) (awake bool) {
 		e.heard = g.now()
 		return false
 	}
-	if !supporting && g.now() >= e.next && g.mayStand() {
+	if !supporting && g.now() >= e.next && g.mayStand() && g.takeTurn() {
 		g.Stand()
 	}
 	if g.now()-e.heard >= pokeAfter {

@@ -46,6 +46,8 @@ type Env struct {
 	SlowestSync time.Duration
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
 	Elections, Handovers uint64
+
+	campaigns campaigns
 }
 
 // Owner is the state machine above a group.
