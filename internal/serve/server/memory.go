@@ -2,14 +2,18 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
@@ -23,21 +27,57 @@ const (
 // The store's caches take about half, and what is left is room for garbage.
 func requestMemory(total int64) int64 { return total / 8 }
 
-// limitHeap makes the collector run seldom while there is room. GOGC and GOMEMLIMIT override it.
-func limitHeap(total int64) {
+// heapLimit returns the memory for Go's heap, and whether Pebble keeps its cache and memtables outside that.
+func heapLimit(total int64) (limit int64, apart bool) {
 	// The rest is for the program itself, and for the heap's bursts past its limit.
-	heap := total*85/100 - 48<<20
+	limit = total*85/100 - 48<<20
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
-		// Pebble then keeps its cache and memtables outside Go's heap.
 		engine, _ := store.Caches(total)
-		heap -= engine
+		return limit - engine, true
 	}
+	return limit, false
+}
+
+// limitHeap makes the collector run seldom while there is room. GOGC and GOMEMLIMIT override it.
+func limitHeap(limit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heap)
+		debug.SetMemoryLimit(limit)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}
+}
+
+// shareMemory takes from the block cache what the heap needs, until stop is called. Replicas and connections are in
+// the heap, and one that is nearly all live is collected without pause, which costs the node its leases.
+func shareMemory(total int64, lend func(bytes int64) bool) (stop func()) {
+	limit, apart := heapLimit(total)
+	engine, _ := store.Caches(total)
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		for lent := int64(0); sched.Sleep(ctx, sched.Real, 250*time.Millisecond); {
+			metrics.Read(sample)
+			live, room := int64(sample[0].Value.Uint64()), limit
+			if !apart { // count the cache as full, and as apart
+				live, room = max(0, live-(engine-lent)), limit-engine
+			}
+			if want := loanFor(live, room, engine); want != lent && lend(want) {
+				if lent = want; apart {
+					limitHeap(limit + lent)
+				}
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
+}
+
+// loanFor leaves the heap two and a half times what is live, since stacks and the collector's own records count against its
+// limit too. It goes in steps, and takes at most half of the engine's memory, of which the memtables need some.
+func loanFor(live, limit, engine int64) int64 {
+	step := engine / 16
+	return min(max(0, live*5/2-limit+step-1)/step*step, engine/2)
 }
 
 // usage returns the CPU time of the process and the most memory that it has had resident.

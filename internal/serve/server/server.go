@@ -49,6 +49,8 @@ type Server struct {
 	front  *front
 	// unwatch stops watching the machine's generation id.
 	unwatch func()
+	// unshare stops lending the block cache's memory to the heap.
+	unshare func()
 }
 
 // Start starts a node. It also sets the process's memory limit, so a process should start only one.
@@ -83,7 +85,8 @@ func Start(config Config) (_ *Server, err error) {
 	}
 	peers.Poller = s.poller
 	s.pool = transport.NewPool(peers)
-	limitHeap(config.Memory)
+	heap, _ := heapLimit(config.Memory)
+	limitHeap(heap)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
@@ -96,6 +99,7 @@ func Start(config Config) (_ *Server, err error) {
 		return nil, errors.Join(err, listener.Close(), s.folder.Close())
 	}
 	s.unwatch = watchGeneration(s.logger, s.node.Reverted)
+	s.unshare = shareMemory(config.Memory, s.node.LendCache)
 	s.front = openFront(listener, frontConfig{
 		node: s.node, peers: s.pool, poller: s.poller, address: advertise, certs: certs, memory: requestMemory(config.Memory),
 		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
@@ -181,6 +185,7 @@ func (s *Server) Drain() {
 // Close stops the node.
 func (s *Server) Close() error {
 	s.unwatch()
+	s.unshare()
 	s.front.close()
 	s.pool.Close()
 	err := errors.Join(s.node.Close(), s.folder.Close())

@@ -34,6 +34,7 @@ type Engine struct {
 	pebble  *pebble.Options
 	upkeep  *upkeep
 	yield   func()
+	loan    loan
 	tables  atomic.Uint64 // names the tables of incoming snapshots
 
 	dead            deadIndex
@@ -54,6 +55,9 @@ func Open(o Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, err)
 	}
+	e.pebble.Cache = pebble.NewCache(e.pebble.CacheSize)
+	defer e.pebble.Cache.Unref() // the database holds it until it closes
+	e.loan.cache = e.pebble.Cache
 	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, markDamage(err))
 	}
@@ -132,6 +136,7 @@ func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
 // After StopWaiting, it does without a flush that there is no room for, as a crash would.
 func (e *Engine) Close() error {
 	e.upkeep.stop()
+	e.loan.end()
 	e.commits.Add(1) // for the dead spans that readers have stored
 	err := e.Flush()
 	if errors.Is(err, errStuck) {
