@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
@@ -122,15 +124,29 @@ func TestLeaderHandsOverAndHearsOnlyEchoes(t *testing.T) {
 // handOverAndLose drains a range's leader. From its handover on, it loses the packets for it that lose picks.
 func (c *cluster) handOverAndLose(lose func(aboutRange bool) bool) {
 	defer c.watchers("a")()
-	const timeoutNow = 14 // raftpb.MsgTimeoutNow
+	const appendEntries, timeoutNow = 3, 14 // raftpb.MsgApp and MsgTimeoutNow
 	id, leader, handedOver := c.routeOf("a").Range.Id, c.replicasOf("a")[0], false
+	// The watchers' writer may stay with the old leader, and then leaves nothing for a stale read to miss.
+	// So the old leader is also asked as soon as its successor could have written.
+	succeeded, asked, asking := c.driver.NewSignal(), false, sched.NewGroup(c.driver)
+	asking.Go(func() {
+		if asked = succeeded.Wait(context.Background(), 2*time.Second); asked {
+			if read := c.newActor().probe(leader, "a", 0); read.Outcome == check.OK {
+				c.fail("wrong answer", "%v was answered by the old leader after the next had been elected", read)
+			}
+		}
+	})
 	c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
 		p, ok := message.(*pb.Packet)
 		handedOver = handedOver || ok && slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == timeoutNow })
+		if handedOver && from != leader.address && slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == appendEntries }) {
+			succeeded.Notify()
+		}
 		return 0, ok && handedOver && to == leader.address && lose(slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == id }))
 	}
 	_ = c.setState(leader.id, client.Draining) // the leader may be cut off before this is answered
-	if c.driver.Sleep(2 * time.Second); !handedOver {
+	c.driver.Sleep(2 * time.Second)
+	if asking.Wait(); !handedOver || !asked {
 		c.fail("scenario", "the leader did not hand over")
 	}
 }
