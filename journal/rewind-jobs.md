@@ -1,5 +1,7 @@
 # A rewind's decision is its job record
 
+Rounds now go by node, and spare most ranges: see [wide rewinds](wide-rewinds.md). The rest stands.
+
 **Problem.** A rewind over thousands of ranges must happen once or not at all, while its coordinator may die or freeze,
 a range may give up on its fence, and a person may cancel. Traffic in the spans waits from fence to resolve.
 

@@ -27,6 +27,7 @@ var (
 	nodes  = flag.Int("nodes", 5, "how many nodes to run")
 	ranges = flag.Int("ranges", 4000, "how many ranges they hold")
 	memory = flag.String("memory", "2GiB", "each node's --memory")
+	procs  = flag.Int("procs", 4, "each node's GOMAXPROCS")
 	rate   = flag.Float64("rate", 5000, "requests a second of other traffic, a fifth of them writes")
 )
 
@@ -47,6 +48,7 @@ func invoice(inRange, n int) []byte { return fmt.Appendf(prefix(inRange), "invoi
 func newRig(b testing.TB, ranges int) *rig {
 	r := &rig{TB: b, ranges: ranges}
 	options := devcluster.Options{Nodes: *nodes, NodeArgs: func(int) []string { return []string{"--memory", *memory} }}
+	options.Wrap = func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *procs)} }
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, prefix(i))
 	}
