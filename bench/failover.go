@@ -62,6 +62,7 @@ func (t *trial) failover(ctx context.Context, how string, harm func(node int), h
 	var gaps []float64
 	var others latency.Stats
 	for range faultsPerRun {
+		_ = traffic.Sleep(ctx, t.apart)
 		run := t.checked.Start(ctx, offered(traffic.Plain, 0.7*peak.Offered), "fault")
 		_ = traffic.Sleep(ctx, time.Second)
 		// It is asked for only now, since a node that was lately cut off may just have given its leaderships up.

@@ -29,7 +29,7 @@ type options struct {
 	etcdLeader                   bool
 	runs                         int
 	scale, from                  float64
-	step, hold, soak             time.Duration
+	step, hold, soak, apart      time.Duration
 
 	dir       string   // for binaries and data
 	nodeCores []string // for each node, as taskset takes them
@@ -54,6 +54,7 @@ func main() {
 	flag.Float64Var(&o.from, "from", 5000, "the first `rate` of each ladder; one near the peak saves time")
 	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")
 	flag.DurationVar(&o.hold, "hold", time.Minute, "how long a rate must last to count as held")
+	flag.DurationVar(&o.apart, "apart", 0, "a rest before each kill, pause or cut; within 20 s of one, nodes wait longer for a silent leader")
 	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
 	flag.Usage = usage
 	flag.Parse()

@@ -137,7 +137,7 @@ func (p *peer) refuse(req *pb.Request, size int) *pb.Error {
 
 // seeksLeader reports whether req is the first step of a read or a write, which its sender will try elsewhere.
 func seeksLeader(req *pb.Request) bool {
-	return req.GetGet() != nil || req.GetTxn() != nil || req.GetPrepare() != nil
+	return req.GetGet() != nil || req.GetTxn() != nil || req.GetPrepare() != nil || req.GetFindLeader() != nil
 }
 
 // take removes a call. The caller holds mu.

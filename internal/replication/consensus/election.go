@@ -211,7 +211,7 @@ func (g *Group) mayVote(m *pb.RangeMessage) bool {
 		} else {
 			g.election.next = max(g.election.next, g.now()+g.jitter(retryCampaign))
 		}
-	} else if m.Term > g.term && !binding && !g.env.Reluctant && g.state == raft.StateFollower && g.election.next-g.now() < 2*stagger {
+	} else if m.Term > g.term && !binding && g.state == raft.StateFollower {
 		// It was the candidate's turn first, but it lacks entries. A leader that dies under load leaves many such.
 		g.Stand()
 	}

@@ -48,8 +48,9 @@ type link struct {
 	stalled time.Duration
 
 	// A second ends only with a heartbeat, so an outage of any length spoils just one.
-	second  second
-	seconds [measures]series
+	second second
+	// Either end notices an outage, in its own time, so the two ways are kept apart.
+	roundTrips, inward, outward series
 }
 
 // second is the one being measured.
@@ -78,8 +79,9 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	}
 	if now-s.began >= time.Second-lease.Interval/2 {
 		outward := time.Duration(h.Pace.GetStalled())
-		l.seconds[roundTrip].add(s.quickest)
-		l.seconds[stalls].add(min(max(l.stalled-s.inward, outward-s.outward), mostStalled))
+		l.roundTrips.add(s.quickest)
+		l.inward.add(min(l.stalled-s.inward, mostStalled))
+		l.outward.add(min(max(0, outward-s.outward), mostStalled))
 		*s = second{began: now, inward: l.stalled, outward: outward}
 	}
 }

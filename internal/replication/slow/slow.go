@@ -157,7 +157,11 @@ func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Durat
 	}
 	var all []time.Duration
 	for _, l := range j.links {
-		all = append(all, statistic(&l.seconds[m]))
+		if m == roundTrip {
+			all = append(all, statistic(&l.roundTrips))
+		} else {
+			all = append(all, max(statistic(&l.inward), statistic(&l.outward)))
+		}
 	}
 	if len(all) == 0 {
 		return 0

@@ -76,13 +76,18 @@ func TestOnlyANodeThatIsSlowerThanTheRestIsSlow(t *testing.T) {
 	}
 }
 
-func TestOneStallMakesNoNodeSlow(t *testing.T) {
+func TestTwoOutagesMakeNoNodeSlow(t *testing.T) {
 	for length := time.Second / 2; length <= 5*time.Second; length += time.Second / 2 {
 		c := three()
-		c.nodes[1].loseEvery = 1
-		slow := c.run(length)
-		if c.nodes[1].loseEvery = 0; slow+c.run(10*time.Second) != "" {
-			t.Errorf("a stall of %v makes a node slow", length)
+		var slow string
+		for range 2 {
+			c.nodes[1].loseEvery = 1
+			slow += c.run(length)
+			c.nodes[1].loseEvery = 0
+			slow += c.run(2 * time.Second)
+		}
+		if slow+c.run(10*time.Second) != "" {
+			t.Errorf("two outages of %v make a node slow", length)
 		}
 	}
 }
