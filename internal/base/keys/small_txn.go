@@ -57,3 +57,13 @@ func FilterTxn(t *pb.Txn, wanted func(key []byte) bool) *pb.Txn {
 	part.Conditions = slices.DeleteFunc(part.Conditions, func(c *pb.Condition) bool { return !wanted(c.Key) })
 	return part
 }
+
+// PartOf returns the part of a transaction that is within bounds. It names the anchor of the whole.
+func PartOf(t *pb.Txn, bounds *pb.Span) *pb.Txn {
+	part := ClipTxn(t, bounds)
+	part.Anchor = Anchor(t)
+	return part
+}
+
+// Steps returns the number of a transaction's conditions and writes.
+func Steps(t *pb.Txn) int { return len(t.GetConditions()) + len(t.GetThen()) + len(t.GetOtherwise()) }

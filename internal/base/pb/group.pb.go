@@ -27,7 +27,8 @@ const (
 // A prepare locks their keys and reads them. The commit then judges each in turn.
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whole transactions that name only single keys. One that has left the group is empty, so that each keeps its place.
+	// Transactions that name only single keys. A prepare may have just this range's part of one, with its anchor.
+	// One that has left the group is empty, so that each keeps its place.
 	Members []*Txn `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// The members' keys within this span are the range's.
 	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`

@@ -61,7 +61,7 @@ func isSet(spans []*pb.Span) bool { return len(spans) > 0 && keys.IsSet(spans) }
 func isGroup(g *pb.Group, committing bool) bool {
 	present := 0
 	for _, t := range g.GetMembers() {
-		if len(t.GetThen()) > 0 && keys.NamesOnlyKeys(t) {
+		if keys.Steps(t) > 0 && keys.NamesOnlyKeys(t) {
 			present++
 		} else if !committing || t.SizeVT() > 0 {
 			return false

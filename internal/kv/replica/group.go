@@ -23,8 +23,8 @@ func (q *Request) group() *pb.Group {
 	return cmp.Or(q.GetPrepare().GetGroup(), q.GetCommit().GetGroup())
 }
 
-// hasLeft reports whether a member is only a placeholder. Every real one writes.
-func hasLeft(member *pb.Txn) bool { return len(member.GetThen()) == 0 }
+// hasLeft reports whether a member is only a placeholder.
+func hasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
 
 // awaitedPart returns what a group's request stands for in the queue.
 func awaitedPart(g *pb.Group) *pb.Txn {
@@ -32,13 +32,6 @@ func awaitedPart(g *pb.Group) *pb.Txn {
 	return keys.FilterTxn(first, func(key []byte) bool {
 		return keys.Contains(g.Span, key) && slices.ContainsFunc(g.Awaited, func(k []byte) bool { return bytes.Equal(k, key) })
 	})
-}
-
-// partOf returns a member's part in a group's range, which names the anchor of the whole.
-func partOf(t *pb.Txn, g *pb.Group) *pb.Txn {
-	part := keys.ClipTxn(t, g.Span)
-	part.Anchor = keys.Anchor(t)
-	return part
 }
 
 // standIn returns a request for a part of one of a group's members. It is never answered.
@@ -126,7 +119,7 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	result, read := &pb.GroupResult{Heat: r.heatOfGroup(g)}, lockedKeys{}
 	var written []*pb.Span
 	for i, t := range g.Members {
-		m := q.standIn(partOf(t, g))
+		m := q.standIn(keys.PartOf(t, g.Span))
 		left := r.screen(m, p.Holding)
 		if left == nil {
 			left = r.readPart(m.part, &read)
@@ -188,7 +181,7 @@ func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
 		if result.Results[i], outcome.Members[i] = (&pb.TxnResult{}), (&pb.Outcome{}); hasLeft(t) {
 			continue
 		}
-		m := q.standIn(partOf(t, g))
+		m := q.standIn(keys.PartOf(t, g.Span))
 		left := r.screen(m, true)
 		if left == nil {
 			left, judged = r.commitMember(m, t, elsewhere, result.Results[i], outcome.Members[i]), true

@@ -67,7 +67,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	for i := range g.shares {
 		s := &g.shares[i]
 		lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
-		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txns)}
+		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txnsFor(s.span))}
 		c.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, deadline, func(response *pb.Response, err error) {
 			s.result, s.err = response.GetPrepare().GetGroup(), err
 			g.prepared()
@@ -78,6 +78,21 @@ func (c *Coordinator) startGroup(q *queue) {
 
 func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
 	return &pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent}
+}
+
+// txnsFor returns the members as a range is to prepare them. Where there are several such ranges, each gets only its part,
+// unless it must see the whole to know that a member needs a receipt.
+func (g *group) txnsFor(span *pb.Span) []*pb.Txn {
+	if len(g.shares) == 1 {
+		return g.txns
+	}
+	parts := slices.Clone(g.txns)
+	for i, t := range parts {
+		if !keys.NeedsReceipt(t) {
+			parts[i] = keys.PartOf(t, span)
+		}
+	}
+	return parts
 }
 
 // hull returns the smallest span with all of the group's keys that are within bounds. Every member has one there.
@@ -142,10 +157,10 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 		case m == nil:
 		case left.Error != nil:
 			m.answer(pb.Failure(left.Error))
-		case len(left.Taken) > 0:
+		case len(left.Taken) > 0 && len(m.contended) < mostContended:
 			m.contend(left.Taken)
 			g.again = append(g.again, m)
-		case !m.unread:
+		case len(left.Taken) == 0 && !m.unread:
 			m.unread, g.again = true, append(g.again, m)
 		case m.delegated:
 			m.answer(&pb.Response{})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -19,7 +20,9 @@ import (
 
 const (
 	// A small transaction has at most so many conditions and writes, and bytes.
-	smallSteps, smallBytes = 16, 8 << 10
+	smallSteps, smallBytes = 128, 64 << 10
+	// mostContended is how many keys a member may find taken, one try at a time, before it waits for them all alone.
+	mostContended = 4
 	// A group has at most so many members, and stops taking more at so many bytes.
 	maxMembers, groupBytes = 512, 128 << 10
 	// mostLate bounds by how much a member's answer may miss its deadline, which leaves its sender some time to spare.
@@ -38,7 +41,7 @@ type member struct {
 
 	// home is the key whose range is to log the decision.
 	home []byte
-	// contended are those of its keys that have been found taken, in order. There are more after each such try, so none starves.
+	// contended are those of its keys that have been found taken, in order.
 	contended [][]byte
 	// allowed is how long its next attempt has to commit, and pause how long it waits after one that fails.
 	allowed, pause time.Duration
@@ -48,7 +51,7 @@ type member struct {
 
 // isSmall reports whether a transaction can run in a group. An update cannot, since it has turns to use up.
 func isSmall(t *pb.Txn, size int) bool {
-	return len(t.Then) > 0 && len(t.Conditions)+len(t.Then)+len(t.Otherwise) <= smallSteps && size <= smallBytes &&
+	return len(t.Then) > 0 && keys.Steps(t) <= smallSteps && size <= smallBytes &&
 		!t.Yields && t.Claim == 0 && keys.NamesOnlyKeys(t)
 }
 
@@ -181,9 +184,7 @@ func (qs *queues) join(m *member, ranges []*pb.Span, now func() time.Duration) *
 // are kept apart, or newcomers with little time could end each of their attempts on a slow cluster.
 func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
 	add := func(key []byte) { name = append(binary.AppendUvarint(name, uint64(len(key))), key...) }
-	if name = append(name, byte(len(ranges))); m.outlasted {
-		name[0] |= 0x80
-	}
+	name = binary.AppendUvarint(strconv.AppendBool(name, m.outlasted), uint64(len(ranges)))
 	for _, s := range ranges {
 		add(s.Start)
 		add(s.End)
