@@ -1,5 +1,7 @@
 # Confirming reads by echo
 
+When a node pings, and what a read costs, have changed since: see [gathering](gathering.md).
+
 **Problem.** A lease runs out by the leader's own monotonic clock, and a hypervisor's pause stops that clock. The first release
 listed this as an assumption, though pausing is one of the faults that it promises to survive. `test/hypervisor` pauses a leader in QEMU,
 writes through the other two, and reads as the guest wakes. Each of six kinds of read was stale in 36 to 58 of 100 pauses on the first release, and in none since.

@@ -1,5 +1,7 @@
 # One loop for a node, and blocking code that a seed can replay
 
+The loop no longer has a goroutine of its own, and its ceiling has been measured: see [serving on the thread that read](serving-thread.md).
+
 Transactions no longer read on the loop, as the last paragraph says they do: see [who may keep whom waiting](waiting.md).
 
 **Problem.** The protocol has to run unchanged under a seeded simulator, and a node has two cores, on which a goroutine

@@ -1,5 +1,7 @@
 # The write beat
 
+**Superseded** by [gathering](gathering.md), which follows the requests and not the use of CPU.
+
 **Problem.** Three nodes used about four of their six cores at any rate from 25,000 to 146,000 a second. A packet or a sync costs far more than the writes in it, and a node that keeps up sends each write almost alone.
 
 **Design.** A node that uses over 55% of its cores proposes writes only on a beat, which doubles from 1 to 4 ms, and halves again below 35%. Beats fall on multiples of cluster time, so a follower gets
