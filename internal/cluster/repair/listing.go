@@ -45,7 +45,7 @@ func (p *Plan) list() *listing {
 			l.listed = append(l.listed, p.nodes.at(n).transaction)
 		}
 	}
-	l.marked = slices.DeleteFunc(slices.Clone(p.ledgers.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
+	l.marked = slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
 	slices.SortFunc(l.marked, byKey)
 	p.listing = l
 	return l

@@ -43,7 +43,7 @@ func (p *Plan) Account() *pb.Account { return p.account }
 //
 // Marks depend on the exceptions, and later writes can make one needless. So they are found afresh each time.
 func (p *Plan) markAdds(holding *[]uint64) error {
-	fragile := slices.DeleteFunc(slices.Clone(p.ledgers.kept), func(l *ledger) bool { return !l.fragile() })
+	fragile := slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return !l.fragile() })
 	extra, work := map[uint32][]edge{}, 0
 	for _, l := range fragile {
 		l.marks = nil
@@ -86,7 +86,7 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 // replayAll works out the value of every key that is kept.
 func (p *Plan) replayAll() {
 	a := p.account
-	for _, l := range p.ledgers.kept {
+	for _, l := range p.kept {
 		v, switched, _ := p.replay(l, p.exceptions, true)
 		if switched && v.Negative() {
 			a.Negative, a.NegativeKeys = a.Negative+1, nameKey(a.NegativeKeys, l.key)

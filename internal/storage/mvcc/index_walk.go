@@ -68,7 +68,7 @@ func (s Selection) during(first, last int64) Selection {
 func (v *View) listable(s Selection, spans []*pb.Span) (Selection, bool) {
 	for !v.indexed(s.After, s.UpTo, s.Writes) {
 		i := slices.IndexFunc(v.Markers, func(m *pb.Marker) bool {
-			return m.At == s.UpTo && m.At == s.After+1 && len(keys.Subtract(keys.Clip(spans, v.Span), m.Spans)) == 0
+			return m.At == s.UpTo && s.UpTo-s.After == 1 && len(keys.Subtract(keys.Clip(spans, v.Span), m.Spans)) == 0
 		})
 		if i < 0 {
 			return s, false
