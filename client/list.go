@@ -111,7 +111,7 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 		piece := keys.PackList(n, func(i int) []byte { return rest[i] })
 		digest.Write(piece)
 		if pieces, rest, total = append(pieces, piece), rest[n:], total+len(piece); total > keys.MaxListBytes || len(pieces) > keys.MaxListPieces {
-			return nil, nil, errorf(ErrLimit, "the rewind's keys are too long: a list may have %d MiB, or twice that if neighbours share prefixes", keys.MaxListBytes>>20)
+			return nil, nil, errorf(ErrLimit, "the rewind's keys are too long: a list may have %d MiB", keys.MaxListBytes>>20)
 		}
 	}
 	return pieces, &pb.KeyList{Pieces: uint32(len(pieces)), Keys: uint64(len(l.keys)), Digest: digest.Sum(nil)}, nil

@@ -14,7 +14,7 @@ const (
 	// MaxListBytes bounds the list once it is packed, since a node may have to hold it all.
 	MaxListBytes = 256 << 20
 	// MaxListPiece bounds one piece of it, and MaxListPieces their number.
-	MaxListPiece  = 512 << 10
+	MaxListPiece  = 272 << 10
 	MaxListPieces = 2048
 )
 

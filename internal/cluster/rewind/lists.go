@@ -104,12 +104,15 @@ func (j *Jobs) dropUnclaimed(ctx context.Context, chosen func(e meta.Entry, uplo
 func (c *coordinator) stageList(ctx context.Context, attempt uint64) error {
 	c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
 	hulls, failed := make([]*pb.Span, c.job.List.Pieces), atomic.Pointer[error]{}
-	var listed atomic.Uint64
+	var listed, bytes atomic.Uint64
 	sched.Parallel(c.rt, len(hulls), listWidth, func(i int) {
 		if failed.Load() != nil {
 			return
 		}
 		list, err := c.readPiece(ctx, uint32(i))
+		if bytes.Add(uint64(len(list))) > keys.MaxListBytes {
+			err = pb.Errorf(pb.Code_LIMIT, "the list of keys has over %d MiB", keys.MaxListBytes>>20)
+		}
 		if err == nil {
 			listed.Add(uint64(list.Len()))
 			hulls[i], err = list.Hull(), c.stagePiece(ctx, uint64(i), list)
