@@ -2,7 +2,7 @@
 
 ## Many callers
 
-320 callers that each rewound one key got 77 a second between them, or 12 with half failing on a slower day. There were five causes, all quadratic in the callers.
+320 callers that each rewound one key got 77 a second between them, and an earlier study saw 12 with half failing. Reading the code gave five causes.
 
 | Cause | Change |
 |---|---|

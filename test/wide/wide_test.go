@@ -26,7 +26,7 @@ const tail = time.Second
 // BenchmarkWide repairs a deploy by its tag over all keys, and then rewinds every range, once calmly and once under faults.
 func BenchmarkWide(b *testing.B) {
 	r := newRig(b, *ranges)
-	time.Sleep(3 * time.Second)
+	time.Sleep(8 * time.Second) // for the leaders to be evened out
 	before, _ := r.usage()
 	stop := r.profile("idle")
 	time.Sleep(4 * time.Second)
