@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -63,21 +62,24 @@ func (c *Client) listOf(plan RewindPlan, most int) (*keyList, error) {
 	if len(plan.Spans) > MaxRewindKeys {
 		return nil, errorf(ErrLimit, "the rewind lists %d keys; the limit is %d", len(plan.Spans), MaxRewindKeys)
 	}
-	leave, err := wireSpans(plan.Leave)
-	l := &keyList{c.lists, make([][]byte, 0, len(plan.Spans))}
-	for _, s := range plan.Spans {
-		if err == nil {
-			err = keys.CheckKey(s.Start)
+	l := &keyList{c.lists, make([][]byte, len(plan.Spans))}
+	for i, s := range plan.Spans {
+		if err := keys.CheckKey(s.Start); err != nil {
+			return nil, err
 		}
-		if !keys.Has(leave, s.Start) {
-			l.keys = append(l.keys, s.Start)
-		}
+		l.keys[i] = s.Start
 	}
 	slices.SortFunc(l.keys, bytes.Compare)
-	if l.keys = slices.CompactFunc(l.keys, bytes.Equal); len(l.keys) == 0 {
-		return nil, err
+	l.keys = slices.CompactFunc(l.keys, bytes.Equal)
+	return l, nil
+}
+
+// without returns the list less the keys of a set, for reading what its rewind would change. It uses the list up.
+func (l *keyList) without(leave []*pb.Span) *keyList {
+	if l != nil {
+		l.keys = slices.DeleteFunc(l.keys, func(key []byte) bool { return keys.Has(leave, key) })
 	}
-	return l, err
+	return l
 }
 
 // spansAround returns a few spans that hold the keys. They end where neighbours share the least, so that they
@@ -117,31 +119,9 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 	return pieces, &pb.KeyList{Pieces: uint32(len(pieces)), Keys: uint64(len(l.keys)), Digest: digest.Sum(nil)}, nil
 }
 
-// matchTime is how long a start looks for a listed key that has something to rewind. It goes ahead if it cannot tell.
-const matchTime = 750 * time.Millisecond
-
-// matchList returns ErrNotFound if no listed key existed at a time or has been written since. A node sees only the spans around them.
-func (c *Client) matchList(ctx context.Context, l *keyList, to int64) error {
-	ctx, cancel := c.rt.WithTimeout(ctx, min(matchTime, c.rt.Remaining(ctx)/2))
-	defer cancel()
-	at, err := c.instant(ctx, l.spansAround(), AsOfNow, Timestamp(to))
-	if err != nil {
-		return nil //nolint:nilerr // it cannot tell
-	}
-	for page, err := range c.listPages(ctx, l, query{at: at, kind: vacancies(to)}) {
-		if err != nil || len(page.Occupied) > 0 {
-			return nil //nolint:nilerr // the same
-		}
-	}
-	return failure(ctx, keys.NothingToRewind(nil))
-}
-
 // upload stores a list in the cluster, and adds it to a start.
 func (c *Client) upload(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	pieces, list, err := l.pack()
-	if err == nil {
-		err = c.matchList(ctx, l, start.To)
-	}
 	if err != nil {
 		return err
 	}

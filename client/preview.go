@@ -121,7 +121,7 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 		return nil, err
 	}
 	record := rewindOf(meant.Job)
-	if meant.list = list; list != nil {
+	if meant.list = list.without(start.Leave); list != nil {
 		plan.Spans, record.Spans = given, given
 	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
@@ -240,7 +240,7 @@ func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (mea
 	if err == nil {
 		meant, err = c.meaning(ctx, start)
 	}
-	if meant.list = list; err == nil {
+	if meant.list = list.without(start.GetLeave()); err == nil {
 		at, err = c.instant(ctx, each(meant.Spans, spanOf), at, Timestamp(meant.To))
 	}
 	return meant, at, err

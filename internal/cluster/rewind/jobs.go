@@ -72,9 +72,11 @@ type Jobs struct {
 	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
 	crowded, swept atomic.Int64
 
-	mu      sync.Mutex
-	running map[uint64]bool           // the jobs that have a coordinator here
-	waiters map[uint64][]sched.Signal // notified when this node ends the job
+	mu sync.Mutex
+	// unclaimed has when this node first saw each list that awaits its start. It is replaced, never changed.
+	unclaimed map[uint64]time.Duration
+	running   map[uint64]bool           // the jobs that have a coordinator here
+	waiters   map[uint64][]sched.Signal // notified when this node ends the job
 }
 
 // New returns a node's Jobs. It runs nothing until it is asked to start or adopt a job.
@@ -201,7 +203,7 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 			problems = append(problems, stuck(job, now))
 		}
 	}
-	return problems, j.dropUnclaimed(ctx, func(e meta.Entry, _ *pb.Job) bool { return j.ageOf(e) > uploadLife })
+	return problems, j.dropAbandoned(ctx)
 }
 
 func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 var errDown = pb.Errorf(pb.Code_UNAVAILABLE, "no majority")
@@ -281,5 +282,22 @@ func TestStartsAtOnceDoNotRaceForAnID(t *testing.T) {
 			c.check(id == uint64(i+1), "the ids are %v", ids)
 			c.wantEnd(id, pb.Job_DONE)
 		}
+	})
+}
+
+func TestListAgesOnlyByTimeThatHasPassed(t *testing.T) {
+	simulate(t, 1, 3, func(c *cluster) {
+		piece := &pb.ListPiece{Keys: keys.PackList(1, key)}
+		_, err := c.try(1, &pb.StartRewind{Spans: span(0, 1), To: c.epoch, List: &pb.KeyList{Id: 7, Pieces: 1, Keys: 1}, Piece: piece})
+		c.check(err == nil, "storing a piece: %v", err)
+		stored := func() bool {
+			pieces, err := meta.New(c.main, &c.meta).List(context.Background(), piecePrefix)
+			return err != nil || len(pieces) > 0
+		}
+		c.nodes[0].clock.Lift(c.now() + 24*time.Hour.Microseconds())
+		c.main.Sleep(uploadLife - time.Second)
+		c.check(stored(), "a step of the clock took the list")
+		c.main.Sleep(3 * time.Second)
+		c.check(!stored(), "the list has not expired")
 	})
 }

@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -84,20 +85,56 @@ func dropList(tx *meta.Tx, list *pb.KeyList) {
 }
 
 // dropUnclaimed deletes the lists that no job has claimed, of those that are chosen.
-func (j *Jobs) dropUnclaimed(ctx context.Context, chosen func(e meta.Entry, upload *pb.Job) bool) error {
+func (j *Jobs) dropUnclaimed(ctx context.Context, chosen func(upload *pb.Job) bool) error {
 	return j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		entries, err := tx.List(uploadPrefix)
 		if err != nil {
 			return err
 		}
 		uploads, err := meta.DecodeAll[pb.Job](entries)
-		for i, upload := range uploads {
-			if upload.Id == 0 && chosen(entries[i], upload) {
+		for _, upload := range uploads {
+			if upload.Id == 0 && chosen(upload) {
 				dropList(tx, upload.List)
 			}
 		}
 		return err
 	})
+}
+
+// dropAbandoned deletes the lists that this node has seen unclaimed for uploadLife. A step of cluster time ages none.
+func (j *Jobs) dropAbandoned(ctx context.Context) error {
+	j.mu.Lock()
+	before, now, seen := j.unclaimed, j.rt.Mono(), map[uint64]time.Duration{}
+	j.mu.Unlock()
+	err := j.dropUnclaimed(ctx, func(upload *pb.Job) bool {
+		since := cmp.Or(before[upload.List.Id], now)
+		seen[upload.List.Id] = since
+		return now-since > uploadLife
+	})
+	if err == nil {
+		j.mu.Lock()
+		j.unclaimed = seen
+		j.mu.Unlock()
+	}
+	return err
+}
+
+// matchList reports whether any listed key existed at the job's time or has been written since. The first usually has.
+func (c *coordinator) matchList(ctx context.Context) (matched bool, err error) {
+	for index := uint32(0); index < c.job.List.Pieces && !matched && err == nil; index++ {
+		var list keys.List
+		if list, err = c.readPiece(ctx, index); err != nil {
+			break
+		}
+		points := make([]*pb.Span, list.Len())
+		for i := range points {
+			points[i] = keys.Point(list.Key(i))
+		}
+		if points = keys.Common(points, c.asked); len(points) > 0 {
+			matched, err = c.plans.Matches(ctx, points, c.job.To, nil)
+		}
+	}
+	return matched, err
 }
 
 // stageList has each range log its listed keys for an attempt.

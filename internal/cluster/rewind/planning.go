@@ -66,7 +66,12 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 		return nil
 	}
 	var err error
-	if c.matched, err = c.plans.Matches(ctx, c.asked, c.job.To, c.job.Rule.Filter); err == nil && !c.matched {
+	if c.job.List != nil {
+		c.matched, err = c.matchList(ctx)
+	} else {
+		c.matched, err = c.plans.Matches(ctx, c.asked, c.job.To, c.job.Rule.Filter)
+	}
+	if err == nil && !c.matched {
 		return keys.NothingToRewind(c.job.Rule.Filter)
 	}
 	return err

@@ -41,7 +41,7 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 		}
 		if start.List != nil && job.GetList().GetId() != start.List.Id && (err == nil || (trouble{err: err}).final() || pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_FUTURE)) {
 			// No job will claim it. If this fails, it expires.
-			_ = j.dropUnclaimed(ctx, func(_ meta.Entry, upload *pb.Job) bool {
+			_ = j.dropUnclaimed(ctx, func(upload *pb.Job) bool {
 				return upload.List.Id == start.List.Id && upload.User == req.User
 			})
 		}
@@ -129,7 +129,7 @@ func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched
 	if err == nil && !matched {
 		return false, keys.NothingToRewind(plan.Rule.GetFilter())
 	}
-	return matched, nil
+	return matched && plan.List == nil, nil // its spans are only an outline
 }
 
 // checkSamePlan refuses a plan whose token has started a job that does something else. The reason may differ.

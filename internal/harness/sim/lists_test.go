@@ -58,3 +58,19 @@ func TestListedRewindCutsASpanDelete(t *testing.T) {
 		c.finishRepair(c.admin.rewind(repair))
 	})
 }
+
+// The keys between the listed ones have something to rewind. No range can say so while the job is recorded.
+func TestListThatMatchesNothingIsNotFound(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		c.admin.txn(&check.Txn{Then: check.Branch{Clear: everything}})
+		r := rewindOf(points("a", "c", "g", "m"), c.write("b"), "")
+		c.write("b", "h")
+		c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, from == c.admin.address && req.GetPage() != nil
+		}
+		c.admin.timeout = 5 * time.Second
+		c.require("the rewind", &c.admin.rewind(r).Call, check.NotFound)
+		c.network.Divert = nil
+	})
+}
