@@ -1,5 +1,7 @@
 # The index of changes
 
+How plans use it has since changed: see [plans-from-the-index](plans-from-the-index.md).
+
 **Problem.** Blocks record their oldest and newest timestamps, but compaction soon mixes every window into every block. Activity, diffs and plans then read all that is stored. At 465 GB a node, that is minutes for each chart.
 
 ## Where to keep it

@@ -1,5 +1,7 @@
 # Where a preview's time goes
 
+The next steps below are superseded by [plans-from-the-index](plans-from-the-index.md).
+
 ## The problem
 
 On five machines of four cores, the preview of 3 million bad invoices took 16 s and its rewind 1 s. The target is 5 s for both. The engine's benchmark

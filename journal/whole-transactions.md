@@ -1,5 +1,7 @@
 # Rewinds that keep transactions whole
 
+The graph now has only the transactions that build on each other, and a preview walks once: see [plans-from-the-index](plans-from-the-index.md).
+
 ## The problem
 
 The first release undid a tag key by key. A billing transaction writes an invoice, an index entry and a balance together, so one later payment on the
