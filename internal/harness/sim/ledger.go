@@ -34,6 +34,9 @@ var bookkeeping = []work{
 
 // post runs a transaction. If an account turns out to hold no number, it opens the accounts afresh.
 func (a *actor) post(t *check.Txn) {
+	if !t.Alone && a.world.OneIn(5) { // one that reads joins no group
+		t.Reads = points(t.Then.Writes[0].Key)
+	}
 	if a.txn(t).Outcome == check.Invalid {
 		a.put(a.tag(), pick(a.world, accounts, []string{t.Then.Writes[0].Key})...)
 	}
