@@ -22,3 +22,68 @@ Each new caller first took the lock once: 1,024 callers on five new clients made
 Two roles of the anchor had to part. The **anchor** is where a retry looks for its first try. The client fixes it, and it never changes. The **home** is where the decision is logged, and takes no lock.
 The node picks it for each attempt. This is safe because every attempt either locks the anchor or is decided there, so the anchor's range still sees all tries in order.
 A retry waits there for any lock of its own, searches, and concludes as a refusal would. From then on no earlier try can commit, and the retry joins a group like any other.
+
+## The protocol
+
+A group's prepare only locks and reads. The home then judges each member in turn, against its own keys and the locked ones as earlier members leave them, and stamps each.
+Every member is an ordinary command with its own request, tag, user and count, so versions, repairs and the index cannot tell that there was a group. The commands and the decision are bound into one entry.
+
+The lock cannot hold the results of adds, which depend on who commits. It has each key's value before the group, and the resolve replays the members that committed. The decision could have carried the writes instead,
+but then every value would be logged twice. A group in which every condition fails still logs its decision, since those answers rest on locks that must not have been aborted.
+
+Members are strangers, so one stuck key must not stop the rest. And groups that waited as a whole would deadlock with odds that grow as the square of their size. So an ordinary group waits for nothing, and a member that
+finds a key taken is left out. It moves to a queue for that key, whose groups do wait, as their first member would alone. After four such keys it runs alone, with the old queue's fairness.
+
+A queue has no timer. A member that cannot wait for the group under way starts another queue. The coordinator has no task for a group: each step runs where the last answer arrived, and only a try that fails gets a task.
+
+## The roofline
+
+A transfer must leave two versions on three replicas. At the measured 2.7 µs for an insert in the memtable that is 16 µs, and reading and answering the client costs about 15 more. So six cores could serve about 190,000 a second,
+and the one loop that leads the hot key perhaps 60,000. The least latency is two rounds of replication in series, and a queue adds half of that again.
+
+| For each transfer | Alone | In a group of n |
+|---|---|---|
+| Requests after the client's | 4 | 4/n |
+| Records written and deleted, on each replica | 2 and 2 | 2/n and 2/n |
+| Tasks | 1 | 0 |
+| Round trips in series; rounds of replication among them | 4; 2 | The same, plus the queue |
+
+## What each part gives
+
+The scenarios are in `bench/transfers.go`, on three nodes of two cores. These are medians of three runs in turn on an idle machine, before the last two changes below. Steps were 1.5 s, and rates were held for only 5 s.
+
+| | Before | Groups |
+|---|---|---|
+| `payments`, a second | 666 (467 to 11,843) | 48,129 (47,375 to 52,085) |
+| Their slowest, ms | 9,769 | 155 |
+| `transfers` between cold accounts, a second | 26,428 | 28,247 |
+| Their CPU, µs each | 189 | 133 |
+| `hot-payer`, held at p99 <= 20 ms | Not run | 7,993 (6,920 to 13,211) |
+| `hot-pair`, likewise | Not run | 8,892 (3,154 to 10,240) |
+
+At 10,000 a second the short steps had a p50 of 9 to 10 ms for the payer and 7 to 9 for the pair, and a p99 of 16 to 21. The p50 hardly moves up to 15,000, so the limit is the tail of the syncs, times their number in series, and not the CPU.
+
+The figures below are from a machine with twice as much work as cores. They were taken in turn, and are rough.
+
+| Change | Without | With |
+|---|---|---|
+| One group at a time from a queue, in place of preparing the next while the last commits (97dffe0) | Payments cost 113 to 120 µs | 82 to 93 µs, and no more latency |
+| Delegating to the home's leader, and not gathering groups of several | The pair's p50 at 10,000 a second was 18 ms, and the payer's 29 | 12 and 18 |
+| Groups for up to 128 keys, each range being sent only its part | 100 keys in 30 ranges took 9.7 ms | 7.6 ms, beside etcd's 9.0 |
+
+In virtual time, `BenchmarkTransfersByAdd` has 64 callers, and about 3,450 a second would mean that none waits. Two hot accounts went from 75 to 3,029, and eight from 226 to 722.
+One hot account fell from 3,451 to 2,783, which is the queue's half cycle. On real processes, eight hot accounts went from 183 a second to 10,274.
+
+## Wrong guesses
+
+- I expected overlapping groups to cut latency. The hot node's loop was the limit, and three times as many groups only made its turns longer.
+- I thought two hot accounts would need no forwarding, since only two nodes anchor them. But their groups took the lock in turn, each frozen while it waited, so a transfer saw three cycles where one queue gives one and a half.
+  With a third, cold key as anchor there would have been as many turns as nodes. Hence the delegation, which is the forwarding that I had rejected, but only for members that must wait for a lock.
+
+## What is left
+
+- A transfer that comes alone still costs three entries and nine syncs. Its resolve could ride on the range's next entry when nobody waits, at the price of longer locks.
+- Payers in thousands of ranges make groups of one. They take no hot lock, but each has its own decision. One commit could serve several queues with the same home.
+- A transaction with a span, one of over 128 keys, and an `Update` have their home at their anchor. They lost the client's choice by heat, so their busiest key should come first.
+- A refusal by a key outside the home now costs a lock and a decision, where a prepare used to answer it at once.
+- In locks and decisions the field that names the home is still called `anchor`, as format 1 has it.
