@@ -31,6 +31,9 @@ Both now use the number up. A try dated over 10 s ahead is not remembered, or a 
 
 A copy is answered "interrupted", never "refused", because on one connection its answer can overtake the first one's. For the same reason the bits outlast the 10 s by the longest try.
 
+These bits belong to one process. One seed in 80,000 gave a try to a node's clone, which refused it, and a copy to the original, which served it. The sender had written again, so an add applied twice.
+Without TLS, a connection's bytes were good on any other connection. The handshake now has the dialler repeat a random number, which costs no round trip, and the simulator no longer carries a request between two copies that run at once.
+
 ## A node that stalls with a request
 
 A deadline cannot help, since it runs on the clock that stopped. Our first plan was an expiry inside each transaction, for the leader to check. It turned out that none is needed.

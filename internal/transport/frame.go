@@ -31,6 +31,8 @@ const (
 	kindGrant    // gives it
 	kindDone     // the offer is refused, or its message has been dealt with
 	kindWithdraw // the rest of a granted or begun message will not come
+
+	kindChallenge // ends a handshake without TLS: a pb.Transfer with a random id, which the dialler sends back
 )
 
 const stampBytes, creditBytes = 8, 12

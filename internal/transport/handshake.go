@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -39,10 +40,32 @@ func greet(stream io.ReadWriter, greeting *pb.Greeting) error {
 	if err := readFrame(stream, kindWelcome, welcome); err != nil {
 		return err
 	}
-	if err := checkVersions(welcome.Versions, "node"); err != nil || welcome.Refusal == nil {
+	if err := checkVersions(welcome.Versions, "node"); err != nil {
+		return err
+	} else if welcome.Refusal != nil {
+		return welcome.Refusal
+	}
+	if _, secure := stream.(*Secure); secure {
+		return nil
+	}
+	nonce := new(pb.Transfer)
+	if err := readFrame(stream, kindChallenge, nonce); err != nil {
 		return err
 	}
-	return welcome.Refusal
+	return writeFrame(stream, "", kindChallenge, nonce)
+}
+
+// challenge has a dialler without TLS repeat a random number, so that a connection's bytes are of no use on another.
+// A process serves each try once. But two copies of a node can run at one address, and one could serve what the other refused.
+func challenge(stream io.ReadWriter) error {
+	nonce, echo := &pb.Transfer{Id: rand.Uint64()}, new(pb.Transfer)
+	if err := writeFrame(stream, "", kindChallenge, nonce); err != nil {
+		return err
+	}
+	if err := readFrame(stream, kindChallenge, echo); err != nil || echo.Id == nonce.Id {
+		return err
+	}
+	return breach("it answered the challenge of another connection")
 }
 
 // welcome is the node's part, from after the Preface. admit judges a greeting from a build that this one can work with.

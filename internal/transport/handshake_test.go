@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"bytes"
+	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -48,5 +51,32 @@ func TestNodesOfOtherBuildsAreNamed(t *testing.T) {
 		if err := do(newPool(t), l.Addr().String(), get([]byte("k"))).Error; err.GetCode() != pb.Code_INVALID || !strings.Contains(err.Message, want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+// Played to a second copy of a node, they would be served there although the first had refused them.
+func TestAConnectionsBytesAreRefusedOnAnother(t *testing.T) {
+	_, address := serve(t, plenty, Caller{})
+	var conns [2]net.Conn
+	for i := range conns {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conns[i] = conn
+	}
+	var tape bytes.Buffer
+	taped := struct {
+		io.Reader
+		io.Writer
+	}{conns[0], io.MultiWriter(conns[0], &tape)}
+	if err := greet(taped, new(pb.Greeting)); err != nil {
+		t.Fatal(err)
+	}
+	_ = conns[1].SetDeadline(time.Now().Add(2 * time.Second))
+	_, _ = conns[1].Write(tape.Bytes())
+	if _, err := io.ReadAll(conns[1]); err != nil {
+		t.Errorf("the node kept the second connection: %v", err)
 	}
 }

@@ -78,6 +78,9 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, closed func()) {
 		caller, err = s.Accept(state, g)
 		return err
 	})
+	if err == nil && secure == nil {
+		err = challenge(raw)
+	}
 	if err != nil || raw.SetDeadline(time.Time{}) != nil {
 		_ = raw.Close()
 		closed()

@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -89,7 +90,13 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 	if lost {
 		return
 	}
-	arrive := func(receiver *Endpoint) { c.serve(receiver, data) }
+	// The handshake binds a connection to one process. A later life is still sent the old bytes, to test its own guards.
+	sharers := [...]*Endpoint{n.endpoints[address], n.twins[address].Endpoint}
+	arrive := func(receiver *Endpoint) {
+		if receiver == peer || !slices.Contains(sharers[:], receiver) {
+			c.serve(receiver, data)
+		}
+	}
 	n.carry(e.address, address, delay, arrive)
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
 		delay += n.repeatAfter() + n.lag(req)
