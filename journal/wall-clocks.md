@@ -59,3 +59,4 @@ own writes beside a node that had merely missed the step. Instead the stepping n
 **Starts over a slow network.** A starting node took an answer's time as it was, so it began behind by the answer's delay, and two nodes that restarted from each
 other added their delays: writes were stamped 112 and 319 ms before they were sent. Adding half the round trip would guess, and a guess that is ahead drags the whole cluster with it. The
 node now reads its own wall clock if that falls between the answer's time and the round trip after it, which is where the truth must lie.
+That rule had a cliff, which one seed in 70,000 found: a clock only 25 ms ahead fell outside, none of a 200 ms delay was counted, and the only node that knew better then died. Up to 250 ms ahead, the whole wait now counts.

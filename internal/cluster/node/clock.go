@@ -127,17 +127,18 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
-		wall := reading.GetWall()
+		wall, waited, own := reading.GetWall(), (m.rt.Mono() - asked).Microseconds(), m.rt.Wall().UnixMicro()
 		if reading.GetPhysical() == 0 {
-			wall = m.onArrival(wall, asked)
+			wall = onArrival(wall, waited, own)
 		} else {
+			physical := reading.Physical
 			if !m.clock.IsSet() {
-				m.clock.Set(m.onArrival(reading.Physical, asked))
+				physical = onArrival(physical, waited, own)
 			}
+			m.clock.Set(physical)
 			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
 			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
-			m.clock.Set(reading.Physical)
-			wall += min(m.clock.Read()-reading.Physical, (m.rt.Mono() - asked).Microseconds())
+			wall += min(m.clock.Read()-reading.Physical, waited)
 		}
 		ids, leads = append(ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
 		return enough != nil && enough(read())
@@ -145,13 +146,14 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 	return ids, read()
 }
 
-// onArrival returns what a clock reads now, given what it read at some moment since asked. This node's wall clock says
-// how much of that wait came after the reading, unless it disagrees with both ends. Then none is counted, since time never steps back.
-func (m *member) onArrival(reading int64, asked time.Duration) int64 {
-	if own := m.rt.Wall().UnixMicro(); reading <= own && own <= reading+(m.rt.Mono()-asked).Microseconds() {
-		return own
+// onArrival returns what a clock reads now, given what it read at some moment of a wait. This node's own wall clock says
+// how much of that wait came after the reading. If that clock is far ahead none is counted, since time never steps back.
+func onArrival(reading, waited, own int64) int64 {
+	latest := reading + waited
+	if own > latest+hlc.MaxOffset {
+		return reading
 	}
-	return reading
+	return min(max(own, reading), latest)
 }
 
 // knownTime returns physical time, or 0 if the clock is not set.
