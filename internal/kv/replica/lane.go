@@ -24,7 +24,7 @@ func getsUnless(bulk bool) Lane {
 
 func laneOf(p *pb.Page) Lane {
 	bulk := p.Limit == 0 || p.Limit > smallPage
-	if p.GetChosen() != nil || bulk && (p.GetChains() != nil || p.GetPlan() != nil) {
+	if p.GetChosen() != nil || p.GetActivity() != nil || bulk && (p.GetChains() != nil || p.GetPlan() != nil) {
 		return Plans
 	}
 	return getsUnless(bulk)
