@@ -79,7 +79,10 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 - [format-2](format-2.md): Disk format 2, and the cluster version.
 - [raft-log](raft-log.md): The Raft log in plain files, and not in Pebble.
-- [storage-tuning](storage-tuning.md): Tuning Pebble. **Partly superseded:** compression by [format-2](format-2.md).
+- [storage-tuning](storage-tuning.md): Tuning Pebble. **Partly superseded:** compression by [format-2](format-2.md), and giving space back by [collection](collection.md).
+- [collection](collection.md): Collection that keeps up, and returns the disk under traffic.
+- [dead-spans](dead-spans.md): Making deleted keys cost a scan nothing.
+- [pinned-keys](pinned-keys.md): A pin that holds only its own keys.
 - [index-of-changes](index-of-changes.md): Finding changes by time without reading the data.
 - [bad-disks](bad-disks.md): Making a full, hung or failing disk no worse than a dead node.
 - [full-disks](full-disks.md): The ballast, and noticing damaged files. **Partly superseded:** refusing writes by [bad-disks](bad-disks.md).

@@ -1,6 +1,6 @@
 # Tuning Pebble
 
-Tables have been compressed since [format 2](format-2.md).
+Tables have been compressed since [format 2](format-2.md). [Collection under traffic](collection.md) supersedes "Giving space back".
 
 Three replicas apply each write, and the cache of latest values takes about four reads in five. In the plain mix a microsecond on a write therefore weighs about as much
 as four on a read that reaches Pebble. We tuned with `BenchmarkPlainMix` in `internal/storage/query`: a million keys, five million skewed writes, 600 MiB, two threads, no cgo.
