@@ -65,7 +65,8 @@ func (u *upkeep) keepReclaiming(ctx context.Context) {
 func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
 	g := &u.garbage
 	for {
-		garbage, allowed := u.measureGarbage(u.db.Metrics())
+		m := u.db.Metrics()
+		garbage, allowed := u.measureGarbage(m)
 		if unflushed := float64(g.unflushed.Load()); unflushed >= minReclaim && (eager() || unflushed >= allowed) {
 			g.unflushed.Store(0)
 			return u.flush() // and Pebble's estimate follows by the next look
@@ -74,7 +75,9 @@ func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
 		if u.short.Load() {
 			ratio = shortRatio
 		}
-		if garbage < minReclaim || garbage == g.fruitless && ratio == g.fruitlessRatio || garbage < allowed && !eager() {
+		// While Pebble is behind with its own compactions, more would only be in their way.
+		wanted := eager() || garbage >= allowed && m.Compact.NumInProgress == 0
+		if !wanted || garbage < minReclaim || garbage == g.fruitless && ratio == g.fruitlessRatio {
 			g.working.Store(false)
 			return nil
 		}
