@@ -37,7 +37,7 @@ as it stores nothing, and counts its last two seconds of writes as used (`TestDe
 
 A marker still held its whole range at its T, so deleting only the range's other keys freed nothing. Collection now decides key by key: a marker holds just the keys that it covers, and only until a stored
 version hides its own. When it goes, collection looks again at what was written since its T. A disk that is short collects before it settles, and settling that runs out of room has what it has stored so far
-collected, so one marker of any size gets through (`TestDeletingOtherKeysMakesRoomBesideAMarker`, `TestAMarkerHoldsOnlyTheKeysThatItShows`).
+collected, so that one marker of any size should get through, though no test fills a disk that way (`TestDeletingOtherKeysMakesRoomBesideAMarker`, `TestAMarkerHoldsOnlyTheKeysThatItShows`).
 
 **Left open.** A stack of markers over the same keys, whose settling needs more than can be borrowed, holds those keys' history until they are deleted or overwritten, or something else makes room.
 

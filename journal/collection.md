@@ -13,7 +13,16 @@ The further behind it was, the more there was to compact and to step over.
 A step is now 16 such strides, and commits all but the last itself. That is safe unless a snapshot or a removal has replaced the keys meanwhile, which the engine checks as it commits. Settling goes the same way.
 Collection's debt to the [budget](../docs/operations.md#what-gives-way-to-traffic) now follows the retention, where it took a minute to build up.
 
-STEADY_TABLE
+| One run each, on a shared disk that itself gave a p99 of about 40 ms | Before (40 s retained) | After (30 s) |
+|---|---|---|
+| Tables, last third ÷ first | 1.44 | 0.95 |
+| p99, likewise | 1.64 | 0.51 |
+| Tables ÷ data retained | 2.67 | 1.77 |
+
+That run had the new steps and the larger levels below, but not the new debt. We did not time the three apart. The nodes were three quarters busy, and their level 0 alone can hold half as much as the data.
+
+`hour` runs the billing mix at half of its peak. Cut to 102 s with 8.5 s retained, three runs on an idle machine had a p99 of 6.5, 9.5 and 7.0 ms in the median window of 3.4 s, and 18, 34 and 11 in the worst.
+From the first third to the last, memory did not grow, disk grew by 3 to 8%, and p99 by 7 to 24%. A run of 195 s on a busy machine showed no growth in any. The whole hour was not run for this entry.
 
 ## Dropping versions in compactions that run anyway
 
@@ -45,16 +54,26 @@ so it is their share that counts. With a million keys, overstating each deletion
 
 Larger levels are not free. With no collection, `BenchmarkPlainMix` took 10.4 and 10.5 µs a write against 9.1 and 9.2, but 18 and 19 µs a read against 25 and 26. Over the plain mix the two about cancel.
 
-With one compaction at a time and 80,000 writes a second, the ratio was 1.68, nearly all of it compaction's backlog. So garbage is now a debt of compaction's, as level 0 is.
+With one compaction at a time and 80,000 writes a second, the ratio was 1.68, much of it compaction's backlog. So garbage is now a debt of compaction's, as level 0 is.
 
-Forced compactions remain for a quiet or short disk, and for garbage over a fifth. They go by Pebble's estimate for each table, which survives a restart and leaves out what is already gone; our own list of spans did neither.
+Forced compactions remain for a quiet or short disk, and for garbage over a fifth that Pebble is doing nothing about. They go by Pebble's estimate for each table, which survives a restart and leaves out what is already gone; our own list of spans did neither.
 They take one table down a level at a time. Choosing stretches of keys by their share of garbage would have missed two large deletions that share one wide table (`TestSpaceOfTwoDistantSpansComesBack`).
 
 On three nodes of 512 MiB (`retained`), where a third of what is retained is history:
 
-RETAINED_TABLE
+| Values; retained; writes a second | Tables ÷ retained: median; peak |
+|---|---|
+| Random; 0.9 GB; 10,000 | 1.20; 1.28 |
+| Random; 0.5 GB; 30,000 | 1.43; 1.65 |
+| Random; 1.3 GB; 30,000 | 1.54; 1.66 |
+| Random; 1.7 GB; 21,000, on cores that others were using | 1.43; 1.63 |
+| JSON invoices; 1.1 GB; 30,000 | 0.76; 0.91 |
+| JSON invoices; 3.6 GB; 25,000 | 0.73; 0.79 |
 
-Level 0, the first level below it and a compaction's output come to 100 to 250 MiB whatever the data, and the Raft log and the ballast to 320 MiB more, which the table leaves out.
+One run each. **1.3 is missed when the data turns over every few minutes on busy nodes of two cores.** In the third run, level 0 stood at 8 to 10 sublevels and collection's queue did not empty for 80 s: a pass over everything every 11 s takes
+about 0.6 of a core, and such a node runs one compaction at a time. Pebble had also just added a level, which leaves them only 3.4 times apart until the data has grown. The first row came after forced compactions learned to wait for Pebble's own.
+
+Level 0, the first level below it and a compaction's output come to 100 to 250 MiB whatever the data, and the Raft log and the ballast to about 320 MiB more, which the table leaves out.
 
 ## Settling on a disk that is 70% full
 

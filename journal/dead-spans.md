@@ -26,7 +26,7 @@ It says that each key's newest *stored* version is a deletion, and that none is 
 
 A walk leaves the spans out of its iterator's bounds. Seeking past a span on meeting its first key would not do: once it has been collected there is no key to meet, and Pebble would step over ten million tombstones inside one call.
 
-A walk learns from an old state of the engine. Each batch adds its keys to a list that only open readers keep alive, and those keys are taken out of what the walk has found. That and the lookup cost a write 0.3 µs or less, which
+A walk learns from an old state of the engine. Each batch adds its keys to a list that only open readers keep alive, and those keys are taken out of what the walk has found. That and the lookup cost a write about 0.3 µs, which
 is within the noise of `BenchmarkPlainMix` (9.1 and 9.2 µs with; 8.6 and 9.1 without).
 
 ## Three cliffs, found on paper
@@ -43,9 +43,17 @@ The spans take at most a 64th of the engine's memory. The one with fewest keys g
 
 `go run -C bench . -systems ebb deleted`, on three nodes of two cores.
 
-QUEUE_TABLE
+| After 10 million deletes, on a busy machine | Before (one run) | After (three) |
+|---|---|---|
+| The first 100 items | 5,096 ms | 3.5 to 5.6 ms |
+| That, against a queue with no deletes behind as many empty ranges | | 0.8 to 1.1 |
+| The same after a crash of all nodes | 4,244 ms | 0.9 to 1.4 |
+| In reverse and in one range, after a million | 748 ms; 407 times | 0.5 to 0.7 ms; 1.0 to 1.05 |
+| A span delete of the next 10,000 | Refused | 34 to 79 ms |
 
-Ranges never merge, so the head lay behind two empty ones. A current scan across three ranges takes four round trips, which is all of the difference from a queue in one range.
+The very first read after the crash twice took 300 to 550 ms. We did not separate an election from a lost survey, whose backlog was then only in memory. A replica now records that it has one.
+
+Ranges never merge, so the head lay behind one to three empty ones. With two, a read took 4.3 times as long as that of a fresh queue in one range.
 
 ## How we know
 
