@@ -38,8 +38,8 @@ A queue has no timer. A member that cannot wait for the group under way starts a
 
 ## The roofline
 
-A transfer must leave two versions on three replicas. At the measured 2.7 µs for an insert in the memtable that is 16 µs, and reading and answering the client costs about 15 more. So six cores could serve about 190,000 a second,
-and the one loop that leads the hot key perhaps 60,000. The least latency is two rounds of replication in series, and a queue adds half of that again.
+A transfer must leave two versions on three replicas. By the profile on a busy machine an insert in the memtable takes about 2.7 µs, which makes 16, and I estimate 15 more for reading and answering the client. So six cores could serve about 190,000 a second,
+and by a rougher guess the one loop that leads the hot key 60,000. The least latency is two rounds of replication in series, and a queue adds half of that again.
 
 | For each transfer | Alone | In a group of n |
 |---|---|---|
@@ -72,7 +72,9 @@ The figures below are from a machine with twice as much work as cores. They were
 | Groups for up to 128 keys, each range being sent only its part | 100 keys in 30 ranges took 9.7 ms | 7.6 ms, beside etcd's 9.0 |
 
 In virtual time, `BenchmarkTransfersByAdd` has 64 callers, and about 3,450 a second would mean that none waits. Two hot accounts went from 75 to 3,029, and eight from 226 to 722.
-One hot account fell from 3,451 to 2,783, which is the queue's half cycle. On real processes, eight hot accounts went from 183 a second to 10,274.
+One hot account fell from 3,451 to 2,783, which is the queue's half cycle. On real processes, in single runs at different times, eight hot accounts went from 183 a second to 10,274.
+`BenchmarkHotAccount`, from a cold start with 256 clients, made 14,065 transfers a second, and the slowest took 222 ms where it had taken 3 to 10 s.
+In one run the billing mix held 82% of the plain mix's rate, on a machine too busy for either to reach its own limit.
 
 ## Wrong guesses
 
