@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -17,6 +18,9 @@ const (
 	// busyAt is about ten milliseconds of work. With less the node idles whenever its disk is slow; with
 	// more, each step of a commit waits longer with its locks held.
 	busyAt = 1536
+	// busyAfter is the same for requests that are still in their sockets. They hold nothing there, and the more that
+	// one read of a socket brings, the less each costs.
+	busyAfter = 40 * time.Millisecond
 )
 
 // mail is what has arrived for the loop.
@@ -56,7 +60,7 @@ func (in *inbox) swap(m *mail) {
 // noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
 // locks or for other nodes do not count: fewer requests for other keys would not help them.
 func (s *Store) noteBacklog(m *mail) {
-	busy := len(m.requests)+s.gets.waiting() >= s.sizes.busyAt
+	busy := len(m.requests)+s.gets.waiting() >= s.sizes.busyAt || s.loop.Backlog() >= busyAfter
 	if s.inbox.busy.Store(busy); busy {
 		s.inbox.busyTurns++
 	}

@@ -37,8 +37,9 @@ func (t *traffic) noteEntries(p *pb.Packet) {
 	}
 }
 
-// noteDelay ends a turn. delay is the time since the oldest of its work was ready.
+// noteDelay ends a turn. delay is the time since the oldest of its work was ready, unless clients waited longer to be read.
 func (s *Store) noteDelay(delay time.Duration) {
+	delay = max(delay, s.loop.Backlog())
 	s.timings.loopDelay.Observe(delay.Seconds())
 	if s.traffic.requests > 0 {
 		s.budget.Served(s.traffic.requests)
