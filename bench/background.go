@@ -132,9 +132,12 @@ func (t *trial) fullSpeed(ctx context.Context) error {
 	return nil
 }
 
-// overload offers half of the peak, then three times the peak, and then half again.
+// overload offers half of the peak, then three times the peak, and then half again. The peak is at a p99 of 20 ms.
 func (t *trial) overload(ctx context.Context) error {
 	const afterwards = 30 * time.Second
+	if *overloadFor < 10*time.Second {
+		return errors.New("-overload must be at least 10s")
+	}
 	if err := t.start(ctx, 0, 0); err != nil {
 		return err
 	}
@@ -148,8 +151,12 @@ func (t *trial) overload(ctx context.Context) error {
 	defer closeAll()
 	peak := *givenPeak
 	if peak == 0 {
-		if peak, err = t.mostServed(ctx, s); err != nil {
-			return err
+		_, best, err := traffic.Climb(t.from, func(rate float64) (traffic.Step, error) {
+			step, _, err := t.target(t.cluster, nil).Offer(ctx, s, poissonLoad(traffic.Billing, rate), t.step)
+			return step, err
+		})
+		if peak = best.Served; err != nil || peak == 0 {
+			return errors.Join(err, errors.New("no peak was found"))
 		}
 	}
 	// The excess is a second load on top of one that goes on throughout, so its end leaves no gap.
@@ -170,23 +177,13 @@ func (t *trial) overload(ctx context.Context) error {
 	served := float64(measured.Phase("overload").Ended+extra.Phase("overload").Ended) / (ended - began).Seconds()
 	t.report("Overload: peak, ops/s", peak)
 	t.report("Overload: served, % of peak", 100*served/peak)
+	// A burst leaves its compactions for later, so it is served faster than anything that lasts.
+	burst := servedIn(measured, began+time.Second, began+5*time.Second) + servedIn(extra, time.Second, 5*time.Second)
+	t.report("Overload: served, % of its first seconds", 100*served/burst)
 	t.report("Overload: served in its last tenth, % of peak", 100*(servedIn(measured, ended-*overloadFor/10, ended)+servedIn(extra, *overloadFor*9/10, *overloadFor))/peak)
 	t.report("Overload: calm p99, ms", calm)
 	t.report("Overload: back to normal after, s", backToNormal(measured, ended, calm))
 	return ctx.Err()
-}
-
-// mostServed returns the most requests a second that are served in a step at any rate, whatever their latency.
-// Three times the peak at a p99 of 20 ms would be no overload.
-func (t *trial) mostServed(ctx context.Context, s traffic.Server) (peak float64, _ error) {
-	for rate := t.from; peak == 0 || rate < 2*peak; rate *= 1.3 {
-		step, _, err := t.target(t.cluster, nil).Offer(ctx, s, poissonLoad(traffic.Billing, rate), t.step)
-		if err != nil {
-			return 0, err
-		}
-		peak = max(peak, step.Served)
-	}
-	return peak, nil
 }
 
 // servedIn returns the requests a second that succeeded in the whole seconds between two times of a run.
