@@ -8,11 +8,11 @@ import "time"
 
 const (
 	// Lateness may be leeway times the node's own, plus tolerance.
-	leeway, tolerance = 1.5, 0.01
-	// The node's own is what it has had over ownMemory of using under quietShare of its cores for other work.
-	// While the work goes on without such a break, it fades over staleAfter, until the level falls and it is measured again.
-	ownMemory, staleAfter = 2 * time.Second, 30 * time.Second
-	quietShare            = 0.15
+	leeway, tolerance = 1.35, 0.005
+	// The node's own is what it has had over ownMemory of being calm: using under quietShare of its cores for other work,
+	// or as little as the floors allow. While the work goes on without such a break, it fades over staleAfter, until the level falls and it is measured again.
+	ownMemory, staleAfter = time.Second, 30 * time.Second
+	quietShare            = 0.02
 	// No more than mostOwn is excused. A node that is later than that is overloaded, and has nothing to spare.
 	mostOwn = 0.5
 	// Of one stall, no more than longestOwn is excused.
@@ -42,6 +42,8 @@ func newLevel(cores float64) level {
 	return level{cores: 2 * cores, highest: 2 * cores, quiet: quietShare * cores}
 }
 
+func (l *level) calm() bool { return l.use < l.quiet || l.cores < 4*lowestLevel }
+
 // weight is how much the present counts, from 0 with no requests to 1.
 func (l *level) weight() float64 { return min(l.traffic/fullTraffic, 1) }
 
@@ -50,7 +52,7 @@ func (l *level) pass(elapsed time.Duration, requests int64) {
 	fade := 1 + ratio(elapsed, memory)
 	l.use /= fade
 	l.traffic = (l.traffic + float64(requests)/memory.Seconds()) / fade
-	if l.use < l.quiet {
+	if l.calm() {
 		l.own /= 1 + l.weight()*ratio(elapsed, ownMemory)
 	} else {
 		l.own /= 1 + ratio(elapsed, staleAfter)
@@ -62,7 +64,7 @@ func (l *level) spent(cost time.Duration) { l.use += ratio(cost, memory) }
 
 func (l *level) late(by time.Duration) {
 	by = scale(by, l.weight())
-	if l.use < l.quiet {
+	if l.calm() {
 		l.own = min(l.own+ratio(min(by, longestOwn), ownMemory), mostOwn)
 	}
 	// One stall does no more than take back the rise during it, and halve the level.

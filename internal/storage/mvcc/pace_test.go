@@ -33,8 +33,8 @@ func TestFlushThatIsWaitedForIsNotPaced(t *testing.T) {
 	unhurried := make(chan error)
 	go func() { unhurried <- f.engine.FlushSeldom() }()
 	select {
-	case <-unhurried:
-		t.Fatal("a flush ran with no budget")
+	case err := <-unhurried:
+		t.Fatalf("a flush ran with no budget, and returned %v", err)
 	case <-time.After(200 * time.Millisecond):
 	}
 	f.must(f.engine.Flush())
