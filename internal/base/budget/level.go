@@ -21,9 +21,10 @@ const (
 	riseTime = 300 * time.Millisecond
 	// lowestLevel is in cores.
 	lowestLevel = 0.02
-	// With fewer requests a second than fullTraffic, lateness counts for less in proportion.
-	fullTraffic = 200
-	// memory is how far back the traffic and the use of the budget are averaged.
+	// Lateness begins to count at leastTraffic requests a second, which is more than the cluster's own small entries, and counts in
+	// full from fullTraffic. They are averaged over trafficMemory, since callers that are kept waiting send nothing meanwhile.
+	leastTraffic, fullTraffic, trafficMemory = 20, 40, time.Second
+	// memory is how far back the use of the budget is averaged.
 	memory = 100 * time.Millisecond
 )
 
@@ -31,7 +32,7 @@ const (
 type level struct {
 	// cores is the level, and use what has lately been spent. Under quiet, that is too little to be felt.
 	cores, highest, use, quiet float64
-	// traffic is in requests a second.
+	// traffic is in requests a second, up to a bound from which it soon fades.
 	traffic float64
 	// own is the node's own lateness.
 	own float64
@@ -45,13 +46,14 @@ func newLevel(cores float64) level {
 func (l *level) calm() bool { return l.use < l.quiet || l.cores < 4*lowestLevel }
 
 // weight is how much the present counts, from 0 with no requests to 1.
-func (l *level) weight() float64 { return min(l.traffic/fullTraffic, 1) }
+func (l *level) weight() float64 {
+	return min(max(l.traffic-leastTraffic, 0)/(fullTraffic-leastTraffic), 1)
+}
 
 // pass moves on by some time, in which so many requests came.
 func (l *level) pass(elapsed time.Duration, requests int64) {
-	fade := 1 + ratio(elapsed, memory)
-	l.use /= fade
-	l.traffic = (l.traffic + float64(requests)/memory.Seconds()) / fade
+	l.use /= 1 + ratio(elapsed, memory)
+	l.traffic = min((l.traffic+float64(requests)/trafficMemory.Seconds())/(1+ratio(elapsed, trafficMemory)), 2*fullTraffic)
 	if l.calm() {
 		l.own /= 1 + l.weight()*ratio(elapsed, ownMemory)
 	} else {

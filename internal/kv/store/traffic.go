@@ -30,7 +30,7 @@ type traffic struct {
 func (t *traffic) noteEntries(p *pb.Packet) {
 	for _, m := range p.Messages {
 		for _, e := range m.Entries {
-			if m.Range != pb.MetaRange && len(e.Data) <= smallEntry {
+			if m.Range != pb.MetaRange && 0 < len(e.Data) && len(e.Data) <= smallEntry {
 				t.requests++
 			}
 		}
