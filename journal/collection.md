@@ -92,3 +92,7 @@ Indexes and filters are in the block cache, so they cannot outgrow memory, but t
 | µs a read | 109 | 73 | 64 | 61 |
 
 Smaller blocks would hold only one or two of the longest keys. When the indexes fitted, the size made no difference.
+
+## Left open
+
+Settling a million keys beside 20,000 requests a second took 21 s (`aftermath`, one run on a busy machine), where the engine alone needs under 2. We did not trace the rest, and take it for the budget's pace.
