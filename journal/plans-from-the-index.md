@@ -65,6 +65,10 @@ Scattered damage costs 3.7 times, against 2.5: at three keys in a hundred nearly
 
 Where half of all keys are damaged and nothing came later, the index has little to skip. Three nodes with 3 million bad invoices in a ledger used 34 to 44 processor-seconds for a preview before, and 26 to 31 after.
 
+**On five machines of four cores that preview did not get quicker.** Under 5,000 operations a second, straight after the deploy, it took 6.8 s as before, and its rewind 0.6 s. The undo went from 11.9 s to 5.9, and the same repair with no preview from 12.6 to 8.7.
+Activity took 1.4 s, as a long scan in the nodes' budget; it now counts as part of a repair. That is one run. The budget is new too, and lets a plan fall to a quarter of the cores while requests are late, which alone makes 5 s of 26 processor-seconds.
+A later profile there, under two unsettled rewinds, had the plan's reads at 34% of the nodes' time, the planner at 7%, settling at 25% and compaction at 13%. The limit is no longer the coordinator, but the share of the machine that a plan gets.
+
 | Change, on 3 million bad invoices | Processor-seconds before; after |
 |---|---|
 | The census, in place of the graph | 3.6 in two tasks (scaled, on a quieter day); 3.0 in any number |
