@@ -51,7 +51,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [waiting](waiting.md): Which requests may keep which waiting.
 - [exactly-once](exactly-once.md): Why a retry never applies twice. **Partly superseded:** copies of a request by [expiry](expiry.md).
 - [expiry](expiry.md): Every request expires, and applies once.
-- [routing](routing.md): Finding a range, and retrying.
+- [routing](routing.md): Finding a range, and retrying. **Partly superseded:** the scout by [failover-floor](failover-floor.md).
 - [cut-links](cut-links.md): Relays, so that one cut link stops nothing.
 - [wrong-mtu](wrong-mtu.md): Making a node that carries only small messages stand aside.
 - [scans](scans.md): Scans across ranges that cannot miss a key.
@@ -69,7 +69,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [reverts](reverts.md): Noticing that a machine has gone back with its memory.
 - [changing-members](changing-members.md): Losing a disk during a change of members.
 - [moving-a-voter](moving-a-voter.md): Moves by joint consensus.
-- [failover](failover.md): Failover, and the length of a lease.
+- [failover](failover.md): Failover, and the length of a lease. **Partly superseded:** the length and the scout by [failover-floor](failover-floor.md).
+- [failover-floor](failover-floor.md): What a promise's length protects, and one probe for each range.
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
 - [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
@@ -85,6 +86,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [pinned-keys](pinned-keys.md): A pin that holds only its own keys.
 - [index-of-changes](index-of-changes.md): Finding changes by time without reading the data.
 - [bad-disks](bad-disks.md): Making a full, hung or failing disk no worse than a dead node.
+- [slow-nodes](slow-nodes.md): How a node finds that it is slow, and gives up its leaderships.
 - [full-disks](full-disks.md): The ballast, and noticing damaged files. **Partly superseded:** refusing writes by [bad-disks](bad-disks.md).
 
 ## Transport

@@ -31,7 +31,8 @@ A life's id is the last one in its log plus a random 32 bits. A node that hears 
 A lease needs nothing more. A leader drops the original's promise when it adopts the clone, and its answer to the recall carries its clock past all that it has closed.
 
 The voters change, so the promise has to travel. Each change of members names the highest life of every member, for the voter that comes. Without that the model went wrong in 151,000 states.
-The acknowledgement of a change names them too, for the voter that goes, which may be a token's holder and the only one to know.
+The acknowledgement of a change names them too, for the voter that goes, which may be a token's holder and the only one to know. Without that it went wrong in 7 million.
+With both, 64 million states of a move and 29 million of three faults on any node were right. A move with a write outgrew the table at 470 million, with nothing wrong so far.
 
 ## Which copy goes on
 
@@ -51,5 +52,9 @@ told of the clone, the original began a higher life, and answered as the second 
 
 The model found one story that remains. A life is trusted before it has met any voter of a range, and a *backup* of it, which draws a lower id, is admitted there without ever being seen by it. Making trust wait
 for a voter's answer only makes the attestation older. What an operator attests now includes that no backup is started beside the node. A clone of its present disk is safe.
+
+A simulated revert brings back an earlier life, which neighbours now refuse anyway. So the random storms no longer show that the [signs of a revert](reverts.md) are needed. Their scenarios are planted with the old rule.
+
+Once, by hand, on real processes behind a proxy: the clone waited while the old connections lasted. Three seconds after some were made again, the original exited, and the cluster was healthy.
 
 `go run ./test/planted clone:` takes out each part. The cost is one record in the log for each life of each neighbour, and a recall waits for that sync, within the 880 ms for which a node does not vote anyway.

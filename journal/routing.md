@@ -1,5 +1,7 @@
 # Routing and retries
 
+*The scout, and the read with which a write polled, are superseded by [failover-floor](failover-floor.md).*
+
 Figures marked *virtual* come from the tests of `internal/kv/route`, which run a fake cluster in virtual time with 0.1 to 1 ms a message.
 
 ## The directory is segments, not ranges

@@ -27,8 +27,9 @@ const (
 	// Interval is the time between heartbeats.
 	Interval = 100 * time.Millisecond
 	// Duration is how long a promise this node asks for, and so how long its ranges wait if it dies.
-	// After a near miss it asks for up to Extended: see length.go.
-	Duration, Extended = 400 * time.Millisecond, 600 * time.Millisecond
+	Duration = 400 * time.Millisecond
+	// Extended is the most that it asks for, after a near miss: see length.go.
+	Extended = 600 * time.Millisecond
 	// Longest is the longest promise that any version of Ebb gives. It must never be lowered:
 	// the earlier life of a node, and its neighbours, may be of an earlier version.
 	Longest = 800 * time.Millisecond
