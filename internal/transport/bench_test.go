@@ -108,7 +108,7 @@ func BenchmarkProtocol(b *testing.B) {
 				b.ReportAllocs()
 				for b.ResetTimer(); answers < b.N; {
 					for range batch {
-						client.send(req, req.SizeVT(), nil, done)
+						_, _ = client.send(req, req.SizeVT(), nil, done)
 					}
 					buf = client.conn.Output(buf[:0])
 					began := now()

@@ -56,7 +56,7 @@ func FuzzReceive(f *testing.F) {
 		peer, link := newPeer(pool, "fuzz"), newLink(memory, caller)
 		peer.watched = true
 		long := get(make([]byte, maxFrame))
-		peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
+		_, _ = peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
 		link.conn.sendChunked(&transfer{Transfer: &pb.Transfer{Id: 1}, body: pieces{make([]byte, 2*chunkBytes)}, offered: true, order: 1})
 		for _, c := range []*conn{newSession(memory, caller, false).conn, peer.conn, link.conn} {
 			for piece := range slices.Chunk(data, int(cut)+1) {
