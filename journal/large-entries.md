@@ -1,5 +1,7 @@
 # Large entries from many neighbours
 
+**Partly superseded:** its second connection by [frames](frames.md).
+
 ## The problem
 
 A leader limits its own large writes, and Raft limits what is in flight for each range. Nothing added those up at a follower.

@@ -1,5 +1,7 @@
 # Keeping requests within a node's memory
 
+**Partly superseded:** what it says of gRPC now holds only for etcd's protocol; see [frames](frames.md).
+
 ## The problem
 
 A node promises to stay within `--memory` and to refuse before it falls over. Counting requests does not do that: one

@@ -1,5 +1,7 @@
 # What a request costs to carry
 
+**Superseded** by [frames](frames.md).
+
 ## The problem
 
 Operations per server core is the figure that Ebb is judged by, and a cached read should cost the store about a
