@@ -56,9 +56,6 @@ type peer struct {
 	bytes   int           // of calls
 	soonest time.Duration // no call expires before this
 	lastID  uint64
-	// gathered counts the calls that wait for more to share their write. gatherer ends the wait.
-	gathered int
-	gatherer *time.Timer
 }
 
 func newPeer(pool *Pool, address string) *peer {
@@ -110,43 +107,18 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 		conn.sendChunked(long)
 		conn.mu.Unlock()
 	}
-	gathering := p.gather()
 	p.mu.Unlock()
 
 	// A lone call wakes no other thread. Among others, it shares a write with those that are about to be made.
 	if alone {
 		conn.flushNow()
-	} else if !gathering {
+	} else {
 		conn.flush()
 	}
 	if !watched {
 		watcher.add(p)
 	}
 	return nil, false
-}
-
-// A caller that has many calls outstanding lets a share of that many gather for one write, for a short while.
-const gatherAbove, gatherShare, gatherFor = 16, 4, 250 * time.Microsecond
-
-// gather reports whether the latest call should wait for more. It needs mu.
-func (p *peer) gather() bool {
-	if p.gathered++; p.pool.config.Node || len(p.calls) < gatherAbove || p.gathered*gatherShare >= len(p.calls) {
-		p.gathered = 0
-		return false
-	}
-	if p.gatherer == nil {
-		p.gatherer = time.AfterFunc(gatherFor, func() {
-			p.mu.Lock()
-			conn, any := p.conn, p.gathered > 0
-			p.gathered = 0
-			if p.mu.Unlock(); any {
-				conn.flushNow()
-			}
-		})
-	} else if p.gathered == 1 {
-		p.gatherer.Reset(gatherFor)
-	}
-	return true
 }
 
 // refuse returns why a call cannot be made, if it cannot. It needs mu.
