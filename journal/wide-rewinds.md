@@ -50,4 +50,25 @@ and for a plain rewind, that is any range written since T. The last reading insi
 
 Still linear: a spared range costs its node some microseconds in each round. A plain rewind of ranges that have all been written logs two entries in each, and its stall is most of its time.
 
-FIGURES
+## Measured
+
+Thirty nodes, 80,000 ranges and the load of 30,000 requests a second shared one otherwise idle machine of 32 cores, of which they used 24 on average. So each node had under one core.
+Three million invoices were damaged in 200 ranges. Cells are the median of three runs, then the range.
+
+`go test ./test/wide -run - -bench Wide -benchtime 1x -nodes 30 -ranges 80000 -damaged 3000000 -rate 30000 -procs 2`
+
+| | Figure | Target |
+|---|---|---|
+| Creating the cluster | 2.8 s (2.6 to 5.0) | |
+| An idle node of 8,000 replicas | 3.7% of a core (3.4 to 5.6) | |
+| Activity; preview; repair | 2.4 s; 10.3 s; 1.6 s | |
+| Those in all | 14.3 s (10.2 to 18.4) | 10 s: missed |
+| Longest request in the repair: in damaged ranges; elsewhere; in calm traffic | 223 ms (150 to 238); 148 (124 to 230); 74 (46 to 164) | 100 ms: missed |
+| Plain rewind of every range, all written | 3.6 s (2.6 to 4.2) | |
+| The same with a node killed and ranges splitting | 4.0 and 7.7 s | 2 s: missed |
+
+Each run was stopped at 125 s. That came before the last rewind's rows had been checked, and in the third before that rewind had ended. At 12,000 ranges the same benchmark runs to its end.
+On five nodes, with no other traffic, a plain rewind took 24 ms over 200 ranges and 137 ms over 4,000.
+
+We have no profile at this size. With as many replicas on each of five nodes, a plain rewind kept the loop busy throughout: 40% in advancing Raft groups, 15% in receiving and 15% in ticks, mostly on cache misses.
+One entry in place of fence and resolve would halve that, but readers would have to ask for the outcome. Ticking only the ranges that have something due is the next thing to try.
