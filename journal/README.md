@@ -10,6 +10,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [repair-speed](repair-speed.md): Where a preview's time goes, and why its coordinator was the limit.
 - [markers](markers.md): A marker in each range, against copying old values forward. **Partly superseded:** its filter by [whole-transactions](whole-transactions.md).
 - [rewind-jobs](rewind-jobs.md): One record in the meta range decides a rewind.
+- [wide-rewinds](wide-rewinds.md): One request for each node, and fences only where a rewind changes something.
+- [many-rewinds](many-rewinds.md): Hundreds of rewinds at once, and lists of millions of keys.
 - [rewind-time](rewind-time.md): Why a rewind's time followed its bytes, and what stopped that.
 - [freezes](freezes.md): Stopping a deploy's writes, even those already on their way.
 
