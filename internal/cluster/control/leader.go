@@ -183,6 +183,8 @@ func (l *leader) join(ctx context.Context, joiner *pb.Node) (*pb.JoinResult, err
 	if err != nil {
 		return nil, err
 	}
+	// A restart that has not heard of the joiner counts a majority of the wall clocks without it.
+	l.freshen(ctx, records, false)
 	route := l.route()
 	if route == nil { // the joiner could never report without one, and gets the same id when it asks again
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the meta range has left this node")

@@ -62,7 +62,6 @@ func (r *reporter) run() {
 		}
 		if rerouted := r.collect(); nudged || rerouted || r.rt.Mono() >= r.due {
 			r.round()
-			r.save()
 			if r.retireIfGone() {
 				return
 			}
@@ -104,7 +103,7 @@ func (r *reporter) note(states []*pb.RangeState) (rerouted bool) {
 	return rerouted
 }
 
-// round reports, and then releases those who were waiting for a report.
+// round reports, saves what it has learnt, and then releases those who were waiting for a report.
 func (r *reporter) round() {
 	r.mu.Lock()
 	waiting := r.waiting
@@ -115,12 +114,14 @@ func (r *reporter) round() {
 	if again {
 		_, err = r.report()
 	}
+	r.save()
 	for _, w := range waiting {
 		w.err = err
 		w.ended.Notify()
 	}
 	if err != nil {
 		r.failed(err)
+		r.save()
 		return
 	}
 	r.due, r.failingSince = r.rt.Mono()+reportEvery-sched.Jitter(r.rt, reportEvery/10), 0

@@ -38,3 +38,23 @@ func TestCopyFromWhenTheClusterHadOneNode(t *testing.T) {
 		c.succeed(10*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
 	})
 }
+
+// A third node joins just before the other two lose power, and one of those comes back with a wrong clock.
+// That is one clock of three, but one of two to a node that has not heard of the third.
+func TestWrongClockAtARestartJustAfterAJoin(t *testing.T) {
+	play(t, steady(2), func(c *cluster) {
+		founders, third := c.machines[:2:2], c.addMachine()
+		c.start(third)
+		for third.life.node == nil || third.life.node.Router() == nil {
+			c.driver.Sleep(time.Millisecond)
+		}
+		start := c.onAll(founders, c.powerOff)
+		back := c.powerOff(third)
+		c.driver.Sleep(3 * time.Second)
+		defer c.step(founders[0], -4*time.Second)()
+		start()
+		c.driver.Sleep(time.Second)
+		back()
+		c.requireTrueTime()
+	})
+}
