@@ -46,7 +46,7 @@ func (r *Replica) admitGroup(q *Request, g *pb.Group, holding bool) (ok, answere
 		for i := range g.Members {
 			all.LeftOut = append(all.LeftOut, &pb.LeftOut{Member: uint32(i)})
 		}
-		return false, q.reply(groupResponse(q, all, nil))
+		return false, q.reply(groupResponse(q, all, &pb.Outcome{}))
 	}
 	if ok, answered := r.fetch(q, g); !ok || len(q.keys()) == 0 {
 		return ok, answered
