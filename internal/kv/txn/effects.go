@@ -53,7 +53,7 @@ func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 	return sums
 }
 
-// readSums adds to the result of an earlier try what its adds came to.
+// readSums gives the result of an earlier try what its adds came to.
 func (c *Coordinator) readSums(t *pb.Txn, earlier *pb.TxnResult, deadline time.Duration) error {
 	added := keys.Added(keys.Branch(t, earlier.Succeeded))
 	if len(added) == 0 {
@@ -65,9 +65,9 @@ func (c *Coordinator) readSums(t *pb.Txn, earlier *pb.TxnResult, deadline time.D
 	if err != nil {
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)
 	}
-	for _, v := range read.Versions {
-		sum, _ := keys.Number(v.Exists, v.Value)
-		earlier.Sums = append(earlier.Sums, sum)
+	earlier.Sums = make([]int64, len(read.Versions))
+	for i, v := range read.Versions {
+		earlier.Sums[i], _ = keys.Number(v.Exists, v.Value)
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (s *script) run(lines []*kvtest.Line) {
 			home := keys.Overlapping(ranges, keys.Point(keys.Anchor(t)))[0]
 			var earlier *pb.TxnResult
 			if at := l.Int("committed", 0); at != 0 {
-				earlier = &pb.TxnResult{Succeeded: true, At: at}
+				earlier = &pb.TxnResult{Succeeded: true, At: at, Sums: make([]int64, l.Int("sums", 0))}
 			}
 			c.Run(t, home, earlier, s.rt.Mono()+time.Duration(l.Int("ms", 60_000))*time.Millisecond, func(r *pb.Response) { s.printf("answer to line %d: %s", n+1, kvtest.Format(r)) })
 		case "instant":
