@@ -107,6 +107,9 @@ func (d *drill) verifyEverything(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := (Teller{&d.record.Balances, d.store.Client}).ReadAll(ctx); err != nil {
+		return fmt.Errorf("the final check of the balances: %w", err)
+	}
 	d.report.Checksums = append(d.report.Checksums, sum)
 	d.tell("Traffic has stopped. Checked all %s.", text.Count(sum.Rows, "key"))
 	return d.team.Meet(ctx)

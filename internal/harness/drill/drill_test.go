@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
@@ -126,6 +127,28 @@ func TestOnARunningCluster(t *testing.T) {
 	}
 	if diff, err := c.Client.DiffSummary(t.Context(), []client.Span{client.All()}, at, 0); err != nil || diff.Total.Keys() > 0 {
 		t.Errorf("it changed %+v (%v)", diff.Total, err)
+	}
+}
+
+// No later transfer meets the balance, so only the final check can notice.
+func TestALostHalfOfATransferIsNoticed(t *testing.T) {
+	t.Parallel()
+	teller := Teller{new(books.Books), connect(t, devtest.Start(t, devcluster.Options{}))}
+	if _, err := teller.Transfer(t.Context(), []byte("a"), []byte("b"), 5, -5); err != nil {
+		t.Fatal(err)
+	}
+	for _, lost := range []bool{false, true} {
+		if lost {
+			if _, err := teller.Client.Delete(t.Context(), []byte("b")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := teller.ReadAll(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := teller.Books.Audit(-5); (err != nil) != lost {
+			t.Errorf("lost is %v, and the audit says %v", lost, err)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -67,4 +68,14 @@ func (t Teller) Read(ctx context.Context, accounts ...[]byte) error {
 		t.Books.Account(accounts[i]).Saw(floors[i], int64(at), balance)
 	}
 	return err
+}
+
+// ReadAll reads every account in the books. Most have had one transfer, and nothing else shows whether it lasted.
+func (t Teller) ReadAll(ctx context.Context) error {
+	for accounts := range slices.Chunk(t.Books.Keys(), keys.MaxCurrentRanges) {
+		if err := t.Read(ctx, accounts...); err != nil {
+			return err
+		}
+	}
+	return nil
 }

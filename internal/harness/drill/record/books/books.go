@@ -3,6 +3,7 @@
 package books
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -46,6 +47,15 @@ func (b *Books) Account(key []byte) *Account {
 		a, _ = b.accounts.LoadOrStore(string(key), &Account{})
 	}
 	return a.(*Account)
+}
+
+// Keys returns the keys of all accounts, in order.
+func (b *Books) Keys() (keys [][]byte) {
+	for key := range b.accounts.Range {
+		keys = append(keys, []byte(key.(string)))
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return keys
 }
 
 // Floor returns the timestamp that no later answer may be below.
