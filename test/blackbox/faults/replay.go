@@ -1,11 +1,16 @@
 package faults
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"io"
 	"math"
 	"net"
 	"slices"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/transport"
 )
 
 const (
@@ -45,15 +50,62 @@ func (n *network) play(t *tape, delay time.Duration, address string) {
 		return
 	}
 	defer conn.Close()
-	go io.Copy(io.Discard, conn) //nolint:errcheck // it ends with the connection
-	began := time.Now()
-	for _, p := range t.pieces {
-		time.Sleep(p.after - time.Since(began))
-		if _, err := conn.Write(p.bytes); err != nil {
-			return
-		}
+	played := &player{pieces: t.pieces, began: time.Now()}
+	if len(t.pieces) > 0 && bytes.HasPrefix(t.pieces[0].bytes, []byte(preface)) && greetAfresh(conn, played) != nil {
+		return
 	}
-	time.Sleep(time.Second) // so that the requests are not cancelled
+	go io.Copy(io.Discard, conn) //nolint:errcheck // it ends with the connection
+	if _, err := io.Copy(conn, played); err == nil {
+		time.Sleep(time.Second) // so that the requests are not cancelled
+	}
+}
+
+// player reads a tape at its own pace.
+type player struct {
+	pieces []piece
+	began  time.Time
+}
+
+func (p *player) Read(buffer []byte) (int, error) {
+	if len(p.pieces) == 0 {
+		return 0, io.EOF
+	}
+	next := &p.pieces[0]
+	time.Sleep(next.after - time.Since(p.began))
+	n := copy(buffer, next.bytes)
+	if next.bytes = next.bytes[n:]; len(next.bytes) == 0 {
+		p.pieces = p.pieces[1:]
+	}
+	return n, nil
+}
+
+// preface begins a connection without TLS.
+const preface = transport.Preface + "\r\n"
+
+// greetAfresh plays a tape's handshake, but answers the new connection's challenge in place of the old one's.
+// The node would otherwise take none of the requests, and its guards against their copies would go untested.
+func greetAfresh(conn net.Conn, played io.Reader) error {
+	_ = conn.SetDeadline(time.Now().Add(longestDelay))
+	defer conn.SetDeadline(time.Time{}) //nolint:errcheck // the next write fails too
+	if _, err := io.CopyN(conn, played, int64(len(preface))); err != nil {
+		return err
+	}
+	return cmp.Or(
+		copyFrame(conn, played),       // the greeting
+		copyFrame(io.Discard, conn),   // the welcome
+		copyFrame(conn, conn),         // the challenge
+		copyFrame(io.Discard, played), // the old answer
+	)
+}
+
+// copyFrame copies a byte for a frame's kind, three for the length of its body, and the body.
+func copyFrame(to io.Writer, from io.Reader) error {
+	var header [4]byte
+	if _, err := io.ReadFull(io.TeeReader(from, to), header[:]); err != nil {
+		return err
+	}
+	_, err := io.CopyN(to, from, int64(binary.BigEndian.Uint32(header[:])&(1<<24-1)))
+	return err
 }
 
 // replay has a node get the start of some new connections a second time, from a moment to minutes later. The last
