@@ -30,7 +30,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [etcd-protocol](etcd-protocol.md): etcd's calls on top of Ebb's transactions. **Partly superseded:** versions, counts and resends by [etcd-versions](etcd-versions.md).
 - [etcd-versions](etcd-versions.md): What etcd's clients are told of versions and counts.
 - [request-memory](request-memory.md): Keeping requests within a node's memory.
-- [overload](overload.md): Serving at the peak when three times that is offered.
+- [overload](overload.md): Serving at the peak when three times that is offered. **Partly superseded:** its respite by [budget](budget.md).
 
 ## The cluster
 
@@ -61,7 +61,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [splits-and-sizes](splits-and-sizes.md): Where to split, and what large things cost.
 - [write-beat](write-beat.md): Gathering writes on a busy node.
 - [background-work](background-work.md): Making background work yield on two cores.
-- [giving-way](giving-way.md): Resting between steps, and making batches wait.
+- [giving-way](giving-way.md): Resting between steps, and making batches wait. **Superseded** by [budget](budget.md).
+- [budget](budget.md): One budget for background work and long scans, and histograms of latency.
 
 ## Replication and time
 

@@ -1,5 +1,7 @@
 # Resting, and making batches wait
 
+Superseded by [budget](budget.md).
+
 **Problem.** Background work already yielded (`background-work.md`), yet p99 through the incident was 3.8 times the calm's. A trace showed syncs of over 2 ms filling 30% of the deploy, and we
 blamed the disk. With the data in memory it was no better.
 

@@ -1,5 +1,7 @@
 # Serving at the peak when three times that is offered
 
+The respite is superseded by [budget](budget.md).
+
 ## The problem
 
 At three times its peak the cluster should keep 80% of it. It kept about 60%, with its nodes half idle. The runs below have three

@@ -10,8 +10,7 @@ import (
 
 const (
 	// The debt of collection is 1 once the queue has gone longBacklog without emptying, or half of the time from one
-	// round of collection to the next. One marker costs a reader little,
-	// and settling it costs much, so that has longSettling.
+	// round of collection to the next. One marker costs a reader little, and settling it costs much, so that has longSettling.
 	longBacklog  = time.Minute
 	longSettling = 5 * time.Minute
 )
