@@ -49,6 +49,7 @@ resends would. The disk is a volume that is frozen for 100 ms at a time. Write p
 | 50 ms of delay | 11.9, 19.7 | 15.5, 16.3 |
 | 25% loss | 33.5, 11.9 | 14.7, **50.2** |
 
-The target is twice calm. The bold figure was not traced, and calm itself varied by a factor of three. The first run had the median for losses.
+The target is twice calm. Two more runs gave 15.3 and **68.1** for the loss, against a calm of 11 to 17, and 15.1 and 16.3 for the delay. So **the loss misses in half of the runs**. It was not traced.
+My guess is that some leaderships go only after the tenth second: TCP turns losses into a few long stalls, of which each counts for 300 ms, and one of 3 s makes the judge forget the link. The first run had the median for losses.
 
 No request failed, and status named the node each time. Reads of the past are still spread over all replicas, the slow one too.
