@@ -59,7 +59,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [scans](scans.md): Scans across ranges that cannot miss a key.
 - [scan-speed](scan-speed.md): Making the as-of scan fast.
 - [splits-and-sizes](splits-and-sizes.md): Where to split, and what large things cost.
-- [write-beat](write-beat.md): Gathering writes on a busy node.
+- [write-beat](write-beat.md): Gathering writes on a busy node. **Superseded** by [gathering](gathering.md).
+- [gathering](gathering.md): Reading clients on a beat, so that requests share wake-ups, echoes and syncs.
 - [background-work](background-work.md): Making background work yield on two cores.
 - [giving-way](giving-way.md): Resting between steps, and making batches wait. **Superseded** by [budget](budget.md).
 - [budget](budget.md): One budget for background work and long scans, and histograms of latency.
@@ -94,6 +95,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transport
 
+- [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
 - [transport-cost](transport-cost.md): What a request costs to carry.
 - [silent-peers](silent-peers.md): Telling a dead peer from a slow one.
 - [large-entries](large-entries.md): Large entries from many neighbours.
