@@ -66,6 +66,7 @@ Prometheus's own histograms, with labels looked up once, and two readings of the
 
 ## Not done
 
+- The repair's as-of read is an ordinary scan to the budget. With values of 16 KiB beside 1,000 requests a second, it ran at 21,000 rows a second against about 45,000 unpaced, on a busy machine.
 - With no requests, nothing is limited, so settling competes with a preview: it took a quarter of a node during one. Holding maintenance to its floor for 20 ms after each step of a repair takes five lines, and passed a unit test.
   It was left out because it changes the simulator's timing, and `TestGroupsUnderRepairs` then finds no bad write to repair with one seed of sixteen.
 - Collection's debt stops at 1, so only compaction slows writes.
@@ -76,3 +77,6 @@ Prometheus's own histograms, with labels looked up once, and two readings of the
 
 `TestUnderFaults` missed its 30 s for progress on two cores. Nothing hangs: both cores are full, and most calls outlast their timeouts of 150 to 500 ms. One cause was ours. Every client dialled a dead node every 50 ms, and behind a proxy each try is a
 key exchange, which took 0.3 to 0.45 cores. Clients now back off. With that and the new transport, the trial that had taken 12 to 24 s took 9 and 10. The rest of the profile is flat, and other trials still miss the limit on a busy machine.
+
+Six runs of the whole test on two cores each, on a machine with a load average near 190, gave one pass, four failures and one that we cut off. Three of them never healed, because some rewind was always waiting behind others.
+The budget is not the cause: with 40 s to heal, three clusters of six failed so with the level held at its highest, and one of six as it ships.
