@@ -33,6 +33,7 @@ A copy is answered "interrupted", never "refused", because on one connection its
 
 These bits belong to one process. One seed in 80,000 gave a try to a node's clone, which refused it, and a copy to the original, which served it. The sender had written again, so an add applied twice.
 Without TLS, a connection's bytes were good on any other connection. The handshake now has the dialler repeat a random number, which costs no round trip, and the simulator no longer carries a request between two copies that run at once.
+The black-box test answers that challenge afresh when it plays a tape, or no copy would reach the bits. With the bits taken out, one round of nine such faults had 1,241 violations, and with them five rounds had none.
 
 ## A node that stalls with a request
 

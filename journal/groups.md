@@ -82,6 +82,11 @@ In one run the billing mix held 82% of the plain mix's rate, on a machine too bu
 - I thought two hot accounts would need no forwarding, since only two nodes anchor them. But their groups took the lock in turn, each frozen while it waited, so a transfer saw three cycles where one queue gives one and a half.
   With a third, cold key as anchor there would have been as many turns as nodes. Hence the delegation, which is the forwarding that I had rejected, but only for members that must wait for a lock.
 
+## Found by review
+
+Nodes hear of the cluster's version one by one. A home that was still at version 1 left every member out and gave no outcome, and the coordinator crashed on that if another range had already locked.
+The drill's transfers by adds were judged only by each other, and most balances see one. It now reads them all at the end.
+
 ## What is left
 
 - A transfer that comes alone still costs three entries and nine syncs. Its resolve could ride on the range's next entry when nobody waits, at the price of longer locks.
