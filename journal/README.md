@@ -96,9 +96,10 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## Transport
 
 - [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
-- [transport-cost](transport-cost.md): What a request costs to carry.
+- [frames](frames.md): Frames in place of gRPC, with chunks and credit for long messages.
+- [transport-cost](transport-cost.md): What a request cost to carry over gRPC. **Superseded** by [frames](frames.md).
 - [silent-peers](silent-peers.md): Telling a dead peer from a slow one.
-- [large-entries](large-entries.md): Large entries from many neighbours.
+- [large-entries](large-entries.md): Large entries from many neighbours. **Partly superseded:** its second connection by [frames](frames.md).
 
 ## Testing
 

@@ -38,7 +38,7 @@ Credit does not bound memory. A whole message's memory is reserved at its first 
 
 ## What each change gains
 
-All of these ran on a crowded machine of 32 cores, in turn, so they are rough. The figures from an idle one follow.
+All of these ran on a crowded machine of 32 cores, in turn, so they are rough.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
@@ -54,7 +54,19 @@ someone else's program may have no timer to wake it. But the timer that watches 
 Without sockets (`BenchmarkProtocol`) a get costs a node 2.1 µs alone and 3.4 with TLS, or 1.7 to 1.9 in a batch either way, and that includes making the answer. Under lone reads the protocol is 7% of a node's profile and the
 system calls on its sockets 28%, so we stopped there. Half of the 7% is allocation while decoding.
 
-IDLE
+**One connection for both directions of a pair** lets TCP's acknowledgements ride on echoes. Lone reads cost 64, 69 and 78 µs with it, and 72, 76 and 69 without; the lone mix cost 149, 142 and 186, against 159, 154 and 164.
+The host was taking time away during the third pair. So it gains perhaps 7%, and surely halves the connections. The lower node dials, and the higher dials too if it has no such connection.
+
+**Scans** are as fast as before, within a wide spread: 1.8, 2.6 and 3.3 million rows a second, against 2.0, 2.6 and 1.9. One connection carries pages at 1.3 GB/s, or 0.75 with TLS.
+With values of 16 KiB beside traffic, the frames alone read 71,000 and 74,000 rows a second where gRPC read 32,000 to 84,000. But a build of an hour later read 18,000 to 30,000.
+We suspected the window, and then the poller's delay of credits. Eight times the window read 17,000 to 23,000, and goroutines in place of the poller 19,000 to 23,000.
+It was the budget for background work, which had begun to pace scans: without that pacing the later build read 43,000 and 47,000, in turn with 47,000 and 51,000 from the commit that brought frames.
+
+## What did not work
+
+Writing to its sockets was a sixth of a shared client's CPU. So in `c2e548e` a client with over 16 calls outstanding let a quarter as many gather, for at most 250 µs.
+In eight pairs of runs of `shared` it served 86,000 to 150,000 a second, with a median of 107,000, against 78,000 to 169,000 and 106,000. [Pacing had failed before](transport-cost.md#what-did-not-work-pacing-batches), and was taken out again.
+The nodes were using only 60% of their cores, and half of that in the loop's turn, so fewer packets had little to free.
 
 ## What stayed
 
