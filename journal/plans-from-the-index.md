@@ -81,6 +81,20 @@ A later profile there, under two unsettled rewinds, had the plan's reads at 34% 
 
 With a million tags (`go test ./client -run '^$' -bench ManyTags -benchtime 1x`), activity went from 5.7 s to 1.7, a diff's summary from 3.1 to 0.9, and the preview of one tag from 0.19 to 0.05. Each page had been merged into the whole list.
 
+## The whole incident
+
+`go run -C bench . -systems ebb shallow deep` charts, previews and repairs 3 million invoices with `--all`, on three nodes of two cores and 256 MiB whose tables are kept out of the kernel's cache, under 20,000 operations a second.
+The shallow one took 3.9, 14.8 and 7.4 s, in one run on a crowded machine whose calm p99 was already 80 ms. That misses the 10 s. It was not profiled; the likeliest cause is the budget's floor, which is half a core there and counts waits for the disk.
+**The deep one has no figure:** on an idle machine it was stopped after 255 s, before it had got as far as the chart.
+
+| One run each, on an otherwise idle machine shared by these | Result | Target |
+|---|---|---|
+| The as-of read of 3 million invoices, and their plain rewind, at 30,000 requests a second | 1.31 s and 67 ms | 0.6 s. Nothing here changed that read. |
+| A write to the engine alone, without and with the index | 13.0 and 14.2 µs | 5% of peak. A replica's whole write costs 22 to 36 µs, which makes it 3 to 5%. Peak itself was not compared. |
+| Activity over two million writes, without and with | 3,911 and 73 ms of processor time | |
+
+The undo of that plain rewind took 3.7 s on the crowded machine, since it plans over every key that the rewind changed.
+
 ## What failed
 
 | Change | Result |
