@@ -196,6 +196,21 @@ func (s *shard) grow(size int) int64 {
 	return int64(len(s.entries)-len(old)) * int64(unsafe.Sizeof(entry{}))
 }
 
+// found notes a write outside the spans, and reports whether the rewind has met its transaction.
+func (c *census) found(t transaction) bool {
+	s := &c.shards[t.txn>>(64-shardBits)]
+	s.Lock()
+	defer s.Unlock()
+	e := c.entry(t)
+	if e != nil && !e.short() && e.flags&isConcerned != 0 {
+		s.short++
+	}
+	if e != nil {
+		e.flags |= wasFound
+	}
+	return e != nil
+}
+
 // The rest is for one task, while no page is being taken.
 
 // entry returns a transaction's, or nil. A write that stands alone has none.
@@ -214,18 +229,6 @@ func (c *census) switches(t transaction) uint32 {
 		return e.flags / oneWrite
 	}
 	return 1
-}
-
-// found notes a write outside the spans, and reports whether the rewind has met its transaction.
-func (c *census) found(t transaction) bool {
-	e := c.entry(t)
-	if e != nil && !e.short() && e.flags&isConcerned != 0 {
-		c.shards[t.txn>>(64-shardBits)].short++
-	}
-	if e != nil {
-		e.flags |= wasFound
-	}
-	return e != nil
 }
 
 // short yields the transactions that the rewind concerns, and has not seen all of.
