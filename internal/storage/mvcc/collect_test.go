@@ -190,6 +190,7 @@ func TestSpaceOfTwoDistantSpansComesBack(t *testing.T) {
 		b.Clear(2, User, keys.Prefix([]byte("b")))
 		b.Clear(3, User, keys.Prefix([]byte("y")))
 	})
+	engine.SetRoom(0, true) // with room, a thirteenth is not worth rewriting the rest for
 	if f.reclaim(func() bool { return size() < before-7e6 }); size() >= before-7e6 {
 		t.Errorf("tables went from %d to %d bytes", before, size())
 	}

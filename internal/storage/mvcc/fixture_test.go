@@ -130,10 +130,11 @@ func (f *fixture) collect(since, upTo int64, budget int, afterStep func()) (step
 	return f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) { return r.Collect(from, since, upTo, budget) }, afterStep)
 }
 
-// reclaim waits for garbage to go, for a while at most. The engine is told that it is short of room, or it would wait to see whether it is quiet.
+// reclaim does what a quiet engine with room on its disk would, until garbage has gone. Pebble's estimates take a while.
 func (f *fixture) reclaim(gone func() bool) {
-	f.engine.SetRoom(0, true)
+	f.engine.upkeep.stop()
 	for began := time.Now(); !gone() && time.Since(began) < 20*time.Second; {
+		f.must(f.engine.upkeep.reclaim(f.t.Context(), func() bool { return true }))
 		time.Sleep(10 * time.Millisecond)
 	}
 }
