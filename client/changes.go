@@ -82,7 +82,8 @@ type Counts struct {
 	Changed, Created, Deleted, Conflicts uint64
 	// Discarded counts the versions that a rewind discards, which may be several for one key.
 	Discarded uint64
-	// FirstWrite and LastWrite bound the times of the versions counted.
+	// FirstWrite and LastWrite bound the times of the versions counted. For a filtered rewind or an undo, they
+	// also take in the writes that it sets out to switch and has to leave as they are.
 	FirstWrite, LastWrite Timestamp
 }
 
