@@ -1,6 +1,6 @@
 # What a promise's length protects, and one probe for each range
 
-This supersedes the length of 600 ms in [failover](failover.md), and the scout and its deputy there and in [routing](routing.md).
+This adds to [failover](failover.md), whose length of 600 ms stands. It supersedes the scout and its deputy there and in [routing](routing.md).
 
 **Problem.** Writes should resume 0.7 s after a leader is lost at 70% of peak, and 1.2 s at worst. They took 0.8 to 1.0 s, of which 0.55 was waiting for promises to lapse.
 
@@ -12,16 +12,18 @@ The floor is the longest stall that should cost no election, plus half a heartbe
 
 | Option | Outcome |
 |---|---|
-| 600 ms always | Medians of 1.05, 0.84, 0.72 and 0.94 s for a kill, a pause and the two cuts, at a fixed 66,500 a second. |
+| **600 ms always** | Kept. Medians of 1.05, 0.84, 0.72 and 0.94 s for a kill, a pause and the two cuts, at a fixed 66,500 a second. |
 | 400 ms always | 0.73, 0.65, 0.67 and 0.81 s, in turn with that. But large values had cost up to 37 needless elections a run at this length, and leases would need round trips under 180 ms. |
 | End a promise when the connection is refused | Not built. It helps only a kill, which is already the quickest, and the clock would jump. |
 | Renew a promise with every packet | Not built. It gains half a heartbeat. |
-| **400 ms, and up to 600 after a near miss** | Chosen. |
+| 400 ms, and up to 600 after a near miss | Built in `8548634`, and taken out. Its figures are below. `95eb3b5` still has it. |
 
-A renewal that comes late lengthens that pair's promises by twice as much, for up to 20 s. Large values and long links give such warning. Twelve clients that wrote 16 MiB at a time caused no election
+In that design a renewal that came late lengthened that pair's promises by twice as much, for up to 20 s. Large values and long links give such warning. Twelve clients that wrote 16 MiB at a time caused no election
 in four runs of 20 s, on a machine with a load average of 55.
 
-**The price** is that a leader which stalls *without* warning now keeps its place through 300 ms, where it did through 500. And a lost leader is itself a warning, so a second failover within seconds is as slow as before.
+**Why it lost.** A leader that stalled *without* warning kept its place through 300 ms, where 600 ms keeps it through 500. `TestStallsThatNeedNoElection` asks for 450, and went on passing only because it takes its pause from the length.
+Two tests of pending writes had to be given a near miss first. No length meets both demands, since a leader that is silent for 450 ms may be dead or stalled. And a lost leader is itself a warning, so a second failover
+within seconds gained nothing. So **the target of 0.7 s is missed**, by up to 0.35 s at 66,500 a second.
 
 A leader that dies under load often leaves the follower whose turn is first with the shorter log. The other now stands as it refuses, instead of 50 ms later. Pre-votes [no longer wait for a sync](slow-nodes.md). Neither was timed alone.
 
@@ -31,7 +33,9 @@ The prober used to be one of the waiting calls. So it could be stuck behind a lo
 reserve of time that was spent on a read. It is now a task of its own that asks `FindLeader`, which waits for nothing and writes nothing. Calls wait for it, and it ends when the last one leaves. Four time limits have gone.
 In virtual time 2,000 writers still send 2,080 requests through an outage of a second, and are done 7 to 33 ms after the election. It was built for simplicity, and gains no speed.
 
-## Measured
+## Measured, with the shorter promises
+
+These are the loser's figures. The promises of 600 ms were not run again in this way, and their figures above are from before the probe.
 
 `go run -C bench . -systems ebb -scale 0.1 -step 1s -from 50000 kill pause cut`, on twelve cores of a crowded machine, where 70% of peak was only 18,000 to 39,000 a second. No request failed. In seconds:
 

@@ -1,6 +1,6 @@
 # Failover, and the length of a lease
 
-*The length of a promise, and the scout, are superseded by [failover-floor](failover-floor.md).*
+*The scout is superseded by [failover-floor](failover-floor.md), which also tried shorter promises.*
 
 **Problem.** Writes should resume within a second of a leader's death, at 70% of peak, and a live leader should never be replaced.
 After a kill they took 1.3 s, and 2.3 s at worst. We blamed the 800 ms promise, which leaves only 200 ms for everything else.

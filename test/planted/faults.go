@@ -68,7 +68,7 @@ var faults = []fault{
 	{name: "keeping the lease through a transfer, with no echo", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true,
 		edits: append([]edit{withoutEcho}, leaseThroughTransfer...)},
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
-		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Extended", ""},
+		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
 		{"replication/consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
 		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
 	}},

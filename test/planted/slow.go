@@ -12,8 +12,5 @@ func init() {
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
 		}},
-		{name: "slow: a near miss does not lengthen the promises", scenario: "TestNearMissLengthensThePromises", edits: []edit{
-			{"replication/lease/lease.go", "p.noteRenewal(sent, t.now)", ""},
-		}},
 	}...)
 }

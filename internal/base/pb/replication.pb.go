@@ -309,12 +309,11 @@ type Heartbeat struct {
 	// The boot and sent of the last heartbeat heard from the peer.
 	EchoBoot uint64 `protobuf:"fixed64,3,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
 	Echo     int64  `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
-	// The promise in force: its epoch, and the sent, bound and duration of the heartbeat that last renewed it.
-	Epoch            uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	PromisedSent     int64  `protobuf:"varint,6,opt,name=promised_sent,json=promisedSent,proto3" json:"promised_sent,omitempty"`
-	PromisedBound    int64  `protobuf:"varint,7,opt,name=promised_bound,json=promisedBound,proto3" json:"promised_bound,omitempty"`
-	PromisedDuration int64  `protobuf:"varint,45,opt,name=promised_duration,json=promisedDuration,proto3" json:"promised_duration,omitempty"`
-	Physical         int64  `protobuf:"varint,8,opt,name=physical,proto3" json:"physical,omitempty"`
+	// The promise in force: its epoch, and the sent and bound of the heartbeat that last renewed it.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PromisedSent  int64  `protobuf:"varint,6,opt,name=promised_sent,json=promisedSent,proto3" json:"promised_sent,omitempty"`
+	PromisedBound int64  `protobuf:"varint,7,opt,name=promised_bound,json=promisedBound,proto3" json:"promised_bound,omitempty"`
+	Physical      int64  `protobuf:"varint,8,opt,name=physical,proto3" json:"physical,omitempty"`
 	// The sender shares a range with the peer.
 	Wanted bool `protobuf:"varint,10,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender missed a ClosedSet and needs a full one.
@@ -412,13 +411,6 @@ func (x *Heartbeat) GetPromisedSent() int64 {
 func (x *Heartbeat) GetPromisedBound() int64 {
 	if x != nil {
 		return x.PromisedBound
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetPromisedDuration() int64 {
-	if x != nil {
-		return x.PromisedDuration
 	}
 	return 0
 }
@@ -1460,7 +1452,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xdd\x04\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xb0\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1468,8 +1460,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x03R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12#\n" +
 	"\rpromised_sent\x18\x06 \x01(\x03R\fpromisedSent\x12%\n" +
-	"\x0epromised_bound\x18\a \x01(\x03R\rpromisedBound\x12+\n" +
-	"\x11promised_duration\x18- \x01(\x03R\x10promisedDuration\x12\x1a\n" +
+	"\x0epromised_bound\x18\a \x01(\x03R\rpromisedBound\x12\x1a\n" +
 	"\bphysical\x18\b \x01(\x03R\bphysical\x12\x16\n" +
 	"\x06wanted\x18\n" +
 	" \x01(\bR\x06wanted\x12#\n" +

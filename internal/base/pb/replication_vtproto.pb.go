@@ -70,7 +70,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Epoch = m.Epoch
 	r.PromisedSent = m.PromisedSent
 	r.PromisedBound = m.PromisedBound
-	r.PromisedDuration = m.PromisedDuration
 	r.Physical = m.Physical
 	r.Wanted = m.Wanted
 	r.ResendClosed = m.ResendClosed
@@ -520,13 +519,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PromisedDuration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromisedDuration))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.Pace != nil {
 		size, err := m.Pace.MarshalToSizedBufferVT(dAtA[:i])
@@ -1639,9 +1631,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.Pace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PromisedDuration != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromisedDuration))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2727,25 +2716,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 45:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PromisedDuration", wireType)
-			}
-			m.PromisedDuration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PromisedDuration |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5685,25 +5655,6 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 45:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PromisedDuration", wireType)
-			}
-			m.PromisedDuration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PromisedDuration |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,26 +86,6 @@ func TestStallsThatNeedNoElection(t *testing.T) {
 	}
 }
 
-// nearMiss stalls a machine for as long as its promises are sure to outlast.
-func (c *cluster) nearMiss(m *machine) {
-	c.during(c.pause(m), lease.Duration-5*lease.Interval/4)
-	c.driver.Sleep(3 * lease.Interval)
-}
-
-// A stall that nearly cost the leader its promises makes it ask for longer ones, which outlast a worse stall.
-func TestNearMissLengthensThePromises(t *testing.T) {
-	play(t, calm(3), func(c *cluster) {
-		c.driver.Sleep(c.world.Between(time.Second, 2*time.Second))
-		route, leader := c.routeOf("a"), c.replicasOf("a")[0]
-		c.nearMiss(leader)
-		c.during(c.pause(leader), lease.Duration+lease.Interval/4)
-		c.driver.Sleep(time.Second)
-		if c.write("a"); c.routeOf("a").Term != route.Term {
-			c.fail("scenario", "there was an election")
-		}
-	})
-}
-
 // The transferee's first word is slow to come, and the leader that voted for it must not stand meanwhile.
 func TestLeaderDoesNotStandAgainstItsHeir(t *testing.T) {
 	s := calm(3)

@@ -51,11 +51,10 @@ func (c *cluster) putAt(m *machine, seen int64) *pb.Response {
 func TestTimestampShownToAClaimantIsNeverReused(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r := c.replicasOf("a")
-		c.nearMiss(r[0]) // so that its lease reaches as far ahead as a client's clock may be
 		at, began := c.write("a"), c.world.Now()
 		defer c.isolate(r[0])()
 		var shown int64
-		for c.world.Now() < began+lease.Extended-lease.Interval {
+		for c.world.Now() < began+lease.Duration-lease.Interval {
 			ahead := at + (c.world.Now() - began).Microseconds() + hlc.MaxOffset - 10_000
 			c.driver.Go(func() { c.putAt(r[0], ahead) })
 			c.driver.Sleep(5 * time.Millisecond)
@@ -82,7 +81,6 @@ func TestTimestampShownToAClaimantIsNeverReused(t *testing.T) {
 func TestUpdateDoesNotReturnAnErrorThatRestsOnALostWrite(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		leader, a := c.replicasOf("a")[0], c.newActor()
-		c.nearMiss(leader) // so that its lease outlasts the claimant's turn
 		at := c.write("a")
 		a.get(0, "a")
 		defer c.isolate(leader)()

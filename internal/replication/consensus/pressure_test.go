@@ -25,7 +25,7 @@ func leaderOf(followers string, room pb.Room) *Group {
 	for i, letter := range followers {
 		peer, state := leases.Peer(uint32(i+2)), letter|0x20
 		h := &pb.Heartbeat{
-			EchoBoot: boot, Echo: int64(now), Epoch: 1, PromisedDuration: int64(lease.Duration), PromisedSent: int64(now), PromisedBound: math.MaxInt64,
+			EchoBoot: boot, Echo: int64(now), Epoch: 1, PromisedSent: int64(now), PromisedBound: math.MaxInt64,
 			Room:       map[rune]pb.Room{'x': pb.Room_FULL, 'z': pb.Room_SPENT}[state],
 			Overloaded: state != 'f', Swamped: state != 'f' && state != 'o',
 		}

@@ -62,7 +62,7 @@ func (t *Table) Hear(p *Peer, packet *pb.Packet) {
 		e.marked, e.witnessed = 0, e.markedClock
 	}
 	if e.timed != 0 && e.turn >= e.timed {
-		took := min(t.now-e.timedAt, Extended)
+		took := min(t.now-e.timedAt, Duration)
 		if e.timed = 0; e.roundTrip == 0 {
 			e.roundTrip = took
 		}

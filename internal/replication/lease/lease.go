@@ -27,18 +27,16 @@ const (
 	// Interval is the time between heartbeats.
 	Interval = 100 * time.Millisecond
 	// Duration is how long a promise this node asks for, and so how long its ranges wait if it dies.
-	Duration = 400 * time.Millisecond
-	// Extended is the most that it asks for, after a near miss: see length.go.
-	Extended = 600 * time.Millisecond
+	Duration = 600 * time.Millisecond
 	// Longest is the longest promise that any version of Ebb gives. It must never be lowered:
 	// the earlier life of a node, and its neighbours, may be of an earlier version.
 	Longest = 800 * time.Millisecond
 	// Quiet is how long after it starts a node must assume that an earlier life's promises stand,
 	// and that physical time has not yet passed their bounds.
 	Quiet = Longest + Longest/10
-	// untrusted is the share of a promise that the asker does not rely on. It allows for monotonic clocks
+	// trusted is how long the asker relies on a promise. The rest allows for monotonic clocks
 	// whose rates differ by up to 5%.
-	untrusted = 20
+	trusted = Duration - Duration/20
 	// overdue is a gap between a peer's heartbeats, or between this node's turns, that only a stall explains.
 	overdue = 2 * Interval
 	// recovery is how long a pair may need after a stall to exchange promises again.
@@ -204,12 +202,11 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 	t.tellRank(p, h)
 	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
 	if t.Ceiling() > physical {
-		length := p.length(t.now)
-		h.Bound, h.Duration = min(physical+length.Microseconds(), t.ceiling), int64(length)
+		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
 		t.promised = max(t.promised, h.Bound)
 	}
 	if p.echoBoot == p.boot {
-		h.Epoch, h.PromisedSent, h.PromisedBound, h.PromisedDuration = p.given.epoch, p.given.sent, p.given.bound, int64(p.given.asked)
+		h.Epoch, h.PromisedSent, h.PromisedBound = p.given.epoch, p.given.sent, p.given.bound
 	}
 	return h
 }
@@ -261,7 +258,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 func (t *Table) give(p *Peer, h *pb.Heartbeat) (began bool) {
 	// The echo shows that the peer hears this node. Without it, a leader that can send but not
 	// receive would hold its ranges for ever.
-	if h.Bound == 0 || h.Sent <= p.given.sent || t.now-time.Duration(h.Echo) >= Extended {
+	if h.Bound == 0 || h.Sent <= p.given.sent || t.now-time.Duration(h.Echo) >= Duration {
 		return false
 	}
 	asked := cmp.Or(time.Duration(h.Duration), Longest)
@@ -271,7 +268,7 @@ func (t *Table) give(p *Peer, h *pb.Heartbeat) (began bool) {
 	if began = p.given.epoch == 0; began {
 		p.given.epoch = uint64(t.now)
 	}
-	p.given.sent, p.given.asked, p.given.until = h.Sent, asked, max(p.given.until, t.now+asked)
+	p.given.sent, p.given.until = h.Sent, max(p.given.until, t.now+asked)
 	p.given.bound = max(p.given.bound, min(h.Bound, t.ceiling))
 	t.promised = max(t.promised, p.given.bound)
 	return began
@@ -283,8 +280,6 @@ func (t *Table) take(p *Peer, h *pb.Heartbeat) (began bool) {
 		return false
 	}
 	began = h.Epoch != p.held.epoch
-	sent, asked := time.Duration(h.PromisedSent), time.Duration(h.PromisedDuration)
-	p.noteRenewal(sent, t.now)
-	p.held = promise{epoch: h.Epoch, sent: h.PromisedSent, until: sent + asked - asked/untrusted, bound: h.PromisedBound}
+	p.held = promise{epoch: h.Epoch, sent: h.PromisedSent, until: time.Duration(h.PromisedSent) + trusted, bound: h.PromisedBound}
 	return began
 }

@@ -32,8 +32,6 @@ type Peer struct {
 
 	given, held promise
 	holds       bool
-	// wary is when the promises that this node asks for will be back at their shortest.
-	wary time.Duration
 
 	heard     time.Duration
 	needed    time.Duration // when either side last wanted the other
@@ -44,7 +42,6 @@ type promise struct {
 	// epoch is 0 for no promise. It grows within one life of the giver, and changes at every lapse.
 	epoch uint64
 	sent  int64         // when the asker sent the heartbeat that last renewed it
-	asked time.Duration // for how long
 	until time.Duration // on this node's clock
 	bound int64
 }
@@ -67,7 +64,7 @@ func (p *Peer) Backs(epoch uint64) int64 {
 }
 
 // Silent reports whether the peer has not been heard for as long as a promise lasts.
-func (p *Peer) Silent(now time.Duration) bool { return now-p.heard >= p.length(now) }
+func (p *Peer) Silent(now time.Duration) bool { return now-p.heard >= Duration }
 
 // Use keeps heartbeats going for a while to a peer that this node must talk to, though it may share no range.
 func (p *Peer) Use(now time.Duration) { p.usedUntil = now + linger }

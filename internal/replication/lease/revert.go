@@ -17,7 +17,7 @@ import (
 
 const (
 	// leap is the least loss of time that counts. Shorter pauses, as for a live migration, cost nothing.
-	leap = Extended
+	leap = Duration
 	// driftShare allows for monotonic clocks whose rates differ by 5%.
 	driftShare = 16
 )

@@ -120,5 +120,5 @@ func (t *Table) rank(p *Peer, boot uint64, h *pb.Heartbeat) (bothHighest bool) {
 // tellRank completes a heartbeat.
 func (t *Table) tellRank(p *Peer, h *pb.Heartbeat) {
 	h.Adopted, h.Highest = t.lives.adopted, t.lives.highest[p.Node]
-	h.HighestRuns = p.highestRan != 0 && t.now-p.highestRan < Extended
+	h.HighestRuns = p.highestRan != 0 && t.now-p.highestRan < Duration
 }
