@@ -23,6 +23,9 @@ import (
 const (
 	// An account saves for at most savingTime, which makes up for a sleep that has run over.
 	savingTime = 2 * time.Millisecond
+	// A read that somebody is waiting for may use what its floor has left unused for readSavingTime. So the as-of read
+	// of a repair is over before it is paced, and an export is paced for nearly all of its length.
+	readSavingTime = 10 * time.Second
 	// overdraft bounds what an account can owe. A step that took longer has been waiting, not working.
 	overdraft = 20 * time.Millisecond
 	// claimTime is how long a class that had to wait keeps less urgent ones from the spare time.
@@ -82,8 +85,8 @@ func (b *Budget) Late(by time.Duration) {
 // account is a token bucket of processor time.
 type account struct{ balance time.Duration }
 
-func (a *account) earn(cores float64, elapsed time.Duration) {
-	a.balance = min(a.balance+scale(elapsed, cores), scale(savingTime, cores))
+func (a *account) earn(cores float64, elapsed, saving time.Duration) {
+	a.balance = min(a.balance+scale(elapsed, cores), scale(saving, cores))
 }
 
 func (a *account) pay(cost time.Duration) { a.balance = max(a.balance-cost, -overdraft) }
@@ -106,10 +109,10 @@ func (b *Budget) lock() {
 		return
 	}
 	b.updated += elapsed
-	b.spare.earn(b.level.cores, elapsed)
-	b.writes.earn(b.writeRate(), elapsed)
+	b.spare.earn(b.level.cores, elapsed, savingTime)
+	b.writes.earn(b.writeRate(), elapsed, savingTime)
 	for c := range Classes {
-		b.classes[c].floor.earn(b.floor(c), elapsed)
+		b.classes[c].floor.earn(b.floor(c), elapsed, c.saving())
 	}
 	b.level.pass(elapsed, b.requests.Swap(0))
 }

@@ -142,6 +142,18 @@ func TestLongStallsCountInFull(t *testing.T) {
 	})
 }
 
+func TestAScanIsPacedOnlyOnceItHasUsedItsSavings(t *testing.T) {
+	simulate(t, func(n *node) {
+		n.traffic(alwaysLate)
+		n.work(Compaction)
+		n.rt.Sleep(readSavingTime)
+		n.work(Scan)
+		n.rt.Sleep(time.Second)
+		n.want("in its first second", n.Report().Spent[Scan].Seconds(), 0.99, 1.01)
+		n.want("later", n.used()[Scan], 0.15, 0.25)
+	})
+}
+
 func TestRepairHasFirstCall(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(lateAbove(1.2))
@@ -225,7 +237,7 @@ func TestLongReadsGoInOrderAndShortOnesPass(t *testing.T) {
 func TestReadStopsPausingWhenItsTimeIsShort(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
-		n.work(Compaction)
+		n.work(Compaction, Scan) // which leaves the reads no savings
 		n.used()
 		sched.Parallel(n.rt, 10, 10, func(int) { n.want("a read, s", n.read(100, 100*time.Millisecond).Seconds(), 0.1, 0.14) })
 		if s := n.classes[Scan].seats; s.taken != 0 || len(s.line) != 0 {

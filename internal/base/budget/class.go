@@ -1,5 +1,7 @@
 package budget
 
+import "time"
+
 // Class is a kind of work.
 type Class int
 
@@ -42,5 +44,12 @@ var terms = [Classes]struct {
 }
 
 func (c Class) String() string { return terms[c].name }
+
+func (c Class) saving() time.Duration {
+	if c == Repair || c == Scan {
+		return readSavingTime
+	}
+	return savingTime
+}
 
 func (c Class) writes() bool { return c == Batch || c == Write }
