@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/ebbkv/ebb/internal/harness/sim/check"
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
 
 // A pin holds only its own keys, so old history is read, and rewound to, right beside keys that have lost theirs.
 func init() {
@@ -26,7 +30,18 @@ func (a *actor) lookBackUnderPin() {
 		r.Since = p.At
 	}
 	if a.world.OneIn(4) { // which it may not cover
-		r.Spans, r.Pin = a.spans(), nil
+		if r.Spans = a.spans(); !encloses(p.Spans, r.Spans) {
+			r.Pin = nil
+		}
 	}
 	a.read(r, a.world.Rand.IntN(4))
+}
+
+// encloses reports whether each of the inner spans lies within one of the outer.
+func encloses(outer, inner []check.Span) bool {
+	return !slices.ContainsFunc(inner, func(in check.Span) bool {
+		return !slices.ContainsFunc(outer, func(out check.Span) bool {
+			return out.Start <= in.Start && (out.End == "" || in.End != "" && in.End <= out.End)
+		})
+	})
 }
