@@ -8,7 +8,7 @@ import (
 )
 
 // losses are ways for standard output to fail. The second is a pipe whose reader has gone.
-var losses = map[string]string{"full": "exec >/dev/full; ", "closed": "exec > >(true); wait $!; "}
+var losses = map[string]string{"full": "exec >/dev/full; ", "closed": "mkfifo pipe; exec 3<>pipe >pipe 3<&-; rm pipe; "}
 
 func TestExitCodeDescribesTheChangeWhenOutputIsLost(t *testing.T) {
 	t.Parallel()
