@@ -97,15 +97,15 @@ func (s *session) refuse(head *pb.Request, refusal *pb.Error) {
 	if s.caller.Refused != nil {
 		s.caller.Refused(head)
 	}
-	s.answer(&pb.Response{Id: head.Id, Error: refusal, Busy: refusal.Code == pb.Code_OVERLOADED}, 0)
+	s.answer(&pb.Response{Id: head.Id, Error: refusal, Busy: refusal.Code == pb.Code_OVERLOADED}, false, 0)
 }
 
 // serve hands a request to the node. data is its encoding.
 func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
-	timeoutMs := req.TimeoutMs
+	timeoutMs, read := req.TimeoutMs, req.GetGet() != nil || req.GetPage() != nil
 	done := func(resp *pb.Response) {
 		s.memory.Release(grant)
-		s.answer(resp, timeoutMs)
+		s.answer(resp, read, timeoutMs)
 	}
 	// Decoding keeps the fields and the values of enums that this build lacks. They would be logged
 	// and stored with the rest, and every node that read them would stop.
@@ -122,9 +122,9 @@ func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 //
 // If there is no memory, or the caller is not taking its responses, a read's larger answer is dropped for a refusal.
 // Any other may report a write, and is kept.
-func (s *session) answer(resp *pb.Response, timeoutMs uint32) {
+func (s *session) answer(resp *pb.Response, read bool, timeoutMs uint32) {
 	c, size := s.conn, resp.SizeVT()
-	if size >= SmallResponse && (resp.GetGet() != nil || resp.GetPage() != nil) && !s.memory.RoomToAnswer(int64(size), c.backlog.Load()) {
+	if read && size >= SmallResponse && !s.memory.RoomToAnswer(int64(size), c.backlog.Load()) {
 		resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: ErrNoMemory}
 		size = resp.SizeVT()
 	}

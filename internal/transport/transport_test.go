@@ -276,6 +276,40 @@ func TestWaitingRequestsHoldOnlyTheirOwnMemory(t *testing.T) {
 	}
 }
 
+// The node may have a caller's reads in hand, all admitted, before it answers the first.
+func TestAnswersToReadsAreDroppedWhenMemoryIsShort(t *testing.T) {
+	const memory, asked = 16 << 20, 200
+	page := func() *pb.Response {
+		return &pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{Rows: make([]byte, 1<<20)}}}
+	}
+	wide := func() *pb.Response {
+		return &pb.Response{Result: &pb.Response_Wide{Wide: &pb.WideResult{Parts: []*pb.WideResult_Part{{Response: page()}}}}}
+	}
+	for name, test := range map[string]struct {
+		request *pb.Request
+		answer  func() *pb.Response
+		dropped bool
+	}{
+		"page":         {&pb.Request{Op: &pb.Request_Page{Page: &pb.Page{}}}, page, true},
+		"wide page":    {&pb.Request{Wide: true, Op: &pb.Request_Page{Page: &pb.Page{}}}, wide, true},
+		"wide resolve": {&pb.Request{Wide: true, Op: &pb.Request_Resolve{Resolve: &pb.Resolve{}}}, wide, false},
+	} {
+		var waiting []func(*pb.Response)
+		s := newSession(NewMemory(memory), Caller{Handle: func(_ *pb.Request, done func(*pb.Response)) { waiting = append(waiting, done) }}, true)
+		for range asked {
+			if err := s.receive(marshal(test.request)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, done := range waiting {
+			done(test.answer())
+		}
+		if held := s.memory.Held(); (held <= memory) != test.dropped || (s.memory.Refused() > 0) != test.dropped {
+			t.Errorf("%s: %d MiB are held, and %d answers were dropped", name, held>>20, s.memory.Refused())
+		}
+	}
+}
+
 func TestCallerThatDoesNotReadCannotExhaustMemory(t *testing.T) {
 	const memory, asked = 256 << 20, 1000
 	value := make([]byte, 1<<20)
