@@ -67,6 +67,7 @@ func (s *Store) ail(w watch, is *ailment) {
 	case is == nil || was != nil && was.retreat == is.retreat:
 	case is.retreat == standAside:
 		s.cfg.Logger.Error("the node stands aside until it has recovered", "why", is.why)
+		s.rescueAnswers()
 		for _, q := range s.inbox.takeRequests() {
 			q.Done(s.notServing())
 		}

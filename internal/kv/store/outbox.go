@@ -28,11 +28,11 @@ func (s *Store) sendAll(answers []answer) {
 	}
 }
 
-// post sends an answer now, or by the end of the turn.
+// post sends an answer now, or by the end of the turn. A node that stands aside may never reach that.
 func (s *Store) post(a answer) {
 	o := &s.outbox
 	o.mu.Lock()
-	open := o.open
+	open := o.open && !s.aside()
 	var full []answer
 	if open {
 		if o.answers = append(o.answers, a); len(o.answers) >= s.sizes.sharedAnswers {
@@ -65,4 +65,16 @@ func (s *Store) sendAnswers() {
 	s.sendAll(o.answers)
 	clear(o.answers)
 	o.answers = o.answers[:0]
+}
+
+// rescueAnswers sends what a turn has collected so far, for a task that has found that the turn may hang.
+func (s *Store) rescueAnswers() {
+	o := &s.outbox
+	var answers []answer
+	o.mu.Lock()
+	if o.open {
+		answers, o.answers = o.answers, nil
+	}
+	o.mu.Unlock()
+	s.sendAll(answers)
 }
