@@ -37,6 +37,9 @@ Every leader waits for a follower whose engine is far behind. For a slow one tha
 - **All nodes with a wrong MTU** passed leaders round when that ailment made a node reluctant, since one notices first. It only tells status.
 - **Elections beside a slow disk** took over 6 s in 5 seeds of 30. Raft holds every answer until the log has synced, pre-votes too. So the slow node released its own and its rival's together, and the vote was split
   each time. Sending pre-votes at once left 2 seeds in 150. Allowing a candidacy two syncs left 5 in 100 by itself, and none in 150 with the other.
+- **A busy node can look slow**, since heartbeats wait for its loop and its connections. On real machines the busiest of five once had round trips of 26 ms against 2.9, under a heavy but healthy load.
+  If such a load goes with the leaderships, the next node finds the same, and in a model of three the last one led everything. So a node does not become slow by its links while a neighbour has stepped back with slow links.
+  One load then passes from node to node, ever more seldom as the proofs double. The price is that the second of two neighbours with bad networks keeps its leaderships. Taking a node's own lateness out of its round trips was not built.
 
 ## Measured
 

@@ -12,5 +12,8 @@ func init() {
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
 		}},
+		{name: "slow: a load makes each node slow in turn", unit: "TestLoadThatIsPassedOnMakesOneNodeSlowAtATime", edits: []edit{
+			{file, " && !j.mayBeInherited(m)", ""},
+		}},
 	}...)
 }

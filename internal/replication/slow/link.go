@@ -46,6 +46,8 @@ type link struct {
 	figures     []int64
 	// stalled is for how long its heartbeats have been overdue in all.
 	stalled time.Duration
+	// shed says that it has given up its leaderships, and that its links were slow when it did or have been since.
+	shed bool
 
 	// A second ends only with a heartbeat, so an outage of any length spoils just one.
 	second second
@@ -64,6 +66,10 @@ func newLink(life uint64, h *pb.Heartbeat, now time.Duration) *link {
 	return &link{life: life, heard: now, second: second{began: now, outward: time.Duration(h.Pace.GetStalled())}}
 }
 
+func (l *link) exceedsMargin(m measure) bool {
+	return len(l.figures) > int(m) && time.Duration(l.figures[m]) > measured[m].margin
+}
+
 func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	if time.Duration(h.Sent) <= l.sent {
 		return
@@ -72,6 +78,7 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 		l.stalled += gap - lease.Interval
 	}
 	l.sent, l.heard, l.figures = time.Duration(h.Sent), now, h.Pace.GetFigures()
+	l.shed = h.Reluctant && (l.shed || l.exceedsMargin(roundTrip) || l.exceedsMargin(stalls))
 	s := &l.second
 	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
 		took := max(now-returned, 1) // the two clocks' rates differ

@@ -112,12 +112,26 @@ func (j *Judge) Tick(now time.Duration) {
 			others = max(others, j.nearest)
 		}
 		limit := measured[m].margin + ratio*others
-		if known && usual > limit && why == "" {
+		if known && usual > limit && why == "" && !j.mayBeInherited(m) {
 			why = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others))
 		}
 		well = well && (!known || usual <= limit/2)
 	}
 	j.decide(now, why, well)
+}
+
+// mayBeInherited reports whether a bad figure could come from the load that a neighbour has just shed. Heartbeats
+// wait for a busy node, so one load could otherwise make each node slow in turn, until the last led everything.
+func (j *Judge) mayBeInherited(m measure) bool {
+	if m == syncs || j.why != "" {
+		return false
+	}
+	for _, l := range j.links {
+		if l.shed {
+			return true
+		}
+	}
+	return false
 }
 
 func (j *Judge) decide(now time.Duration, why string, well bool) {

@@ -1,6 +1,7 @@
 package slow
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func (c *cluster) run(d time.Duration) (slow string) {
 			at := c.now + time.Duration(from)*lease.Interval/3
 			for to, b := range c.nodes {
 				if a != b && (a.loseEvery == 0 || c.beats%a.loseEvery != 0) {
-					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Pace: a.Tell(uint32(to), at)}, at+a.delay)
+					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Reluctant: a.Why() != "", Pace: a.Tell(uint32(to), at)}, at+a.delay)
 				}
 			}
 			if a.Synced(a.sync, a.bytes); c.beats%10 == 0 {
@@ -103,6 +104,42 @@ func TestNodeWithMoreToWriteIsNotSlow(t *testing.T) {
 func TestNodeThatWasAlwaysFarAwayIsNotSlow(t *testing.T) {
 	c := &cluster{now: time.Hour, nodes: []*node{{delay: ms}, {delay: 30 * ms}, {delay: ms}}}
 	if slow := c.run(time.Minute); slow != "" {
+		t.Errorf("the slow nodes are %q", slow)
+	}
+}
+
+// A load that holds up its leader's heartbeats passes to the next node as soon as that one steps back.
+func TestLoadThatIsPassedOnMakesOneNodeSlowAtATime(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"round trips": func(n *node) { n.delay = 26 * ms },
+		"stalls":      func(n *node) { n.loseEvery = 4 },
+	} {
+		c, leader, moves := three(), 0, 0
+		for range 3600 {
+			for _, n := range c.nodes {
+				n.delay, n.loseEvery = ms/2, 0
+			}
+			harm(c.nodes[leader])
+			c.run(time.Second)
+			if well := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Why() != "" }); len(well) < 2 {
+				t.Fatalf("%s: only %d nodes will lead after %d moves", name, len(well), moves)
+			}
+			if c.nodes[leader].Why() != "" {
+				leader, moves = (leader+1)%3, moves+1
+			}
+		}
+		if moves == 0 || moves > 30 {
+			t.Errorf("%s: the load moved %d times in an hour", name, moves)
+		}
+	}
+}
+
+func TestSlowDiskHidesNoNeighboursNetwork(t *testing.T) {
+	c := three()
+	c.nodes[0].sync = 100 * ms
+	c.run(10 * time.Second)
+	c.nodes[1].delay = 30 * ms
+	if slow := c.run(5 * time.Second); slow != "01" {
 		t.Errorf("the slow nodes are %q", slow)
 	}
 }
