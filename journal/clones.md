@@ -53,7 +53,7 @@ told of the clone, the original began a higher life, and answered as the second 
 The model found one story that remains. A life is trusted before it has met any voter of a range, and a *backup* of it, which draws a lower id, is admitted there without ever being seen by it. Making trust wait
 for a voter's answer only makes the attestation older. What an operator attests now includes that no backup is started beside the node. A clone of its present disk is safe.
 
-A simulated revert brings back an earlier life, which neighbours now refuse anyway. So the random storms no longer show that the [signs of a revert](reverts.md) are needed. Their scenarios are planted with the old rule.
+A simulated revert brings back an earlier life, which neighbours now refuse anyway. So the random storms no longer show that the [signs of a revert](reverts.md) are needed. Their scenarios require that the node went by the sign, and not by being refused.
 
 Once, by hand, on real processes behind a proxy: the clone waited while the old connections lasted. Three seconds after some were made again, the original exited, and the cluster was healthy.
 

@@ -6,10 +6,6 @@ var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.t
 // blindToLostTime is likewise part of those that a long pause would give away first.
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
 
-// asOneLife adds to a fault what makes a simulated revert like a real one. The simulator can only go back to an earlier
-// life, which the neighbours refuse. A real machine goes back within one life, and they see no difference.
-func asOneLife(fault edit) []edit { return append([]edit{fault}, anyLife...) }
-
 func init() {
 	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
 	faults = append(faults, []fault{
@@ -30,13 +26,13 @@ func init() {
 			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
 		}},
 
-		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: asOneLife(blindToLostTime)},
+		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
 			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},
 		}},
-		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: asOneLife(
-			edit{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},
-		)},
+		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: []edit{
+			{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},
+		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{
 			{"cluster/node/clock.go", "if walls.Disagree() && !disagreed {", "m.clock.Set(m.clock.Read() + walls.Median().Microseconds())\n$0"},

@@ -66,6 +66,8 @@ type life struct {
 	failed atomic.Bool
 	// cloned is set if the process has run beside another copy of its folder.
 	cloned bool
+	// revertNoticed is the line in which it first logged that it may have been reverted.
+	revertNoticed string
 }
 
 func newCluster(w *world.World, opts Options, s shape) *cluster {

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -150,7 +151,10 @@ func TestLoneReadTakesOneMoreRoundTrip(t *testing.T) {
 
 // forgetAWrite has the leader and one follower commit a write, while the other is cut off. The leader then
 // stops, and the follower goes back to before the write. That and the other must not elect a leader.
-func forgetAWrite(c *cluster, revert func(reverted, other *machine, s snapshot)) {
+//
+// A simulated revert goes back to an earlier life, which the neighbours refuse in any case. A real one stays
+// within one life, and has only its sign to give it away. So the follower must have gone by that sign.
+func forgetAWrite(c *cluster, sign string, revert func(reverted, other *machine, s snapshot)) {
 	c.write("a")
 	r := c.replicasOf("a")
 	s := c.takeSnapshot(r[2])
@@ -164,18 +168,21 @@ func forgetAWrite(c *cluster, revert func(reverted, other *machine, s snapshot))
 	if c.admin.get(0, "a"); len(c.waiting(r[2]).GetUnreachable()) == 0 {
 		c.fail("wrong answer", "the reverted node waits for nobody")
 	}
+	if !strings.Contains(s.life.revertNoticed, sign) {
+		c.fail("wrong answer", "the reverted node missed the sign %q, and logged %q", sign, s.life.revertNoticed)
+	}
 }
 
 func TestRevertedFollowerSeesThatItHasLostTime(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		forgetAWrite(c, func(reverted, _ *machine, s snapshot) { c.revert(reverted, s, false) })
+		forgetAWrite(c, "the monotonic clock has lost", func(reverted, _ *machine, s snapshot) { c.revert(reverted, s, false) })
 	})
 }
 
 // The other's clock has lost as much time as the snapshot's has, so only the hypervisor knows.
 func TestRevertedFollowerHeedsANewGeneration(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		forgetAWrite(c, func(reverted, other *machine, s snapshot) {
+		forgetAWrite(c, "a new generation", func(reverted, other *machine, s snapshot) {
 			lost := c.world.Now() - s.taken
 			mend, thaw := c.isolate(reverted), c.freezeMachine(other)
 			c.revert(reverted, s, true)

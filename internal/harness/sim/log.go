@@ -16,18 +16,22 @@ func (c *cluster) logf(who, format string, args ...any) {
 	}
 }
 
-// nodeLogger returns a logger that writes to the run's log for as long as l lasts.
+// nodeLogger returns a logger that writes to the run's log for as long as l lasts, and notes l's first revert.
 func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
-	if c.opts.Log == nil {
-		return slog.New(slog.DiscardHandler)
+	level := slog.LevelWarn
+	if c.opts.Log != nil {
+		level = slog.LevelDebug
 	}
 	out := lineWriter(func(line string) {
-		if m.life == l {
+		if l.revertNoticed == "" && strings.Contains(line, "may have been reverted") {
+			l.revertNoticed = line
+		}
+		if c.opts.Log != nil && m.life == l {
 			c.logf(m.address, "%s", line)
 		}
 	})
 	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{
-		Level: slog.LevelDebug,
+		Level: level,
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
 				return slog.Attr{}
