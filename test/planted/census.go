@@ -19,6 +19,7 @@ func init() {
 		inRule("the count of left keys stops early", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
 		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
+		inPlan("a planner takes a long chain to be short", "TestAChainIsRepairedOnEitherSideOfLong", chains, "len(writes.Writes) > c.LongChain &&", "len(writes.Writes) > c.LongChain+1 &&"),
 		inPlan("a plan reads every key written since", "TestAPlanFollowsTheDamage", chains, "case !q.Rule.Selective():", "case true:"),
 
 		// The census.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -103,5 +104,26 @@ func TestAPlanFollowsTheDamage(t *testing.T) {
 	undo := New(p.env, Spec{Spans: p.Spans, To: s.now - 1, Rule: &pb.Rule{Undoes: s.now}})
 	if costs("the undo", ranges, func() { s.round(undo, 2) }); undo.Account().Undone != bad-1 {
 		t.Errorf("the undo's account is %v", undo.Account())
+	}
+}
+
+// A reader takes a long chain with no logged value to be untouched. So the planner must agree on which are long, whenever they become so.
+func TestAChainIsRepairedOnEitherSideOfLong(t *testing.T) {
+	for writes := chain.Short - 1; writes <= chain.Short+2; writes++ {
+		for _, late := range []int{0, 3} {
+			s := newStore(t)
+			s.commit("", put("balance", "1000"))
+			p := s.plan(s.now, pb.Rule_KEEP)
+			s.commit("bad", op{key: "balance", amount: 500})
+			for _, adds := range []int{writes - 1 - late, late} {
+				for range adds {
+					s.commit("good", op{key: "balance", amount: 1})
+				}
+				s.round(p, 1)
+			}
+			if s.mark(p, 1); s.get("balance") != strconv.Itoa(1000+writes-1) {
+				t.Errorf("after %d writes, %d of them late, the balance is %s", writes, late, s.get("balance"))
+			}
+		}
 	}
 }
