@@ -95,6 +95,8 @@ type Store struct {
 	intake      intake
 	gets, scans *lane
 	plans       *lane
+	// gathered is the bytes of the ranges' answers that wide requests hold.
+	gathered atomic.Int64
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
 	statusSnapshot atomic.Pointer[statusSnapshot]
 
@@ -139,6 +141,8 @@ type sizes struct {
 	batchWrites int
 	// sharedAnswers is how many answers are worth handing to another thread, and commitBytes how much of a batch.
 	sharedAnswers, commitBytes int
+	// gathered is how much the wide requests may hold together before those for pages start no more ranges.
+	gathered int64
 	// largeSnapshots is how many may be on their way out, and as many in.
 	largeSnapshots int
 }
@@ -157,7 +161,7 @@ func sizesFor(cfg Config) sizes {
 			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512,
-			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256,
+			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256, gathered: 1 << 10,
 			pagers: 3, busyAt: 8, budget: simulatedBudget(cfg.Runtime),
 		}
 	}
@@ -167,7 +171,7 @@ func sizesFor(cfg Config) sizes {
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128),
-		sharedAnswers: 32, commitBytes: 32 << 10,
+		sharedAnswers: 32, commitBytes: 32 << 10, gathered: cfg.Memory / 32,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},
 	}

@@ -96,7 +96,8 @@ func (w *spread) step() {
 	for started := 0; ; started++ {
 		w.mu.Lock()
 		begun := w.from != nil
-		w.ended = len(w.rest) == 0 || begun && (w.bytes+w.sum.Bytes() >= room || w.now() >= w.deadline || w.ctx.Err() != nil)
+		full := w.bytes+w.sum.Bytes() >= room || w.request.GetPage() != nil && w.gathered.Load() >= w.sizes.gathered
+		w.ended = len(w.rest) == 0 || begun && (full || w.now() >= w.deadline || w.ctx.Err() != nil)
 		if w.ended || started == limit || w.waiting >= w.window {
 			w.stepping = false
 			w.proceed()
@@ -151,7 +152,9 @@ func (w *spread) take(bounds *pb.Span, response *pb.Response) {
 		w.sum.Add(page)
 	} else {
 		w.result.Parts = append(w.result.Parts, &pb.WideResult_Part{Bounds: bounds, Response: response})
-		w.bytes += response.SizeVT() + len(bounds.Start) + len(bounds.End)
+		size := response.SizeVT() + len(bounds.Start) + len(bounds.End)
+		w.bytes += size
+		w.gathered.Add(int64(size))
 	}
 	w.proceed()
 }
@@ -195,5 +198,6 @@ func (w *spread) proceed() {
 		w.result.Sum = nil
 	}
 	slices.SortFunc(w.result.Parts, func(a, b *pb.WideResult_Part) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
+	w.gathered.Add(-int64(w.bytes))
 	w.request.Done(w.response)
 }
