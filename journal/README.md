@@ -74,7 +74,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [reverts](reverts.md): Noticing that a machine has gone back with its memory.
 - [changing-members](changing-members.md): Losing a disk during a change of members.
 - [moving-a-voter](moving-a-voter.md): Moves by joint consensus.
-- [failover](failover.md): Failover, and the length of a lease. **Partly superseded:** the length and the scout by [failover-floor](failover-floor.md).
+- [failover](failover.md): Failover, and the length of a lease. **Partly superseded:** the scout by [failover-floor](failover-floor.md).
 - [failover-floor](failover-floor.md): What a promise's length protects, and one probe for each range.
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
