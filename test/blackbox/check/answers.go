@@ -33,6 +33,9 @@ func (t *trial) checkAnswer(op *record.Op) {
 		if op.At != 0 { // a lone Get does not say, and is left to Porcupine
 			t.checkRows(op, op.At)
 		}
+		if op.Kind == record.Scan && t.ledger.asOf(op.At).mostDeleted(op.Spans) > 32 {
+			t.Tally["scans over more than 32 deleted keys in a row"]++
+		}
 	case record.Count:
 		if want := len(t.ledger.asOf(op.At).rows(op.Spans, false, 0)); op.Count != want {
 			t.violate(WrongRead, op, firstKey(op), "it counted %d rows as of %d, and there were %d", op.Count, op.At, want)

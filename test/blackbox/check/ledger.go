@@ -65,6 +65,18 @@ func (v view) rows(spans []record.Span, reverse bool, limit int) []record.Row {
 	return rows
 }
 
+// mostDeleted returns the length of the longest run of deleted keys.
+func (v view) mostDeleted(spans []record.Span) (most int) {
+	run := 0
+	for _, k := range keysOf(spans...) {
+		if run++; v(k).Exists || v(k).At == 0 {
+			run = 0
+		}
+		most = max(most, run)
+	}
+	return most
+}
+
 // allows reports whether conditions can come to succeeded. One that lacks a number is neither true nor false.
 func (v view) allows(conditions []record.Condition, succeeded bool) bool {
 	decided, failed := true, false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -19,8 +20,21 @@ const freezeLasts = 4 * time.Second
 func keepsBooks(group record.Span) bool { return group.From.Group()%3 == 2 }
 
 // transfer moves an amount between two keys unless that would overdraw one, or only adds, or puts an invoice beside that.
-func (w *worker) transfer(group record.Span) {
-	op, keys, n := w.newMarkedTxn(group), w.rand.Perm(record.GroupSize), 1+w.rand.Int64N(1000)
+func (w *worker) transfer(group record.Span) { w.transferAmong(group, w.rand.Perm(record.GroupSize)) }
+
+// pay waits for the other payers, and makes a transfer from or to the account that they all use.
+func (w *worker) pay() {
+	beat := 5 * w.gap
+	time.Sleep(beat - w.Clock()%beat)
+	keys := w.rand.Perm(record.GroupSize)
+	hot, side := slices.Index(keys, int(w.Clock()/stay%record.GroupSize)), w.rand.IntN(2)
+	keys[hot], keys[side] = keys[side], keys[hot]
+	w.transferAmong(w.groupOf(w.team), keys)
+}
+
+// transferAmong is a transfer from the first of some keys of a group to the second.
+func (w *worker) transferAmong(group record.Span, keys []int) {
+	op, n := w.newMarkedTxn(group), 1+w.rand.Int64N(1000)
 	key := func(i int) record.Span { return record.One(group.From + record.Key(keys[i])) }
 	op.Then = []record.Write{{Action: record.Add, Span: key(0), Amount: -n}, {Action: record.Add, Span: key(1), Amount: n}}
 	switch w.rand.IntN(8) {
@@ -101,9 +115,10 @@ func (w *worker) someRewind() *record.Op {
 	return op
 }
 
-// rewindSome rewinds or undoes. It may preview first, try to cancel, and ask for the account afterwards.
-func (w *worker) rewindSome() {
-	op := w.someRewind()
+func (w *worker) rewindSome() { w.rewind(w.someRewind()) }
+
+// rewind rewinds or undoes. It may preview first, try to cancel, and ask for the account afterwards.
+func (w *worker) rewind(op *record.Op) {
 	asked := *op
 	listing := func() *record.Op {
 		plan := asked

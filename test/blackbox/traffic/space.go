@@ -12,6 +12,9 @@ import (
 // shelves is how many runs of keys the receipts are spread over.
 const shelves = 8
 
+// queueGroups is how many groups make the queue, which follows those of the teams. It is less than teams.
+const queueGroups = 8
+
 // Space lays out a run's keys under a prefix of its own.
 //
 //	k/00017          key 17; the first half of these is pinned, and the second half is not
@@ -22,9 +25,9 @@ type Space struct {
 	Groups int
 }
 
-// NewSpace returns a space that has about three keys for each range, and as many groups for each team.
+// NewSpace returns a space that has about three keys for each range, as many groups for each team, and a queue.
 func NewSpace(prefix string, ranges int) Space {
-	return Space{Prefix: prefix, Groups: teams * (1 + ranges*5/2/(teams*record.GroupSize))}
+	return Space{Prefix: prefix, Groups: teams*(1+ranges*5/2/(teams*record.GroupSize)) + queueGroups}
 }
 
 // All returns the keys that are judged.
@@ -32,6 +35,11 @@ func (s Space) All() record.Span { return record.Span{To: record.Key(s.Groups * 
 
 func (s Space) pinned() record.Span {
 	return record.Span{To: record.Key(s.Groups / 2 * record.GroupSize)}
+}
+
+// queue returns the last keys, which start in one range.
+func (s Space) queue() record.Span {
+	return record.Span{From: s.All().To - queueGroups*record.GroupSize, To: s.All().To}
 }
 
 func (s Space) key(k record.Key) []byte { return []byte(s.Prefix + k.Name()) }
@@ -77,7 +85,7 @@ func (s Space) items() string { return s.Prefix + "item/" }
 
 // SplitKeys returns where to divide the space so that its keys lie in so many ranges.
 func (s Space) SplitKeys(seed uint64, ranges int) [][]byte {
-	keys := rand.New(rand.NewPCG(seed, 0)).Perm(int(s.All().To))
+	keys := rand.New(rand.NewPCG(seed, 0)).Perm(int(s.queue().From))
 	splits := convert(keys[:min(ranges, len(keys))], func(k int) []byte { return s.key(record.Key(k)) })
 	for _, shelf := range s.receipts(0) {
 		splits = append(splits, shelf.Start)

@@ -30,6 +30,10 @@ const (
 	// The crowd follows the first team, and does nothing but update one of its keys.
 	crowd      = 8
 	inspectors = 72
+	// The payers follow a team that keeps books, and all at once make transfers with one of its accounts.
+	payers     = 16
+	payersTeam = 2
+	queuers    = 2
 )
 
 // Config describes the traffic.
@@ -164,6 +168,12 @@ func (t *Traffic) hireStaff() {
 	t.hire(t.admins[0], 0, (*worker).split, 3*time.Second)
 	for i := range crowd {
 		t.hire(t.admins[i%teamSize], 0, (*worker).jostle, t.pace())
+	}
+	for i := range payers {
+		t.hire(t.admins[i%teamSize], payersTeam, (*worker).pay, t.pace())
+	}
+	for _, c := range t.admins[:queuers] {
+		t.hire(c, 0, (*worker).useQueue, t.pace())
 	}
 	t.hire(t.admins[1], 0, (*worker).freezeSome, 500*time.Millisecond)
 	for i := range administrators {
