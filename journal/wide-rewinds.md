@@ -47,6 +47,8 @@ and for a plain rewind, that is any range written since T. The last reading insi
 - **A collapse.** With 12,000 replicas on each of three nodes at 512 MiB, killing one left no leaders for two minutes. Thousands stood for election at once, the turns outlasted the leases, and so every range
   needed an election. Meanwhile the heap, nearly all live, was collected without pause while the block cache's share lay empty. Now 512 replicas stand at a time, in order, and the cache lends up to half its memory to
   the heap. Every range was then led 2.4 s after the kill. We made both changes at once, and do not know the share of each. A replica costs about 5 KiB.
+- **Arming that never got more time.** Only a fence that ran out of time lengthened the rounds. Arming needs one sweep in which every range answers, so a cluster too slow for that never reached a fence,
+  though the ranges that it missed answered when asked again. That now lengthens the rounds too. It was found by reading, and we do not know that a measured run met it.
 
 Still linear: a spared range costs its node some microseconds in each round. A plain rewind of ranges that have all been written logs two entries in each, and its stall is most of its time.
 

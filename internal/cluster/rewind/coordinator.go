@@ -48,6 +48,7 @@ type coordinator struct {
 	ranges   int // when they were last all looked up
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
+	lateArms int // the times that ranges missed a sweep of them all, and then said that they could be fenced
 }
 
 func (c *coordinator) run() {
@@ -116,6 +117,8 @@ func (c *coordinator) arm() bool {
 	})
 	if r.err != nil {
 		c.setback(r.trouble)
+	} else if !whole {
+		c.lateArms++
 	}
 	return whole && r.err == nil
 }

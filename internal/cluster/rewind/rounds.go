@@ -15,7 +15,7 @@ import (
 
 const (
 	// A round gives its ranges basePatience plus patiencePerRange for each of them to answer. Every second
-	// attempt that runs out of time adds as much again, up to maxStretch times, so a slow cluster gets there.
+	// attempt or arming that runs out of time adds as much again, up to maxStretch times, so a slow cluster gets there.
 	basePatience     = time.Second
 	patiencePerRange = 25 * time.Microsecond
 	maxStretch       = 4
@@ -33,7 +33,7 @@ type Router interface {
 }
 
 func (c *coordinator) patience() time.Duration {
-	return (basePatience + time.Duration(c.ranges)*patiencePerRange) * time.Duration(min(1+c.timeouts/2, maxStretch))
+	return (basePatience + time.Duration(c.ranges)*patiencePerRange) * time.Duration(min(1+max(c.timeouts, c.lateArms)/2, maxStretch))
 }
 
 // trouble is why a round did not reach every range.
