@@ -116,7 +116,8 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 	if c.before != nil {
 		c.before(req)
 	}
-	spans := slices.Concat(req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(), req.GetResolve().GetSpans(), req.GetPage().GetSpans())
+	spans := slices.Concat(req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(), req.GetResolve().GetSpans(), req.GetPage().GetSpans(),
+		req.GetStage().GetSpans())
 	r := c.rangeOf(spans[0].Start)
 	switch {
 	case !keys.Encloses(r.Span, keys.Hull(spans)):
