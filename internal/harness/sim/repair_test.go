@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,18 +141,23 @@ func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
 				defer together(c.transfers(), c.meanwhile(20*time.Millisecond, (*actor).transfer))()
 				c.driver.Sleep(300 * time.Millisecond)
 				r := c.damage()
+				// The traffic may hold every other bad transaction, but does not use these keys.
+				c.record.Keys = slices.Sorted(slices.Values(append([]string{"bx", "by", "gx", "gy", "lx", "ly"}, keySpace...)))
+				c.require("a bad write", &c.admin.put("bad", "bx", "gx", "lx").Call, check.OK)
+				c.require("a bad write", &c.admin.put("bad", "by", "gy", "ly").Call, check.OK)
 				r.Dependents = pick(c.world, eager.Keep, eager.Undo)
 				if name == "the last round" { // it reads only ranges that have been written since the round before
 					defer c.meanwhile(time.Millisecond, func(a *actor) { a.put("", pick(c.world, "d", "i", "m")) })()
 				}
 				for range 2 {
 					c.killAtRewindStep(r, steps)
-					undone := c.finishRepair(r).Account.Undone
-					c.eventually("recovery", c.recovered)
-					if r = undoOf(r); undone == 0 { // traffic held every bad transaction, so an undo would have no step to take
-						r = c.damage()
+					if job := c.finishRepair(r); job.Account.Undone == 0 {
+						c.fail("scenario", "the rewind undid nothing: %+v", job)
 					}
+					c.eventually("recovery", c.recovered)
+					r = undoOf(r)
 					c.admin.put("good", "b")
+					c.require("a write that holds a transaction back from the undo", &c.admin.put("good", "by").Call, check.OK)
 				}
 			})
 		})
