@@ -79,3 +79,8 @@ The package is no shorter for having lost the detour and the bulk connection, si
 ## Left undone
 
 A live node that is starved for 400 ms still loses its connections, and each new one costs a key exchange. Failing the calls but keeping the connection a little longer might be cheaper under overload.
+
+## Found by review
+
+An answer that found no memory was dropped if it looked like a read's, and a wide page's did not: 200 of them held 200 MiB of an allowance of 16. The request now decides.
+Wide pages also gathered up to 4 MiB each before they had an answer at all. 400 callers took a node of 256 MiB to 309, and to about 200 once all of them shared one bound.

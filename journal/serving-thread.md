@@ -89,3 +89,7 @@ What is left on the loop is evaluating, proposing and applying. The next step wo
 
 "Keeping the lease through a transfer" was no longer caught once reads needed an echo. It had not become harmless. A handover ends no promise, so echoes go on confirming the old leader, and the scenario happened to cut those off too.
 A second scenario loses only the range's own messages. Within the hour both missed the fault again, because a change to routing kept their writer with the old leader. They now ask that leader directly.
+
+## Found by review
+
+Collecting answers undid part of the care for a turn that hangs. The refusals of a node that stood aside joined that turn's answers, and waited until there were 32. They now go at once, and so does what the turn had collected.
