@@ -28,6 +28,8 @@ of 1 GiB, and no other request took over 12 and 88 ms. The nodes peaked at 847 a
 
 - Having the client stage the pieces itself would save the stop in the meta range, but ranges would then keep data for no job, and each would have to prove that it had all its pieces.
 - The list is dropped when the job ends, since the meta range does not split. An undo needs none: it switches only what the rewind switched. The listing of changes reads the rewind's own versions.
+- The meta range keeps four lists. At first one that was never started kept its place for ten minutes, so four uploads that timed out under faults shut everyone out. One that has had no piece for ten seconds
+  now gives its place up when another needs it, and a fifth waits. If its sender does go on, that rewind fails for the missing pieces and changes nothing.
 - The spans end where neighbours share the shortest prefix, so they stay inside the prefixes that a user has rights over. They are only an outline, so the console does not offer to run such a rewind again.
 - The simulator's clients send any four keys as a list, so random runs check lists against the model. That found two faults. The client used to look for a listed key that matched, so a list that matched nothing
   committed when it could not tell in time; the coordinator now looks. And a step of cluster time expired a list before its start; it now ages by the monotonic clock.

@@ -21,9 +21,12 @@ import (
 const (
 	uploadPrefix = "rewind/upload/" // + the list's id: a pb.Job with the list, its user and, once it has started, its id
 	piecePrefix  = "rewind/piece/"  // + the list's id + index: a keys.List
+	activePrefix = "rewind/active/" // + the list's id: nothing, written again with each piece
 	// uploadLife is how long a list may wait for its start, and maxUploads how many the meta range keeps.
 	uploadLife = 10 * time.Minute
 	maxUploads = 4
+	// idleAfter is how long a list that awaits its start may get no piece, and keep its place from another.
+	idleAfter = 10 * time.Second
 	// listWidth is how many pieces are passed on at once, and pieceWidth to how many ranges each.
 	listWidth, pieceWidth = 8, 256
 )
@@ -53,25 +56,49 @@ func (j *Jobs) storePiece(ctx context.Context, user string, list *pb.KeyList, pi
 			return err
 		}
 		if upload.List == nil {
-			others, err := tx.List(uploadPrefix)
-			if err != nil {
+			if err := j.makeRoom(tx); err != nil {
 				return err
-			}
-			if len(others) >= j.maxUploads {
-				return pb.Errorf(pb.Code_LIMIT, "%d rewinds with long lists of keys are under way, which is the limit; one that was never started counts for %v", len(others), uploadLife)
 			}
 			tx.PutMessage(keyOf(uploadPrefix, list.Id), &pb.Job{List: list, User: user})
 		}
 		tx.Put(keyOfPiece(list, piece.Index), piece.Keys)
+		tx.Put(keyOf(activePrefix, list.Id), nil)
 		return nil
 	})
+}
+
+// makeRoom finds a place for one more list, if need be that of one whose sender has gone quiet.
+// Should that sender go on, its rewind fails for the pieces that are missing.
+func (j *Jobs) makeRoom(tx *meta.Tx) error {
+	entries, err := tx.List(uploadPrefix)
+	if err != nil || len(entries) < j.maxUploads {
+		return err
+	}
+	uploads, err := meta.DecodeAll[pb.Job](entries)
+	if err != nil {
+		return err
+	}
+	for _, upload := range uploads {
+		if upload.Id != 0 {
+			continue
+		}
+		active, err := tx.Get(keyOf(activePrefix, upload.List.Id))
+		if err != nil {
+			return err
+		}
+		if j.ageOf(active) > idleAfter {
+			dropList(tx, upload.List)
+			return nil
+		}
+	}
+	return pb.Errorf(pb.Code_OVERLOADED, "%d rewinds with long lists of keys are under way, which is the most at a time", len(uploads))
 }
 
 // claimList gives a new job the list that has been stored for it.
 func claimList(tx *meta.Tx, job *pb.Job) error {
 	upload, err := getUpload(tx, job.User, job.List)
 	if err == nil && upload.List == nil {
-		return pb.Errorf(pb.Code_INVALID, "the list of keys was not sent, or was sent over %v ago", uploadLife)
+		return pb.Errorf(pb.Code_INVALID, "the list of keys was not sent, or has waited too long for its start")
 	}
 	tx.PutMessage(keyOf(uploadPrefix, job.List.Id), &pb.Job{Id: job.Id, List: job.List, User: job.User})
 	return err
@@ -79,6 +106,7 @@ func claimList(tx *meta.Tx, job *pb.Job) error {
 
 func dropList(tx *meta.Tx, list *pb.KeyList) {
 	tx.Delete(keyOf(uploadPrefix, list.Id))
+	tx.Delete(keyOf(activePrefix, list.Id))
 	for i := range list.Pieces {
 		tx.Delete(keyOfPiece(list, i))
 	}

@@ -2,6 +2,7 @@ package rewind
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -67,10 +68,39 @@ func TestListsUnderWayAreLimited(t *testing.T) {
 			c.check(c.sendPiece("ann", list(id+1), 0, 1) == nil, "list %d was refused", id+1)
 		}
 		err := c.sendPiece("ann", list(99), 0, 1)
-		c.check(pb.Is(err, pb.Code_LIMIT), "one list too many: %v", err)
+		c.check(pb.Is(err, pb.Code_OVERLOADED), "one list too many: %v", err)
 		job, err := c.startListed(list(1))
 		c.check(err == nil, "starting: %v", err)
 		c.wantEnd(job.Id, pb.Job_DONE)
 		c.check(c.sendPiece("ann", list(99), 0, 1) == nil, "a rewind that has ended keeps its list's place")
+	})
+}
+
+func TestIdleListGivesUpItsPlace(t *testing.T) {
+	simulate(t, 1, 3, func(c *cluster) {
+		list := func(id uint64) *pb.KeyList { return &pb.KeyList{Id: id, Pieces: 2, Keys: 2} }
+		send := func(id uint64, index uint32) error { return c.sendPiece("ann", list(id), index, int(index)+1) }
+		for id := range uint64(maxUploads) {
+			c.check(send(id+1, 0) == nil, "list %d was refused", id+1)
+		}
+		// The first has a rewind, the second is still being sent, and the others are abandoned.
+		c.check(send(1, 1) == nil, "a piece was refused")
+		c.ranges[0].refusal = errDown
+		running, err := c.startListed(list(1))
+		c.check(err == nil, "starting: %v", err)
+		c.main.Sleep(9 * time.Second)
+		c.check(send(2, 1) == nil, "a piece was refused")
+		c.main.Sleep(2 * time.Second)
+		c.check(send(5, 0) == nil && send(6, 0) == nil, "the abandoned lists have kept their places")
+		c.check(pb.Is(send(7, 0), pb.Code_OVERLOADED), "a list in use has lost its place")
+
+		c.ranges[0].refusal = nil
+		c.wantEnd(running.Id, pb.Job_DONE)
+		c.check(send(3, 1) == nil, "a piece was refused")
+		for i, want := range []pb.Job_Phase{pb.Job_DONE, pb.Job_FAILED} {
+			job, err := c.startListed(list(uint64(i + 2)))
+			c.check(err == nil, "starting: %v", err)
+			c.wantEnd(job.Id, want)
+		}
 	})
 }
