@@ -10,6 +10,9 @@ to be sent again each time it lost. A pin below the horizon must be covered by o
 Every consistent reading in which the horizon has passed a pin therefore contains the pin. That is why nodes take the
 policy only whole, and why an old policy from disk is still safe.
 
+It gives right values, but it let a restarted node serve, in its first moments, times that had expired while it was down. Such a read now waits for a fresh policy. After two seconds without one
+it is served, since the meta range may be down and the window standing still. Refusing would have made history unreadable in the very outage that keeps it.
+
 **Jumps.** The horizon moves at most twice as fast as the leader's monotonic clock. For pins there were three candidates:
 
 | Rule | Flaw |

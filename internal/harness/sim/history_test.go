@@ -102,3 +102,23 @@ func TestEveryWallClockADayAheadKeepsTheWindow(t *testing.T) {
 		c.require("a read from before the jump", &c.admin.get(at, "a").Call, check.OK)
 	})
 }
+
+// The follower's disk has the history, and a policy that allows it.
+func TestRestartedFollowerRefusesWhatExpiredMeanwhile(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		leader, follower := r[0], r[1]
+		at := c.write("a")
+		c.driver.Sleep(time.Second)
+		start := c.stopCleanly(follower)
+		c.eventually("collection", func() error { return c.collectedPast(leader, "a", at) })
+		before := len(c.record.Reads)
+		stop := c.meanwhile(time.Millisecond, func(a *actor) { a.probe(follower, "a", at) })
+		start()
+		c.during(stop, time.Second)
+		for _, read := range c.record.Reads[before:] {
+			read.Expired = true
+		}
+		c.require("an expired read", &c.admin.probe(follower, "a", at).Call, check.TooOld)
+	})
+}

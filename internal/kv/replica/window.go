@@ -25,6 +25,8 @@ type Window struct {
 	Policy *pb.Policy // nil until heard
 	// Heard is when it arrived, in monotonic time.
 	Heard time.Duration
+	// Saved says that it is the one that the node started with, whose horizon may be far behind.
+	Saved bool
 
 	// edge is where the window began at the monotonic time advanced.
 	edge     int64
@@ -39,6 +41,12 @@ func (w Window) Earliest(now int64, mono time.Duration) int64 {
 	}
 	fastest := w.edge + 2*(mono-w.advanced).Microseconds()
 	return max(w.Policy.Horizon, min(now-w.Policy.Settings.GetRetention(), fastest))
+}
+
+// inDoubt reports whether a time may have left the window while the node was down, and the next policy is still expected.
+// If none comes the meta range may be down, and the window then stands still.
+func (w Window) inDoubt(at, now int64, mono time.Duration) bool {
+	return w.Saved && mono-w.Heard < policyWait && at < now-w.Policy.GetSettings().GetRetention()
 }
 
 // Advance notes where the window begins, so that no later step of the clock can move it at once.
@@ -91,6 +99,9 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		if err := r.checkThreshold(at, r.thresholds(), q.keys()); err != nil {
 			return err
 		}
+	}
+	if !q.Pinned && r.desc.Id != pb.MetaRange && r.env.Window.inDoubt(at, r.env.Clock.Now(), r.now()) {
+		return errHorizon
 	}
 	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
 		return nil

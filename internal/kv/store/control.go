@@ -7,11 +7,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// SetPolicy gives the store a reading of the meta range.
+// SetPolicy gives the store a reading of the meta range. The first is the one that the node had saved.
 func (s *Store) SetPolicy(p *pb.Policy) {
 	s.soon(func() {
 		if p.Horizon >= s.env.Window.Policy.GetHorizon() || s.env.Window.Policy == nil {
-			s.env.Window.Policy, s.env.Window.Heard = p, s.now()
+			w := &s.env.Window
+			w.Policy, w.Heard, w.Saved = p, s.now(), w.Policy == nil
 		}
 	})
 }
