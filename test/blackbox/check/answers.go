@@ -45,6 +45,10 @@ func (t *trial) checkAnswer(op *record.Op) {
 			t.violate(WrongCondition, op, firstKey(op), "it reported succeeded=%t, which the state at %d contradicts", op.Succeeded, op.ReadAt)
 		}
 		t.checkRows(op, op.ReadAt)
+	case record.Rewind:
+		if op.Count > 0 && op.Undoes == 0 {
+			t.Tally["rewinds that went as a list"]++
+		}
 	case record.History:
 		t.Tally["histories"]++
 		t.checkHistory(op)

@@ -230,6 +230,8 @@ type Op struct {
 	MaxDiscards *int             `json:",omitzero"`
 	Undoes      uint64           `json:",omitzero"`
 	Items       []string         `json:",omitzero"`
+	// Listed is set if a rewind's keys went as a list, among many that are never written. Count is then its length.
+	Listed bool `json:",omitzero"`
 	// Cancel is set if the client tried to cancel its rewind.
 	Cancel bool `json:",omitzero"`
 	// Unlisted is set if its outcome was unknown, and a listing then lacked it.

@@ -85,6 +85,9 @@ func (w *worker) someRewind() *record.Op {
 		}
 		return op
 	}
+	if w.oneIn(10) {
+		return w.listSome(op)
+	}
 	filtered := !w.oneIn(3)
 	for range 1 + w.rand.IntN(4) {
 		group := w.groupOf(w.rand.IntN(teams))
@@ -112,6 +115,16 @@ func (w *worker) someRewind() *record.Op {
 	if op.Dependents == eager.Undo && w.oneIn(3) {
 		op.MaxDiscards = new(w.rand.IntN(30))
 	}
+	return op
+}
+
+// listSome makes op a rewind of about half the keys of some busy groups, by a list.
+func (w *worker) listSome(op *record.Op) *record.Op {
+	for _, team := range w.rand.Perm(teams)[:1+w.rand.IntN(teams)] {
+		op.Spans = append(op.Spans, w.someKeys(w.groupOf(team), record.GroupSize)...)
+	}
+	op.Since = w.past(op)
+	op.Listed, op.Pinned = true, false
 	return op
 }
 
@@ -161,7 +174,13 @@ func (n native) asker() ask.Client { return ask.Client{Client: n.Client, Prefix:
 
 func (n native) rewindPlan(op *record.Op) client.RewindPlan {
 	p := eager.Plan{Spans: convert(op.Spans, record.Span.Named), To: int64(op.Since), Filter: op.Filter, Leave: op.Leave, Dependents: op.Dependents, MaxDiscards: op.MaxDiscards}
-	return n.asker().Plan(p, op.Undoes, record.Mark(op.ID, true))
+	plan := n.asker().Plan(p, op.Undoes, record.Mark(op.ID, true))
+	if op.Listed {
+		for i := range client.MaxRewindSpans { // with any more spans, a rewind goes as a list
+			plan.Spans = append(plan.Spans, client.Key(n.space.padding(i)))
+		}
+	}
+	return plan
 }
 
 // plan asks for the account of op.Job, or else previews a rewind.
@@ -206,6 +225,6 @@ func (n native) rewind(ctx context.Context, op *record.Op) error {
 		}
 	}
 	job, err = n.WaitRewind(ctx, job.ID, nil)
-	op.Succeeded, op.At = err == nil, record.Timestamp(job.At)
+	op.Succeeded, op.At, op.Count = err == nil, record.Timestamp(job.At), int(job.ListedKeys)
 	return err
 }

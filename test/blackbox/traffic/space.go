@@ -3,6 +3,7 @@ package traffic
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
@@ -18,6 +19,7 @@ const queueGroups = 8
 // Space lays out a run's keys under a prefix of its own.
 //
 //	k/00017          key 17; the first half of these is pinned, and the second half is not
+//	l/?17            never written; it only makes a rewind's list of keys long
 //	r/3/000000004711 the receipt of operation 4711, a write to the second half
 //	x/4712           never written; only operation 4712 reads it, since a scan may leave a pin behind
 type Space struct {
@@ -79,6 +81,12 @@ func (s Space) receipts(id int64) []client.Span {
 }
 
 func (s Space) unpinned(id int64) []byte { return fmt.Appendf(nil, "%sx/%d", s.Prefix, id) }
+
+// padding returns a key that no span delete passes over, since the model would not know of that. These keys
+// differ early and in many ways, so that the spans around a list are wide and take in keys that it lacks.
+func (s Space) padding(i int) []byte {
+	return strconv.AppendInt(append([]byte(s.Prefix+"l/"), byte(i)), int64(i>>8), 10)
+}
 
 // items starts the names of the administrators' grants and pins.
 func (s Space) items() string { return s.Prefix + "item/" }

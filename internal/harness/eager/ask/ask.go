@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
@@ -71,6 +72,9 @@ func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.
 	r = eager.Report{Preview: true, Refused: p.Refusal != nil, Counts: Counts(p.Account), Totals: &eager.Totals{
 		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
 	}}
+	if len(plan.Spans) > client.MaxRewindSpans && slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.CutsTransactions }) {
+		r.Counts = nil // the preview of a list warns that it has not counted what was written outside
+	}
 	if r.Keys, err = c.keys(p.Changes(ctx, client.ChangeOptions{})); err == nil && (plan.Undo != 0 || !plan.Filter.Empty()) {
 		r.Txns, err = c.txns(p.Transactions(ctx, client.TransactionOptions{}))
 	}
