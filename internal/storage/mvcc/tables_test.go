@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -72,9 +73,11 @@ func TestOpenTablesStayWithinTheirShare(t *testing.T) {
 	for range 2000 {
 		get()
 	}
-	// Pebble closes them in the background.
-	if open := fs.open.Load(); open > 150 {
-		t.Errorf("%d tables are open", open)
+	// Pebble closes them in the background, which a busy machine may hold up.
+	for began := time.Now(); fs.open.Load() > 100; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 5*time.Second {
+			t.Fatalf("%d tables are open", fs.open.Load())
+		}
 	}
 }
 
