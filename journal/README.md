@@ -118,6 +118,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
 - [runs-of-operations](runs-of-operations.md): Timings of operations, storage and the console.
+- [request-path-results](request-path-results.md): Comparing with older commits, and what the new request path still misses.
 - [missed-targets](missed-targets.md): What is known of each missed target.
 - [measuring-etcd](measuring-etcd.md): Giving etcd a fair ladder.
 - [scale](scale.md): What got in the way of scale.

@@ -55,6 +55,18 @@ In `overload`, the best step of 1.5 s served 363,000 a second, with latencies ne
 That is above the 156,000 at which p99 was already 30 ms, so it is well over the peak that can be held. But half of the burst is itself near saturation, and p99 was not back to normal after 30 s. The scenario now takes the peak at a p99 of 20 ms.
 It has not been run so, nor for five minutes.
 
+## Reads save their floor
+
+Time to repair comes before p99, so the doubled as-of read was the wrong trade. Raising the floor of scans would have given an export half of a node for hours, and telling a repair's read from an export by its timestamp is a guess.
+What differs is their length. So the floors of scans and plans save for ten seconds, which is two processor-seconds for a scan on two cores. Three runs each, in turn, on an idle machine, with 300,000 keys and 900,000 invoices:
+
+| | As-of read, s | Scan beside writes, million rows a second | Writes' p99 ÷ calm |
+|---|---|---|---|
+| Without (`e9f7025`) | 1.18 (0.88-1.18) | 1.05 (0.84-1.08) | 3.3 (3.0-3.4) |
+| **With** (`c3fd9b9`, which also has unrelated fixes) | 0.48 (0.38-0.62) | 2.7 (2.0-2.8) | 6.0 (4.6-6.0) |
+
+The scans here end within their savings, so the last column is the price, and a long scan should return to the first row. The runs were stopped before the drill's audit.
+
 ## Busy
 
 Once sockets were read on the loop's threads, no turn ever found a long queue, so clients were never told to hold back. The backlog was in the sockets. A node is now also busy when those go unread for 40 ms.
@@ -66,7 +78,7 @@ Prometheus's own histograms, with labels looked up once, and two readings of the
 
 ## Not done
 
-- The repair's as-of read is an ordinary scan to the budget. With values of 16 KiB beside 1,000 requests a second, it ran at 21,000 rows a second against about 45,000 unpaced, on a busy machine.
+- Before reads could save, with values of 16 KiB beside 1,000 requests a second, it ran at 21,000 rows a second against about 45,000 unpaced, on a busy machine.
 - With no requests, nothing is limited, so settling competes with a preview: it took a quarter of a node during one. Holding maintenance to its floor for 20 ms after each step of a repair takes five lines, and passed a unit test.
   It was left out because it changes the simulator's timing, and `TestGroupsUnderRepairs` then finds no bad write to repair with one seed of sixteen.
 - Collection's debt stops at 1, so only compaction slows writes.

@@ -169,3 +169,54 @@ and what a row names. All of those grow tenfold together. Times are medians in m
 | A killed node serves again | 2,081 | 2,241 | 1.1 |
 
 The first seven rows are the highest ratios of all. `certs`, `dev`, `drill`, `nodes lost` and `rewinds cancel` are not timed, nor are the subcommands that release a pin or change a user.
+
+## The first release's table, as the manual had it
+
+**The table below was measured before current reads were confirmed by an [echo](../docs/architecture.md#time-and-leases), and has not been retaken.** On loopback the echo doubles a lone read's
+time and triples its CPU, and with 256 callers it adds about 5 µs of CPU to each read (`go test -bench 'Get$' ./client`).
+
+```sh
+go run -C bench . -step 2s -runs 3 SCENARIO...    # -help lists the scenarios
+```
+
+- **Hardware.** A virtual machine has 32 AMD EPYC cores and one virtual disk, on a shared host. The generator uses the 26 cores that the nodes do not, with `GOGC=800`.
+- **Settings.** There are three replicas, writes are synced, and reads are linearizable. Unless a row says otherwise, 32 ranges hold 1.1 million keys of 32 bytes with 256-byte values.
+- **etcd** is 3.7.5, with `GOGC=400`, `--backend-batch-interval 10ms` and an 8 GiB quota, and never compacts. Only its rows for `etcd-client` were taken in turn with Ebb's.
+  The others are from another such machine, so they give no reliable ratio.
+- **Spread.** A cell is the median of three runs, then the lowest and highest. Runs can differ twofold.
+- **A peak is the best step of two seconds** with a p99 of at most 20 ms. Held for ten minutes, it has a p99 of seconds or is not served in full, so plan for less.
+- **Failovers** are timed until every range has taken a write, at 70% of peak. The worst is of nine.
+- **The incident** damages three million of four million invoices in 200 ranges, under the billing mix at half of peak: 31,600 to 38,700 operations a second.
+
+| Scenario | Measure | Ebb | etcd | Target |
+|---|---|---|---|---|
+| `plain` | Peak operations a second | 173,900 (128,300–261,000) | 17,900 (13,800–22,900) | 6 times etcd |
+| | Operations a CPU-second | 42,400 (32,700–63,800) | 4,920 (3,550–5,890) | 4 times etcd |
+| `billing` | Peak operations a second | 121,900 (115,900–164,800) | 16,000 (15,800–21,000) | Half of `plain` |
+| `etcd-client` | Peak through etcd's client | 29,900 (22,500–35,800) | 14,700 (10,000–15,000) | Twice etcd |
+| | Operations a CPU-second | 6,620 (5,410–7,880) | 3,400 (2,490–3,410) | Twice etcd: **missed** |
+| `single` | A lone read's p50, ms | 0.27 (0.26–0.45) | 0.99 (0.88–1.12) | No worse |
+| | A lone write's p50, ms | 1.11 (1.04–1.94) | 1.60 (1.42–1.80) | No worse |
+| `hot-account` | Transfers by `Update` on one account, a second | 667 (630–678) | 185 (150–231) | 500 |
+| `scan` | As-of scan, million rows a second | 3.76 (3.36–3.97) | 1.21 (0.78–1.49) | Twice etcd |
+| `closed-lag` | Closed timestamp's lag at p99, ms | 100 (99–100) | | 250 |
+| `kill` | Failover, s | 0.81 (0.69–0.82), worst 1.24 | 1.51 (1.44–1.67), worst 1.68 | 1, worst 2 |
+| `pause` | Failover, s | 0.75 (0.72–0.79), worst 1.15 | 1.36 (1.28–1.41), worst 1.95 | 1, worst 2 |
+| `cut` | The leader is cut off from everyone, s | 0.99 (0.83–1.27), worst 1.50 | | 1: **missed** in one run |
+| | It is cut off from the other nodes only, s | 0.80 (0.75–0.82), worst 2.02 | | Worst 2: **missed** |
+| `elections` | Needless elections in ten minutes at peak | 0 | | 0 |
+| `incident` | The as-of read and the rewind, s | 1.85 (1.47–2.64) | | 3 |
+| | The rewind alone, ms | 69 (46–116) | | 250 |
+| | Longest stall inside its spans, ms | 53 (30–79) | | 100 |
+| | p99 through the incident ÷ the calm's 11 ms | 1.34 (1.33–3.66) | | 1.5: **not reliably met** |
+| | The same without the bad deploy | 1.78 (1.48–4.55) | | 1.5: **missed** |
+| | Failed requests, of about 5 million | 280 (259–802) | | |
+| `bytes` | Rewind of ten times the bytes ÷ that of 100,000 invoices | 0.93 (0.81–1.36) | | 1.2: **missed** in one run |
+| `ranges` | Rewind of 4,000 ranges, ms | 324 (273–337) | | 1,000 |
+| `spans` | Rewind of 10,000 scattered spans, ms | 84 (81–92) | | |
+| `cold` | As-of read of a million invoices that are in no node's cache, s | 1.44 (1.22–1.53) | | |
+| `memory` | Repair of a million invoices, with 1.3 GiB on nodes of 256 MiB, s | 0.55 (0.40–0.72) | | |
+| `ascending` | Writes a second to the end of one range | 65,000 (59,800–70,700) | | |
+| `aftermath` | Settling a million keys beside 20,000 operations a second, s | 63 (52–66) | | |
+
+`ebb import` of a million rows took 4 s alone, and 27 s beside the billing mix at 25,000 a second, to which it [gives way](../docs/operations.md#what-gives-way-to-traffic).
