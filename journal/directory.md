@@ -35,3 +35,7 @@ with 80,000 ranges in the simulator took 235 s of real time, and the profile sho
 collecting reports that nobody would read. On real machines all that would have landed on five nodes in the middle of an
 election. A node now sends ranges only to a leader that has asked for them, tries each replica once, and pauses longer
 in a larger cluster. The same run then took 60 s, with the reporters at 1.2 s of CPU in place of 77 s.
+
+**A term that never was.** One seed in 100,000 ended with status saying for ever that a range had no leader, while the range served. A clone had stood in term 5,
+was the first to tell a new meta leader of the range, and was then thrown away. The range went on in term 4, and the directory refused its leader's reports as old.
+A leader's own report now replaces any route of the same descriptor that names no leader. At worst a deposed leader is listed until it or its successor next reports in full.

@@ -50,7 +50,7 @@ func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeSta
 			d.byStart.ReplaceOrInsert(e)
 		}
 		claimed[e] = state.Route.Leader == node
-		if supersedes(state.Route, e.state.GetRoute()) {
+		if supersedes(node, state.Route, e.state.GetRoute()) {
 			changed = d.set(now, e, state) || changed
 		}
 	}
@@ -66,12 +66,13 @@ func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeSta
 	return changed
 }
 
-// supersedes lets a follower's word count only where it tells of a newer descriptor.
-func supersedes(r, old *pb.Route) bool {
+// supersedes lets a follower's word count only where it tells of a newer descriptor. A leader's own word counts
+// against any route that names no leader, whose term may be that of a candidate that has since lost its disk.
+func supersedes(node uint32, r, old *pb.Route) bool {
 	if r.Range.Generation != old.GetRange().GetGeneration() || old == nil {
 		return r.Range.Generation >= old.GetRange().GetGeneration()
 	}
-	return r.Leader != 0 && r.Term >= old.Term
+	return r.Leader != 0 && r.Term >= old.Term || r.Leader == node && old.Leader == 0
 }
 
 func (d *directory) set(now time.Duration, e *entry, state *pb.RangeState) (changed bool) {

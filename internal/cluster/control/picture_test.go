@@ -68,6 +68,20 @@ func TestDirectory(t *testing.T) {
 	}
 }
 
+// A candidate's term may vanish with its disk, and the range then goes on in a lower one.
+func TestLeaderIsBelievedAfterACandidateOfAHigherTerm(t *testing.T) {
+	p := newPicture()
+	p.take(start, report(1, true, state(2, "", "", 1, 0, 5)))
+	p.take(start, report(2, true, state(2, "", "", 1, 1, 3)))
+	if got, want := show(p, 2*start, "", ""), "2:-@0"; got != want {
+		t.Fatalf("after a follower's guess: %s, want %s", got, want)
+	}
+	p.take(start, report(3, true, state(2, "", "", 1, 3, 4)))
+	if got, want := show(p, 2*start, "", ""), "2:-@3"; got != want {
+		t.Fatalf("after the leader's report: %s, want %s", got, want)
+	}
+}
+
 func TestStatusPutsTheWorstFirst(t *testing.T) {
 	p := newPicture()
 	facts := Facts{
