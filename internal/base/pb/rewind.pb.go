@@ -117,7 +117,9 @@ type Job struct {
 	// How many of the ranges the commit fenced. The rewind changed nothing in the others.
 	Fenced uint64 `protobuf:"varint,28,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Set if the rule is listed.
-	List          *KeyList `protobuf:"bytes,29,opt,name=list,proto3" json:"list,omitempty"`
+	List *KeyList `protobuf:"bytes,29,opt,name=list,proto3" json:"list,omitempty"`
+	// How often it has been taken over. That tells apart two coordinators on one node.
+	Takeovers     uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Job) GetList() *KeyList {
 		return x.List
 	}
 	return nil
+}
+
+func (x *Job) GetTakeovers() uint64 {
+	if x != nil {
+		return x.Takeovers
+	}
+	return 0
 }
 
 // KeyList names the keys of a rewind that has too many for spans. They are stored in pieces until the job ends.
@@ -880,7 +889,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xfe\x06\n" +
+	"rule.proto\"\x9c\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -909,7 +918,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\apartial\x18\x1a \x01(\bR\apartial\x12\x1a\n" +
 	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
 	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\x12#\n" +
-	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\"T\n" +
+	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12\x1c\n" +
+	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +

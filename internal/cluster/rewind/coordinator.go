@@ -22,7 +22,7 @@ const (
 	longestPause = 500 * time.Millisecond
 )
 
-// coordinator drives one job for as long as its record names this node.
+// coordinator drives one job until it ends or is taken over.
 type coordinator struct {
 	*Jobs
 	log *slog.Logger
@@ -30,6 +30,7 @@ type coordinator struct {
 	// asked are the job's spans, or nil until they are read. spans are those without the keys that it leaves.
 	asked, spans []*pb.Span
 	orphaned     uint64 // an attempt whose fences an earlier coordinator may have left
+	takeovers    uint64 // as in the record that gave it the job
 
 	// What the last sweep of each kind missed.
 	unarmed, unresolved []*pb.Span
@@ -81,7 +82,11 @@ func (c *coordinator) run() {
 	}
 }
 
-func (j *Jobs) owns(job *pb.Job) bool { return !ended(job) && job.Coordinator == j.cfg.Node }
+// owns reports whether the job is still this coordinator's. The node's id would not tell: a machine that is reverted with
+// its memory can find that another life of its node took over, and left pieces of another plan under the present attempt.
+func (c *coordinator) owns(job *pb.Job) bool {
+	return !ended(job) && job.Coordinator == c.cfg.Node && job.Takeovers == c.takeovers
+}
 
 // beat shows that a job's coordinator is alive. It writes a record of its own, so it never delays a decision.
 func (c *coordinator) beat(ctx context.Context, id uint64) {
@@ -226,7 +231,7 @@ func (c *coordinator) pause() {
 	c.setbacks++
 }
 
-// edit changes the record if the job is still this node's, and learns its state either way.
+// edit changes the record if the job is still this coordinator's, and learns its state either way.
 func (c *coordinator) edit(edit func(*pb.Job)) {
 	c.store(func(ctx context.Context) (*pb.Job, error) {
 		return c.change(ctx, c.job.Id, func(job *pb.Job) {

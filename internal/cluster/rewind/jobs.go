@@ -116,7 +116,7 @@ func (j *Jobs) Close() {
 // launch coordinates a job whose record names this node. c has the record, and whatever else is known of it.
 func (j *Jobs) launch(c *coordinator) {
 	job := c.job
-	c.Jobs, c.log = j, j.cfg.Logger.With("rewind", job.Id)
+	c.Jobs, c.log, c.takeovers = j, j.cfg.Logger.With("rewind", job.Id), job.Takeovers
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.running[job.Id] || j.ctx.Err() != nil {
@@ -214,7 +214,7 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 		}
 		if !ended(job) {
 			j.noteSetback(job, fmt.Sprintf("its coordinator, node %d, went quiet, and node %d took over", job.Coordinator, j.cfg.Node))
-			job.Coordinator, job.Priority = j.cfg.Node, false
+			job.Coordinator, job.Takeovers, job.Priority = j.cfg.Node, job.Takeovers+1, false
 		}
 		if undecided(job) {
 			job.Phase, job.Attempt = pb.Job_ARMING, job.Attempt+1

@@ -196,6 +196,27 @@ func TestPausedCoordinatorCannotCommitLate(t *testing.T) {
 	})
 }
 
+// The ranges may have pieces of the other life's plan under its attempt, and would read them as part of this one's.
+func TestRevertedCoordinatorLeavesAnotherLifesAttempt(t *testing.T) {
+	simulate(t, 1, 10, func(c *cluster) {
+		saved := c.nodes[0]
+		c.when(isProbe, saved.Pause)
+		id := c.start(0, span(0, 10))
+		c.main.Sleep(100 * time.Millisecond)
+		c.nodes[0], c.ranges[5].refusal = nil, errDown
+		c.restart(0)
+		c.main.Sleep(5 * time.Second)
+		taken := c.get(2, id, false)
+		c.check(taken.Phase == pb.Job_ARMING && taken.Coordinator == 1 && taken.Attempt == 2, "the other life did not take over: %v", taken)
+
+		c.nodes[0].Kill()
+		c.nodes[0], c.ranges[5].refusal = saved, nil
+		saved.Resume()
+		job := c.wantEnd(id, pb.Job_DONE)
+		c.check(job.Attempt > taken.Attempt, "two coordinators shared attempt %d", job.Attempt)
+	})
+}
+
 func TestCloseEndsEveryTask(t *testing.T) {
 	simulate(t, 1, 10, func(c *cluster) {
 		c.ranges[3].refusal = errDown
