@@ -44,7 +44,7 @@ before the call and the call's end, until one state agrees. That found the false
 | The store | A repair over earlier span deletes and plain rewinds counted one transaction too many as undone. | 1 seed in 1,000 |
 | The model | A span delete also passes over the keys that it does find. Only a cut can switch the two apart. | 1 seed in 300 |
 | The model | Spans can meet between two keys, so it needs a key in each gap. | The property test |
-| The client | Without `--to`, the search began 50 ms inside the window, and so passed over a chosen write that was 11 ms inside it. It now begins 1 ms inside. | Seed 113 of `71a8473` |
+| The client | Without `--to`, the search began 50 ms inside the window, and so passed over a chosen write that was 11 ms inside it. It now begins 1 ms inside. | Seed 113 of a commit just after `69681d7` |
 
 That seed went untraced for a while, and the checker had meanwhile been made to allow 100 ms, which would have hidden the same fault. The seed passes on its own commit with only the margin changed. The checker now allows 2 ms.
 
