@@ -10,10 +10,12 @@ const (
 	Version1 = 1
 	// Version2 brought adds, rewinds that keep transactions whole, and freezes.
 	Version2 = 2
+	// Version3 brought the records and commands that the release with disk format 2 lacks.
+	Version3 = 3
 )
 
 // BuildVersions returns the cluster versions at which this build can run.
-func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version2} }
+func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version3} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {

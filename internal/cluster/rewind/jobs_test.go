@@ -294,7 +294,7 @@ func (c *cluster) strike() {
 func TestStartsAtOnceDoNotRaceForAnID(t *testing.T) {
 	simulate(t, 1, 90, func(c *cluster) {
 		for _, n := range c.nodes {
-			n.jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}} }
+			n.jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.BuildVersions().Newest}} }
 		}
 		began, ids := c.world.Now(), make([]uint64, len(c.ranges))
 		sched.Parallel(c.main, len(ids), len(ids), func(i int) { ids[i] = c.start(i%len(c.nodes), span(i, i+1)) })

@@ -57,7 +57,7 @@ func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
 	})
 	h.env = &Env{Clock: hlc.New(h), Log: log, Batch: h.engine.NewBatch()}
 	h.env.Clock.Set(0)
-	h.env.Window.Policy = &pb.Policy{Settings: &pb.Settings{Version: pb.Version2, Retention: time.Hour.Microseconds()}}
+	h.env.Window.Policy = &pb.Policy{Settings: &pb.Settings{Version: pb.BuildVersions().Newest, Retention: time.Hour.Microseconds()}}
 	Bootstrap(h.env.Batch, &pb.Range{Id: 2, Span: keys.All(), Generation: 1, Members: members})
 	h.start()
 	h.elect()
