@@ -6,6 +6,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +32,7 @@ func nodeCommand(a *app) *cobra.Command {
 		Long: `Run one node in the foreground. One port serves clients, other nodes, health checks and metrics.
 
 A node with an empty folder joins the cluster of the nodes in --join, or waits for ebb init to start one.
-Beyond loopback it needs --certs, from ebb certs. SIGTERM hands its leaderships over, then stops it.
+Beyond loopback it needs --certs, from ebb certs. SIGTERM hands its leaderships over, then stops it. SIGHUP is ignored.
 It logs to standard error, as JSON with --json.`,
 		Example: `  ebb node --data n0 --listen 127.0.0.1:7100
   ebb node --data /var/lib/ebb --listen 10.0.0.4:7100 --join 10.0.0.1:7100 --zone a --certs /etc/ebb/node`,
@@ -72,6 +75,10 @@ func (a *app) logger(level slog.Level) *slog.Logger {
 }
 
 func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) error {
+	// A supervisor must tell a crash from a mistake in the flags, and Go's exit code for a panic is exitUsage. This makes it SIGABRT.
+	debug.SetTraceback("crash")
+	// It comes from a terminal that closes or a tool that rotates logs, and a supervisor would take it for a clean end.
+	signal.Ignore(syscall.SIGHUP)
 	s, err := server.Start(config)
 	if err != nil {
 		return err
