@@ -73,7 +73,8 @@ func TestInit(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	defer interrupt(emptyNodes(s))
-	s.exits(5, "ebb get k --timeout 300ms").says("ebb init")
+	// Only its timeout ends the call, and the advice comes from a node, which must have had time to answer.
+	s.exits(5, "ebb get k --timeout 3s").says("ebb init")
 	s.write("splits", "t\n\"\\xff\"\nm\n")
 	s.run("ebb init --split m --split c --splits-from splits --retention 2d --range-size 1GiB --repair-after 90s").says("3 nodes")
 	s.run("ebb put k v; ebb settings").says("48h", "1.0 GiB", "1m30s")

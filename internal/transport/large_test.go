@@ -95,7 +95,8 @@ func TestCallsThatTimeOutAreNotCarriedOn(t *testing.T) {
 	t.Parallel()
 	memory, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
 		if key := req.GetGet().Keys[0]; string(key) == "long answer" {
-			done(valueResponse(req.Id, make([]byte, 16<<20)))
+			// Under the race detector this takes so long that the reader, if it did it, would pass for dead.
+			go func(id uint64) { done(valueResponse(id, make([]byte, 16<<20))) }(req.Id)
 		} else {
 			echo(req, done)
 		}

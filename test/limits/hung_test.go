@@ -38,7 +38,7 @@ func newBench(t *testing.T, splitKeys ...[]byte) *bench {
 }
 
 func (b *bench) start(address string) {
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(memDisk{vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if hangs := b.hangs.Load(); hangs != nil && (*hangs)(address, op) {
 			for b.hangs.Load() == hangs {
 				time.Sleep(time.Millisecond)

@@ -96,11 +96,14 @@ type load struct {
 	story  chan string // all of it, once the drill has ended
 }
 
-// load starts billing traffic, and returns once it flows. Later flags override the defaults.
+// load starts billing traffic, and returns once it flows. Without --duration it lasts until finish.
 func (s *site) load(flags ...string) *load {
 	s.t.Helper()
+	if !slices.Contains(flags, "--duration") {
+		flags = append(flags, "--duration", "1h")
+	}
 	l := &load{site: s, story: make(chan string, 1)}
-	l.cmd = s.command(append([]string{"drill", "--json", "--no-incident", "--seed", "1", "--duration", "1h"}, flags...)...)
+	l.cmd = s.command(append([]string{"drill", "--json", "--no-incident", "--seed", "1"}, flags...)...)
 	l.cmd.Stdout = &l.stdout
 	stderr, err := l.cmd.StderrPipe()
 	s.must(err)
