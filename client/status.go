@@ -106,3 +106,8 @@ func (c *Client) NodeStatus(ctx context.Context, id uint32) (NodeStatus, error) 
 	resp, err := c.router.Node(ctx, id, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}})
 	return nodeStatusOf(resp.GetNodeStatus()), failure(ctx, err)
 }
+
+// Harmless reports whether it is safe to stop or restore a node beside the problem, as beside a pin.
+func (p Problem) Harmless() bool {
+	return pb.Problem_Kind(pb.Problem_Kind_value[strings.ToUpper(p.Kind)]).Harmless()
+}

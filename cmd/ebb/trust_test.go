@@ -46,9 +46,18 @@ func TestTrustAfterACrashBesideADeadNode(t *testing.T) {
 func TestLostAsksForTheSameWord(t *testing.T) {
 	t.Parallel()
 	s, _, restarted, dead := crashBesideADeadNode(t)
-	s.exits(2, "ebb nodes lost %s", dead).says("the folder of node "+restarted+" has not been restored", "--yes")
+	s.exits(2, "ebb nodes lost %s", dead).says("--yes")
 	s.onTerminal("ebb nodes lost %s", dead).answer("Declare it lost?", "y\n").answer("Trust node "+restarted+"?", "n\n").exits(0)
 	s.exits(5, "ebb get k --timeout 1s")
-	s.run("ebb nodes lost %s --yes", dead).says("Node " + restarted + " is trusted")
+	s.run("ebb nodes lost %s --yes", dead).says("`ebb nodes trust " + restarted + "`")
+	s.exits(5, "ebb get k --timeout 1s")
+	s.onTerminal("ebb nodes lost %s", dead).answer("Declare it lost?", "y\n").answer("the folder of node "+restarted+" has not been restored", "y\n").exits(0)
 	s.run("ebb put k w")
+}
+
+func TestPinDoesNotFailTheCheck(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb pin add hold --prefix a --at %s; ebb retention 1s --yes", s.now())
+	s.eventually("ebb status --check | grep 'collection held'")
 }

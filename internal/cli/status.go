@@ -38,13 +38,14 @@ func statusCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err = a.printStatus(status); err == nil && check && len(status.Problems) > 0 {
-				err = errors.New(text.Count(len(status.Problems), "problem"))
+			harmful := slices.DeleteFunc(slices.Clone(status.Problems), client.Problem.Harmless)
+			if err = a.printStatus(status); err == nil && check && len(harmful) > 0 {
+				err = errors.New(text.Count(len(harmful), "problem"))
 			}
 			return err
 		}),
 	}
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if there is any problem")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless it is safe to stop or restore a node")
 	return cmd
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
-	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func trustCommand(a *app) *cobra.Command {
@@ -65,7 +64,7 @@ func attestation(w client.Waiting) string {
 	word := fmt.Sprintf("the folder of node %d has not been restored from a copy since the node last caught up", w.Node)
 	switch len(w.Unreachable) {
 	case 0:
-		return word
+		return word + ", and no address in its --join is that of a member"
 	case 1:
 		return word + ", and " + text.Nodes(w.Unreachable) + " has stopped, and is not merely paused or cut off"
 	default:
@@ -87,27 +86,21 @@ func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {
 	return a.client.Trust(ctx, w)
 }
 
-// waitingFor returns the running nodes that wait after a restart, and cannot reach one node. spare holds those of
-// them that can reach every other neighbour that is still a member.
-func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiting, spare map[uint32]bool, err error) {
+// waitingFor returns the running nodes that wait after a restart, and cannot reach one node.
+func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiting, err error) {
 	status, err := a.client.Status(ctx)
-	gone, spare := map[uint32]bool{id: true}, map[uint32]bool{}
-	for _, n := range status.Nodes {
-		gone[n.ID] = gone[n.ID] || view.Gone(n.Node)
-	}
 	for _, n := range status.Nodes {
 		if w := n.Waiting; n.Live && w != nil && slices.Contains(w.Unreachable, id) {
 			waiting = append(waiting, *w)
-			spare[n.ID] = !slices.ContainsFunc(w.Unreachable, func(other uint32) bool { return !gone[other] })
 		}
 	}
-	return waiting, spare, err
+	return waiting, err
 }
 
 // declareLost gives a node up, and then asks for the operator's word for each node that waits for it.
-// Without a question, that word goes only as far as nodes that have been given up.
+// That is about another node's folder, so --yes does not give it.
 func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error {
-	waiting, spare, err := a.waitingFor(ctx, node.ID)
+	waiting, err := a.waitingFor(ctx, node.ID)
 	if err != nil {
 		return err
 	}
@@ -117,11 +110,6 @@ func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error
 	case isTerminal(a.stdin):
 		err = a.confirm(ctx, "This cannot be undone: "+warning+". Declare it lost?")
 	default:
-		for _, w := range waiting {
-			if spare[w.Node] {
-				warning += "; you also give your word that " + attestation(w)
-			}
-		}
 		err = usagef("%s; add --yes to go ahead", warning)
 	}
 	if err == nil {
@@ -132,9 +120,9 @@ func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error
 	}
 	a.done()
 	for _, w := range waiting {
-		if yes && !spare[w.Node] {
+		if yes {
 			a.notef("Node %d cannot reach %s: %s.", w.Node, text.Nodes(w.Unreachable), text.TrustAdvice(w.Node))
-		} else if err := a.trust(ctx, w, yes); err != nil {
+		} else if err := a.trust(ctx, w, false); err != nil {
 			a.notef("Node %d still waits (%v): %s.", w.Node, err, text.TrustAdvice(w.Node))
 		} else {
 			a.notef("Node %d is trusted, on your word that %s.", w.Node, attestation(w))

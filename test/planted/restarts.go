@@ -10,7 +10,7 @@ const (
 func excusing(condition string) []edit {
 	return []edit{
 		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
-		{"replication/consensus/group.go", "\tTrusted bool", "$0\nExcused func(uint32) bool"},
+		{"replication/consensus/group.go", "\tTrust *pb.Trust", "$0\nExcused func(uint32) bool"},
 		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
 		{"kv/store/store.go", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
 		{"cluster/node/member.go", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
@@ -23,7 +23,7 @@ func init() {
 	faults = append(faults, []fault{
 		// Rules that Ebb once had.
 		{name: "restart: a sole voter asks nobody", scenario: "TestCopyFromWhenTheClusterHadOneNode", edits: []edit{
-			{recallFile, "nodes = g.signsOfGrowth()", "return nil"},
+			{recallFile, "nodes, _ = g.env.Others()", "return nil"},
 		}},
 		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing("n.Gone()")},
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
@@ -100,7 +100,23 @@ func init() {
 			{"kv/store/control.go", "s.awaitsHalves()", "false"},
 		}},
 
+		// Copies from when a range had one voter.
+		{name: "restart: a sole voter passes over its --join", scenario: "TestCopyFromOneNodeStartsFirst", edits: []edit{
+			{"cluster/node/strangers.go", "!m.joinAccounted.Load()", "false"},
+		}},
+		{name: "restart: a sole voter keeps what it wrote alone", scenario: "TestCopyThatRanAloneIsRebuilt", edits: []edit{
+			{"replication/consensus/sole.go", "return !g.hasOtherVoter(g.desc) &&", "return false &&"},
+		}},
+
+		// Knowing when the next node may stop.
+		{name: "restart: a voter counts as soon as its node is up", scenario: "TestHealthyOnlyOnceARestoredNodeHasEveryRange", edits: []edit{
+			{"replication/consensus/leader.go", "if f.voter && (f.peer.Backs", "if false && (f.peer.Backs"},
+		}},
+
 		// Trust.
+		{name: "restart: trust ends every floor", unit: "TestTrustExcusesOnlyTheNodesThatItNames", edits: []edit{
+			{recallFile, "latest := g.vouched()", "$0 || g.env.Trust != nil"},
+		}},
 		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
 		}},

@@ -1421,14 +1421,16 @@ func (*GetStatus) Descriptor() ([]byte, []int) {
 
 // RangeState is what a leader says of its range.
 type RangeState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Route         *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Load          uint32                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"` // operations a second
-	Closed        int64                  `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	Threshold     int64                  `protobuf:"varint,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Markers       uint32                 `protobuf:"varint,6,opt,name=markers,proto3" json:"markers,omitempty"`
-	Locks         uint32                 `protobuf:"varint,7,opt,name=locks,proto3" json:"locks,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Route     *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Bytes     uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load      uint32                 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"` // operations a second
+	Closed    int64                  `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	Threshold int64                  `protobuf:"varint,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Markers   uint32                 `protobuf:"varint,6,opt,name=markers,proto3" json:"markers,omitempty"`
+	Locks     uint32                 `protobuf:"varint,7,opt,name=locks,proto3" json:"locks,omitempty"`
+	// The voters that have yet to show the leader that they have caught up since they started.
+	Behind        []uint32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1512,13 @@ func (x *RangeState) GetLocks() uint32 {
 		return x.Locks
 	}
 	return 0
+}
+
+func (x *RangeState) GetBehind() []uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 // ListRanges pages through the ranges that overlap span. Keys that no node has spoken for appear as range 0.
@@ -2439,7 +2448,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\"\v\n" +
-	"\tGetStatus\"\xc1\x01\n" +
+	"\tGetStatus\"\xd9\x01\n" +
 	"\n" +
 	"RangeState\x12#\n" +
 	"\x05route\x18\x01 \x01(\v2\r.ebb.v1.RouteR\x05route\x12\x14\n" +
@@ -2448,7 +2457,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06closed\x18\x04 \x01(\x03R\x06closed\x12\x1c\n" +
 	"\tthreshold\x18\x05 \x01(\x03R\tthreshold\x12\x18\n" +
 	"\amarkers\x18\x06 \x01(\rR\amarkers\x12\x14\n" +
-	"\x05locks\x18\a \x01(\rR\x05locks\"D\n" +
+	"\x05locks\x18\a \x01(\rR\x05locks\x12\x16\n" +
+	"\x06behind\x18\b \x03(\rR\x06behind\"D\n" +
 	"\n" +
 	"ListRanges\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +

@@ -53,3 +53,13 @@ func (r *Range) Member(node uint32) *Member {
 
 // Gone reports whether a node has left the cluster for good.
 func (n *Node) Gone() bool { return n.GetState() == Node_REMOVED || n.GetState() == Node_LOST }
+
+// Voters returns the nodes of the members that are not learners.
+func (r *Range) Voters() (nodes []uint32) {
+	for _, m := range r.GetMembers() {
+		if !m.Learner {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}

@@ -26,10 +26,10 @@ func successors(nodes []*pb.Node, live func(*pb.Node) bool) map[uint32]uint32 {
 
 // heedAddresses marks for the planner the nodes whose addresses have passed to others, and those others.
 //
-// A successor is a stand-in for as long as ranges still count on the node before it. It vanishes when that node's
+// A successor is a stand-in until the node before it is declared lost. It vanishes when that node's
 // volume is mounted again, and so may every other stand-in. Only those of one zone take replicas, or without zones
 // only one, so that no range comes to depend on two.
-func heedAddresses(nodes []placement.Node, ranges []*pb.RangeState) {
+func heedAddresses(nodes []placement.Node) {
 	registered, live := make([]*pb.Node, len(nodes)), map[uint32]bool{}
 	for i, n := range nodes {
 		registered[i], live[n.Id] = n.Node, n.Live
@@ -39,12 +39,8 @@ func heedAddresses(nodes []placement.Node, ranges []*pb.RangeState) {
 		return
 	}
 	standIn := map[uint32]bool{}
-	for _, state := range ranges {
-		for _, m := range state.Route.Range.Members {
-			if next := successor[m.Node]; next > m.Node {
-				standIn[next] = true
-			}
-		}
+	for node, next := range successor {
+		standIn[next] = standIn[next] || next > node
 	}
 	var first *pb.Node
 	for i := range nodes {
@@ -58,12 +54,23 @@ func heedAddresses(nodes []placement.Node, ranges []*pb.RangeState) {
 	}
 }
 
-// superseded names the members of a range whose addresses have passed to others. Once such a node is in no range, it is no problem.
+// superseded names the members of a range whose addresses have passed to others.
 func (d *diagnosis) superseded(rg *pb.Range) {
 	for _, m := range rg.GetMembers() {
 		if next := d.successors[m.Node]; next != 0 {
+			d.awaitsStandIn = true
 			d.addf(pb.Problem_NODE_DOWN, 0, m.Node, "node %d is down, and node %d has its address; its replicas are rebuilt wherever a majority is left. "+
 				"Start it with its own folder or, if that is gone for good, run `ebb nodes lost %d`", m.Node, next, m.Node)
+		}
+	}
+}
+
+// standIns names the superseded nodes that are in no range. They matter only while they keep a later stand-in from taking replicas.
+func (d *diagnosis) standIns(nodes []*pb.Node) {
+	for _, n := range nodes {
+		if next := d.successors[n.Id]; next > n.Id && d.awaitsStandIn {
+			d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d stands in for node %d, so no stand-in of another zone takes replicas. "+
+				"Start node %[2]d with its own folder or, if that is gone for good, run `ebb nodes lost %[2]d`", next, n.Id)
 		}
 	}
 }

@@ -12,24 +12,23 @@ import (
 func TestNoRangeComesToDependOnTwoStandIns(t *testing.T) {
 	for name, c := range map[string]struct {
 		zones    [2]string
-		members  []uint32
+		lost     uint32
 		withheld []uint32
 	}{
-		"no zones":             {members: []uint32{1, 2, 3}, withheld: []uint32{5}},
-		"two zones":            {zones: [2]string{"x", "y"}, members: []uint32{1, 2, 3}, withheld: []uint32{5}},
-		"one zone":             {zones: [2]string{"x", "x"}, members: []uint32{1, 2, 3}},
-		"one is rebuilt":       {members: []uint32{4, 2, 3}},
-		"the other is rebuilt": {members: []uint32{1, 4, 3}},
+		"no zones":          {withheld: []uint32{5}},
+		"two zones":         {zones: [2]string{"x", "y"}, withheld: []uint32{5}},
+		"one zone":          {zones: [2]string{"x", "x"}},
+		"one is lost":       {lost: 1},
+		"the other is lost": {lost: 2},
 	} {
 		nodes := []placement.Node{
 			{Node: &pb.Node{Id: 1, Address: "a"}}, {Node: &pb.Node{Id: 2, Address: "b"}}, {Node: &pb.Node{Id: 3, Address: "c"}},
 			{Node: &pb.Node{Id: 4, Address: "a", Zone: c.zones[0]}, Live: true}, {Node: &pb.Node{Id: 5, Address: "b", Zone: c.zones[1]}, Live: true},
 		}
-		desc := &pb.Range{}
-		for _, id := range c.members {
-			desc.Members = append(desc.Members, &pb.Member{Node: id})
+		if c.lost != 0 {
+			nodes[c.lost-1].State, nodes[c.lost-1].Dead = pb.Node_LOST, true
 		}
-		heedAddresses(nodes, []*pb.RangeState{{Route: &pb.Route{Range: desc}}})
+		heedAddresses(nodes)
 		for _, n := range nodes {
 			if n.Dead != (n.Id <= 2) || n.Withheld != slices.Contains(c.withheld, n.Id) {
 				t.Errorf("%s: node %d is dead: %v, withheld: %v", name, n.Id, n.Dead, n.Withheld)

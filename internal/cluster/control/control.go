@@ -31,6 +31,8 @@ type Config struct {
 	Meta    *meta.DB
 	// MetaRoute returns the route of the node's meta replica, if any, and whether it leads.
 	MetaRoute func() (*pb.Route, bool)
+	// MetaBehind returns the voters of the meta range that have yet to catch up.
+	MetaBehind func() ([]uint32, error)
 	// Call sends one request to a node, once.
 	Call func(ctx context.Context, node uint32, req *pb.Request) (*pb.Response, error)
 	// Greet asks who is at an address.
@@ -79,7 +81,8 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		states := l.ranges(ctx, records, req.GetListRanges().Span, req.GetListRanges().Limit)
 		return &pb.Response{Result: &pb.Response_Ranges{Ranges: &pb.RangeList{Ranges: states}}}, nil
 	case req.GetGetStatus() != nil:
-		return &pb.Response{Result: &pb.Response_Status{Status: l.status(ctx, records)}}, nil
+		status, err := l.status(ctx, records)
+		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
 	case req.GetControl().GetPublish() != nil:
 		silent, err := l.announce(ctx)
 		if silent != nil { // a code that is not retried, since few callers care

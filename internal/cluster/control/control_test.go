@@ -2,7 +2,10 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,7 +43,8 @@ func newRig(t *testing.T) *rig {
 			term := r.term.Load()
 			return state(pb.MetaRange, "", "", 1, 1, term).Route, term != 0
 		},
-		Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) { return &pb.Response{}, nil },
+		MetaBehind: func() ([]uint32, error) { return nil, nil },
+		Call:       func(context.Context, uint32, *pb.Request) (*pb.Response, error) { return &pb.Response{}, nil },
 		Greet: func(context.Context, string) (*pb.HelloResult, error) {
 			r.left.Store(r.leavesAtGreeting.Load())
 			return &pb.HelloResult{Node: &pb.Node{Token: r.greeter.Load()}, Versions: pb.BuildVersions()}, nil
@@ -135,4 +139,53 @@ func TestSilentNodeIsReplacedOnlyAfterTheGracePeriod(t *testing.T) {
 		}
 	}
 	t.Fatal("node 3 was never replaced")
+}
+
+// Node 1 has come back with a descriptor from before node 4 joined. The range's real members are all silent.
+func TestOnlyLeadersCanSayThatANodeIsInNoRange(t *testing.T) {
+	r := newRig(t)
+	r.greeter.Store(4)
+	if err := errors.Join(r.join("d", 4), r.db.SetNodeState(t.Context(), 4, pb.Node_DECOMMISSIONING)); err != nil {
+		t.Fatal(err)
+	}
+	removedWithin := func(limit time.Duration, leader uint32) bool {
+		for began := time.Now(); time.Since(began) < limit; time.Sleep(20 * time.Millisecond) {
+			if meta.FindNode(r.report(report(1, true, state(2, "", "", 1, leader, 1))).Update.Nodes, 4).Gone() {
+				return true
+			}
+		}
+		return false
+	}
+	if removedWithin(2*emptyFor, 0) {
+		t.Error("the node was removed on the word of a replica that knows no leader")
+	}
+	if !removedWithin(time.Minute, 1) {
+		t.Error("the node was not removed on the word of the leader")
+	}
+}
+
+func TestStatusAsksEveryNodeOfALargeCluster(t *testing.T) {
+	r := newRig(t)
+	var off atomic.Bool
+	const nodes = 2 * freshNodes
+	r.cfg.Call = func(_ context.Context, node uint32, _ *pb.Request) (*pb.Response, error) {
+		if node == nodes && off.Load() {
+			return nil, pb.Errorf(pb.Code_UNREACHABLE, "connection refused")
+		}
+		return &pb.Response{}, nil
+	}
+	for id := uint64(4); id <= nodes; id++ {
+		r.greeter.Store(id)
+		if err := r.join(fmt.Sprint("n", id), id); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for id := range uint32(nodes) {
+		r.report(report(id+1, true))
+	}
+	off.Store(true)
+	resp, err := r.Handle(t.Context(), &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
+	if !slices.ContainsFunc(resp.GetStatus().GetProblems(), func(p *pb.Problem) bool { return p.Kind == pb.Problem_NODE_DOWN && p.Node == nodes }) {
+		t.Errorf("just after a node went off, status has %v, %v", resp.GetStatus().GetProblems(), err)
+	}
 }

@@ -15,11 +15,13 @@ import (
 const settleTime = 1500 * time.Millisecond
 
 // directory is the latest word on every range. A split leaves a range its first key, so that key
-// names the range for life, and no entry is ever removed.
+// names the range for life.
 type directory struct {
 	byStart *btree.BTreeG[*entry]
 	// led holds, by node, the entries that name it as leader.
 	led map[uint32]map[*entry]struct{}
+	// vouched holds the ids of the ranges that a leader has reported.
+	vouched map[uint64]bool
 }
 
 type entry struct {
@@ -32,6 +34,7 @@ func newDirectory() directory {
 	return directory{
 		byStart: btree.NewG(32, func(a, b *entry) bool { return bytes.Compare(a.start, b.start) < 0 }),
 		led:     map[uint32]map[*entry]struct{}{},
+		vouched: map[uint64]bool{},
 	}
 }
 
@@ -40,7 +43,7 @@ func newDirectory() directory {
 func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeState, full bool) (changed bool) {
 	claimed := make(map[*entry]bool, len(states))
 	for _, state := range states {
-		if state.GetRoute().GetRange() == nil {
+		if state.GetRoute().GetRange() == nil || !d.weedOut(state.Route.Range) {
 			continue
 		}
 		e := &entry{start: state.Route.Range.Span.GetStart()}
@@ -49,7 +52,9 @@ func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeSta
 		} else {
 			d.byStart.ReplaceOrInsert(e)
 		}
-		claimed[e] = state.Route.Leader == node
+		if claimed[e] = state.Route.Leader == node; claimed[e] {
+			d.vouched[state.Route.Range.Id] = true
+		}
 		if supersedes(node, state.Route, e.state.GetRoute()) {
 			changed = d.set(now, e, state) || changed
 		}
@@ -64,6 +69,34 @@ func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeSta
 		}
 	}
 	return changed
+}
+
+// weedOut drops the entries that a descriptor shows to be from a copy of a folder, and reports whether it is not such a one itself.
+// No range goes back to one voter, so a range with one cannot start within a range with more, whatever their generations.
+func (d *directory) weedOut(desc *pb.Range) (sound bool) {
+	sole := func(rg *pb.Range) bool { return len(rg.Voters()) == 1 }
+	at, sound := &entry{start: desc.Span.GetStart()}, true
+	if sole(desc) {
+		d.byStart.DescendLessOrEqual(at, func(e *entry) bool {
+			around := e.state.Route.Range
+			sound = sole(around) || !keys.Contains(around.Span, at.start)
+			return false
+		})
+		return sound
+	}
+	var copies []*entry
+	d.byStart.AscendGreaterOrEqual(at, func(e *entry) bool {
+		within := keys.Contains(desc.Span, e.start)
+		if within && sole(e.state.Route.Range) {
+			copies = append(copies, e)
+		}
+		return within
+	})
+	for _, e := range copies {
+		d.byStart.Delete(e)
+		delete(d.led[e.state.Route.Leader], e)
+	}
+	return true
 }
 
 // supersedes lets a follower's word count only where it tells of a newer descriptor. A leader's own word counts

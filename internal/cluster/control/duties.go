@@ -155,7 +155,8 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 	}
 }
 
-// layout returns the planner's input, and whether the ranges account for every key.
+// layout returns the planner's input, and whether leaders have accounted for every key. A replica that
+// knows no leader may have a descriptor of any age.
 func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges []*pb.RangeState, complete bool) {
 	metaRoute := l.route()
 	l.mu.Lock()
@@ -179,14 +180,12 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		ranges = append(ranges, &pb.RangeState{Route: metaRoute})
 	}
 	l.picture.walk(now, keys.All(), func(state *pb.RangeState, _ bool) bool {
-		if state.Route.Range.Id == 0 {
-			complete = false
-		} else {
+		if complete = complete && l.picture.vouched[state.Route.Range.Id]; state.Route.Range.Id != 0 {
 			ranges = append(ranges, state)
 		}
 		return true
 	})
-	heedAddresses(nodes, ranges)
+	heedAddresses(nodes)
 	return nodes, ranges, complete
 }
 
@@ -206,13 +205,21 @@ func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (t
 	return told
 }
 
+// countsReplicas reports whether a node is up and says that it has some.
+func (l *leader) countsReplicas(n *pb.Node) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.Runtime.Mono()
+	return l.picture.live(now, n) && l.picture.heardFrom(now, n.Id).status.Store.GetReplicas() > 0
+}
+
 // removeEmpty removes the decommissioning nodes that have stayed out of every range.
 func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, emptySince map[uint32]time.Duration) {
 	for _, n := range records.Nodes {
 		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }
 		since, wasEmpty := emptySince[n.Id]
 		switch now := l.Runtime.Mono(); {
-		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds):
+		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds) || l.countsReplicas(n):
 			delete(emptySince, n.Id)
 		case !wasEmpty:
 			emptySince[n.Id] = now

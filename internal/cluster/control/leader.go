@@ -20,7 +20,7 @@ const (
 	roundTimeout = 2 * time.Second
 	// roundWidth is how many nodes are nudged at once.
 	roundWidth = 256
-	// freshNodes is the most nodes that are asked to report just for a status or a listing.
+	// freshNodes is the most nodes that are asked to report just for a listing.
 	freshNodes = 32
 	// recheck is the pause of a request that waits for something rare and brief.
 	recheck = 20 * time.Millisecond
@@ -237,13 +237,15 @@ func (l *leader) nudge(ctx context.Context, nodes []*pb.Node, how *pb.Control_Nu
 	return l.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: how}})
 }
 
-// freshen has a small cluster report for an operator who is looking, and returns why some
-// nodes have not. A large cluster is shown as its periodic reports have left it.
-func (l *leader) freshen(ctx context.Context, records *meta.Snapshot, full bool) map[uint32]pb.Code {
-	nodes := l.likelyLive(records)
-	if len(nodes) > freshNodes {
-		return nil
+// freshen has a small cluster report for an operator who is looking. A large one is shown as its periodic reports have left it.
+func (l *leader) freshen(ctx context.Context, records *meta.Snapshot, full bool) {
+	if nodes := l.likelyLive(records); len(nodes) <= freshNodes {
+		l.askForReports(ctx, nodes, full)
 	}
+}
+
+// askForReports returns why some nodes have not made one.
+func (l *leader) askForReports(ctx context.Context, nodes []*pb.Node, full bool) map[uint32]pb.Code {
 	ctx, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/3)
 	defer cancel()
 	failures := map[uint32]pb.Code{}
@@ -279,19 +281,4 @@ func (l *leader) routes(ctx context.Context, span *pb.Span, limit uint32) []*pb.
 	defer l.mu.Unlock()
 	states, _ := l.picture.ranges(l.Runtime.Mono(), span, limit)
 	return Routes(states)
-}
-
-func (l *leader) status(ctx context.Context, records *meta.Snapshot) *pb.Status {
-	failures := l.freshen(ctx, records, false)
-	l.await(ctx, roundTimeout, func() bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return l.warm
-	})
-	route := l.route()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.picture.status(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck, failures: failures,
-	})
 }

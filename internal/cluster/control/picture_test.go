@@ -91,7 +91,7 @@ func TestStatusPutsTheWorstFirst(t *testing.T) {
 	stranded := state(3, "m", "", 1, 4, 1)
 	stranded.Route.Range.Members[0].Node = 4
 	kinds := func(now time.Duration) (kinds []string) {
-		for _, problem := range p.status(now, facts).Problems {
+		for _, problem := range p.diagnose(now, facts).status.Problems {
 			kinds = append(kinds, fmt.Sprintf("%v r%d n%d", problem.Kind, problem.Range, problem.Node))
 		}
 		return kinds
@@ -148,7 +148,7 @@ func BenchmarkStatus(b *testing.B) {
 		p.take(start, r)
 	}
 	for b.Loop() {
-		p.status(start, facts)
+		p.diagnose(start, facts)
 	}
 }
 

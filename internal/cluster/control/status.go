@@ -29,14 +29,16 @@ type Facts struct {
 	Meta   *pb.Route
 	// metaDown says that the other facts are the last ones known.
 	metaDown bool
+	// metaBehind is RangeState.Behind of the meta range.
+	metaBehind []uint32
 	// failures holds the nodes that have just failed to report when asked. Their last reports may be an earlier life's.
 	failures map[uint32]pb.Code
 	Problems []*pb.Problem
 }
 
-// status sums up the picture, worst problems first.
-func (p *picture) status(now time.Duration, f Facts) *pb.Status {
-	d := diagnosis{
+// diagnose sums up the picture, worst problems first.
+func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
+	d := &diagnosis{
 		status: &pb.Status{Policy: f.Policy, Now: f.Now, Earliest: meta.Earliest(f.Policy, f.Now)},
 		live:   map[uint32]bool{}, wanted: min(meta.Replicas, len(f.Nodes)),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
@@ -53,20 +55,23 @@ func (p *picture) status(now time.Duration, f Facts) *pb.Status {
 		h := p.heardFrom(now, n.Id)
 		d.node(n, h.status, now-h.at, f)
 	}
+	d.nodeInDoubt = len(d.status.Problems) > 0
 	d.metaRange(f)
 	d.superseded(f.Meta.GetRange())
 	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
-		d.userRange(state.Route, settled)
+		d.userRange(state, settled)
 		d.superseded(state.Route.Range)
 		return true
 	})
+	d.standIns(f.Nodes)
 	d.stores()
 	d.history(f)
 	d.version(f)
 	for _, problem := range f.Problems {
 		d.add(problem)
 	}
-	return d.finish()
+	d.finish()
+	return d
 }
 
 // diagnosis builds one status.
@@ -79,6 +84,10 @@ type diagnosis struct {
 	told       map[subject]bool
 	// reasons holds what replicas say of why their ranges have no leader.
 	reasons map[uint64]string
+	// changing says that a range has a problem which may be over in a moment, and nodeInDoubt that a node has one.
+	changing, nodeInDoubt bool
+	// awaitsStandIn says that a range counts on a node whose address has passed to another.
+	awaitsStandIn bool
 }
 
 // subject is what a problem is about, so that several witnesses make one problem.
@@ -110,14 +119,13 @@ func (d *diagnosis) addf(kind pb.Problem_Kind, rangeID uint64, node uint32, form
 	d.add(p)
 }
 
-func (d *diagnosis) finish() *pb.Status {
+func (d *diagnosis) finish() {
 	for kind := range pb.Problem_Kind(len(pb.Problem_Kind_name)) {
 		if more := d.counts[kind] - problemsOfAKind; more > 0 {
 			d.status.Problems = append(d.status.Problems, &pb.Problem{Kind: kind, Message: fmt.Sprintf("and %d more like these", more)})
 		}
 	}
 	slices.SortStableFunc(d.status.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.Kind, b.Kind) })
-	return d.status
 }
 
 func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, f Facts) {
@@ -139,7 +147,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has restarted and cannot reach %s, which keeps %s from voting; %s",
 				n.Id, n.Address, text.Nodes(w.Unreachable), text.Count(int(w.Replicas), "replica"), text.TrustAdvice(n.Id))
 		} else if last.Starting {
-			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has started, but %d of its replicas have not yet heard from a leader; stop no other node",
+			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has just started, and %d of its replicas have not yet heard from a leader; stop no other node",
 				n.Id, n.Address, s.Store.GetLeaderless())
 		}
 		for _, p := range s.Store.GetProblems() {
@@ -187,11 +195,19 @@ func (d *diagnosis) metaRange(f Facts) {
 			"other ranges serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
 	} else if rg := f.Meta.GetRange(); len(down) > 0 || d.stranded(rg) {
 		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, len(rg.Members))
+	} else if len(f.metaBehind) > 0 {
+		d.inChange(pb.MetaRange, "the meta range has yet to catch up on %s", text.Nodes(f.metaBehind))
 	}
 }
 
-func (d *diagnosis) userRange(r *pb.Route, settled bool) {
-	rg := r.Range
+// inChange is for a range that lacks no node, and cannot yet spare one.
+func (d *diagnosis) inChange(rangeID uint64, format string, args ...any) {
+	d.changing = true
+	d.addf(pb.Problem_UNDER_REPLICATED, rangeID, 0, format+"; stop no node", args...)
+}
+
+func (d *diagnosis) userRange(state *pb.RangeState, settled bool) {
+	r, rg := state.Route, state.Route.Range
 	up, down := d.voters(rg)
 	unavailable := func(format string, args ...any) {
 		d.status.Unavailable++
@@ -204,6 +220,7 @@ func (d *diagnosis) userRange(r *pb.Route, settled bool) {
 	case rg.Id == 0 && settled:
 		unavailable("no node has reported a range for the keys %s", keys.Format(rg.Span))
 	case rg.Id == 0:
+		d.inChange(0, "the range of the keys %s has yet to be reported", keys.Format(rg.Span))
 	case up <= len(down):
 		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
 	case settled && !d.live[r.Leader]:
@@ -211,6 +228,11 @@ func (d *diagnosis) userRange(r *pb.Route, settled bool) {
 	case up < d.wanted || len(down) > 0 || d.stranded(rg):
 		d.status.UnderReplicated++
 		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, max(d.wanted, len(rg.Members)))
+	case !settled:
+		d.inChange(rg.Id, "range %d is splitting or changing its leader", rg.Id)
+	case len(state.Behind) > 0:
+		d.status.UnderReplicated++
+		d.inChange(rg.Id, "range %d has yet to catch up on %s", rg.Id, text.Nodes(state.Behind))
 	}
 }
 

@@ -12,7 +12,7 @@ func TestRangeThatStillCountsALostVoterIsNotHealthy(t *testing.T) {
 		status: &pb.Status{}, live: map[uint32]bool{1: true, 3: true, 4: true}, wanted: 3,
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{},
 	}
-	d.userRange(&pb.Route{Leader: 1, Range: &pb.Range{Id: 7, Members: []*pb.Member{{Node: 1}, {Node: 2}, {Node: 3}, {Node: 4}}}}, true)
+	d.userRange(&pb.RangeState{Route: &pb.Route{Leader: 1, Range: &pb.Range{Id: 7, Members: []*pb.Member{{Node: 1}, {Node: 2}, {Node: 3}, {Node: 4}}}}}, true)
 	if d.status.UnderReplicated != 1 {
 		t.Errorf("the status is %v", d.status)
 	}

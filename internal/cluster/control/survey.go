@@ -29,7 +29,7 @@ type survey struct {
 func (c *Controller) SurveyStatus(ctx context.Context, f Facts) (*pb.Status, error) {
 	return sched.WithLock(ctx, c.survey.mu, func() (*pb.Status, error) {
 		f.metaDown = true
-		return c.surveyed(f.Nodes).status(surveyAge, f), nil
+		return c.surveyed(f.Nodes).diagnose(surveyAge, f).status, nil
 	})
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -118,46 +117,6 @@ func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state
 		return m.declareLost(ctx, id)
 	}
 	return pb.Errorf(pb.Code_INVALID, "a node can be made active, draining, decommissioning or lost")
-}
-
-// declareLost works without the meta range, which may itself be waiting for the lost node.
-// The nodes are then told directly, and pass it on when they can next report.
-func (m *member) declareLost(ctx context.Context, id uint32) error {
-	if meta.FindNode(m.known.Load().Nodes, id) == nil {
-		_ = m.awaitReport(ctx) // in case it has only just joined
-	}
-	n := meta.FindNode(m.known.Load().Nodes, id)
-	if n == nil {
-		return pb.Errorf(pb.Code_NOT_FOUND, "there is no node %d", id)
-	}
-	if !n.Gone() && (id == m.id || m.isRunning(ctx, n)) {
-		return pb.Errorf(pb.Code_CONFLICT, "node %d is running at %s, so it is not lost; decommission it, or stop it first", id, n.Address)
-	}
-	brief, cancel := m.patiently(ctx, metaPatience)
-	defer cancel()
-	err := m.records.SetNodeState(brief, id, pb.Node_LOST)
-	if !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
-		return m.publish(ctx, err)
-	}
-	if m.router.Expired(ctx) {
-		return err
-	}
-	lost := n.CloneVT()
-	lost.State = pb.Node_LOST
-	m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}})
-	heard := func(answer *pb.Response) bool { return answer != nil && answer.Error == nil }
-	if !slices.ContainsFunc(m.control.AskAll(ctx, m.known.Load().Nodes, m.meetRequest()), heard) {
-		// This node is stopping, and may take the word with it.
-		return pb.Errorf(pb.Code_INTERRUPTED, "node %d could tell no other that node %d is lost", m.id, id)
-	}
-	return nil
-}
-
-// isRunning reports whether a node answers, if only through a relay.
-func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
-	ctx, cancel := m.rt.WithTimeout(ctx, min(callTimeout, m.rt.Remaining(ctx)/2))
-	defer cancel()
-	return m.router.Reaches(ctx, n.Id)
 }
 
 // split returns once the directory has had its chance to hear, so that a listing that follows shows the new range.

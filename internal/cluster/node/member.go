@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/store"
 	"github.com/ebbkv/ebb/internal/kv/txn"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 // rangeIDBlock is how many range ids a node reserves at once. It is small to keep ids short.
@@ -52,7 +53,8 @@ type member struct {
 	introduced atomic.Bool
 	metaDown   atomic.Bool // reports have been failing for a while
 	stopping   atomic.Bool
-	// rejoined is set once every replica has had a leader. Until then, stopping another node would stall ranges.
+	// rejoined is set once every replica has had a leader, and no leader can still count on a promise of the node's last life.
+	// Until then, stopping another node would stall ranges.
 	rejoined atomic.Bool
 	started  time.Duration
 
@@ -62,6 +64,8 @@ type member struct {
 	waiting []*waiter
 	// stranger is the last node to have sent a packet without being known, or 0.
 	stranger atomic.Uint32
+	// joinAccounted says that --join leads to no member that the node does not know of.
+	joinAccounted atomic.Bool
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -114,7 +118,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return n.folder.storeFailed(err)
 	}
 	m.control = control.New(m.ctx, n.tasks, control.Config{
-		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute,
+		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
 		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt,
 	})
 	m.store.SetPolicy(m.policy())
@@ -126,10 +130,11 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 
 // run lasts as long as the membership is in force.
 func (m *member) run() {
-	timekeeper := sched.NewGroup(m.rt)
-	timekeeper.Go(m.keepTime)
+	beside := sched.NewGroup(m.rt)
+	beside.Go(m.keepTime)
+	beside.Go(m.accountForJoinList)
 	newReporter(m).run()
-	timekeeper.Wait()
+	beside.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
 	m.coordinator.Close()
 	m.jobs.Close()
@@ -194,7 +199,7 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	if !m.clock.IsSet() {
 		state.ClockOffset = 0 // there is no time to compare with
 	}
-	if state.Leaderless == 0 && !m.rejoined.Swap(true) {
+	if state.Leaderless == 0 && m.rt.Mono()-m.started >= lease.Quiet && !m.rejoined.Swap(true) {
 		m.wake.Notify()
 	}
 	s := &pb.NodeStatus{

@@ -121,11 +121,11 @@ func (b *balancer) shedReplica(from *node, shards []*shard) bool {
 // destinations yields the neighbours of a voter that will remain, and a few strangers.
 func (b *balancer) destinations(s *shard, from *node) iter.Seq[*node] {
 	return func(yield func(*node) bool) {
-		remaining := s.voters[0]
-		if remaining == from {
-			remaining = s.voters[1]
+		remaining := slices.IndexFunc(s.voters, func(n *node) bool { return n != from })
+		if remaining < 0 {
+			return
 		}
-		for _, l := range remaining.links {
+		for _, l := range s.voters[remaining].links {
 			if !yield(l.to) {
 				return
 			}

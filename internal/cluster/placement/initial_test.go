@@ -32,7 +32,11 @@ func TestInitialNeedsNoRepair(t *testing.T) {
 	for _, zones := range [][]string{noZones, {"a", "b"}, threeZones, {"a", "b", "c", "d", "e"}, {"a", "a", "b", "c"}} {
 		for _, nodes := range []int{5, 12, 31, 100} {
 			c := newCluster(t, nodes, zones, 40*nodes)
-			c.wantWhole(5, min(len(zones), 3))
+			if nodes == 5 && len(zones) == 4 { // three of them are in one zone
+				c.wantWhole(3, 3)
+			} else {
+				c.wantWhole(5, min(len(zones), 3))
+			}
 			c.wantEven(leaders)
 			c.wantNeighbours(maxNeighbours)
 			if nodes > 5 && (len(zones) != 4) { // the others cannot be even

@@ -40,9 +40,14 @@ func nodesIn(zones []*zone) (count int) {
 	return count
 }
 
-// metaVotersAmong never gives four, which survive no more failures than three.
+// metaVotersAmong never gives four, which survive no more failures than three. Nor does it give five if one zone
+// would then have a majority, and would not of three.
 func metaVotersAmong(zones []*zone) int {
-	if nodesIn(zones) >= metaVoters {
+	survivesAZone := func(count int) bool {
+		voters := spread(zones, count)
+		return !slices.ContainsFunc(voters, func(n *node) bool { return zoneMates(voters, n) >= count/2 })
+	}
+	if nodesIn(zones) >= metaVoters && (survivesAZone(metaVoters) || !survivesAZone(userVoters)) {
 		return metaVoters
 	}
 	return userVoters

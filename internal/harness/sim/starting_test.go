@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -46,6 +47,7 @@ func TestLargeClusterStartsWithAMinorityOfWrongClocks(t *testing.T) {
 }
 
 // The second node died before it had a vote, so the first is all of every range, and half of the clocks.
+// It cannot know that, since its disk would be the same if it were a copy from that moment.
 func TestOnlyVoterRestartsBesideADeadNode(t *testing.T) {
 	play(t, steady(1), func(c *cluster) {
 		first, second := c.machines[0], c.addMachine()
@@ -61,6 +63,12 @@ func TestOnlyVoterRestartsBesideADeadNode(t *testing.T) {
 		defer c.powerOff(second)()
 		c.network.Divert = nil
 		c.during(c.powerOff(first), time.Second)
+		c.eventually("the operator's trust", func() error {
+			if !c.trust(first, c.stopped) {
+				return errors.New("the node does not wait")
+			}
+			return nil
+		})
 		c.requireTrueTime()
 	})
 }

@@ -113,7 +113,7 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {
 	desc = desc.CloneVT()
 	if consensus.Excludes(desc, r.group.ID()) {
-		r.env.Host.Remove(r, desc)
+		r.Remove(desc)
 		return
 	}
 	r.setRange(r.env.Batch, desc)

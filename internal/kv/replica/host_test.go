@@ -34,6 +34,7 @@ type testHost struct {
 	out  strings.Builder
 	mono time.Duration
 
+	fs       vfs.FS
 	engine   *mvcc.Engine
 	env      *Env
 	replicas []*Replica
@@ -41,18 +42,20 @@ type testHost struct {
 	// unsynced wait for the log, reads for a worker, and calls for the loop.
 	unsynced, reads, calls []func()
 	// holdReads keeps reads waiting.
-	holdReads bool
+	holdReads  bool
+	tombstones map[uint64]*pb.Range
 }
 
 func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
-	h, fs := &testHost{t: t, mono: time.Second}, vfs.NewMem()
+	fs := vfs.NewMem()
+	h := &testHost{t: t, mono: time.Second, fs: fs}
 	log, err := raftlog.Open(raftlog.Options{FS: fs, Dir: "raft"})
 	h.Fatal(err)
 	h.engine, err = mvcc.Open(mvcc.Options{FS: fs, Dir: "data", ManualFlush: true})
 	h.Fatal(err)
 	t.Cleanup(func() {
 		run(&h.reads)
-		h.Fatal(log.Close())
+		h.Fatal(h.env.Log.Close())
 		h.Fatal(h.engine.Close())
 	})
 	h.env = &Env{Clock: hlc.New(h), Log: log, Batch: h.engine.NewBatch()}
@@ -73,7 +76,7 @@ func (h *testHost) start() {
 	h.env.Env = consensus.Env{
 		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
-		Trusted: true,
+		Others: func() ([]uint32, bool) { return nil, false },
 	}
 	h.env.Leases.SetCeiling(math.MaxInt64 / 2)
 	records, err := h.engine.Records()
@@ -83,6 +86,14 @@ func (h *testHost) start() {
 		h.Fatal(err)
 		h.replicas = append(h.replicas, r)
 	}
+}
+
+// reopenLog leaves the log with only what it has written to its files.
+func (h *testHost) reopenLog() {
+	h.Fatal(h.env.Log.Close())
+	log, err := raftlog.Open(raftlog.Options{FS: h.fs, Dir: "raft"})
+	h.Fatal(err)
+	h.env.Log = log
 }
 
 // elect lets two seconds pass, by when every range has its leader.
@@ -158,10 +169,17 @@ func (h *testHost) Soon(f func())                 { h.calls, h.woken = append(h.
 func (h *testHost) Born(r *Replica)               { h.replicas, h.woken = append(h.replicas, r), true }
 func (h *testHost) Gathering(*Replica)            {}
 func (h *testHost) Republish(*Replica)            {}
-func (h *testHost) Remove(*Replica, *pb.Range)    {}
+func (h *testHost) AwaitCommits()                 {}
+func (h *testHost) Discard(*Replica)              {}
+func (h *testHost) Tombstone(id uint64) *pb.Range { return h.tombstones[id] }
 func (h *testHost) SendSnapshot(*Replica, uint64) {}
 func (h *testHost) QueueMaintenance(*Replica)     {}
 func (h *testHost) Budget() *budget.Budget        { return nil }
+
+func (h *testHost) Remove(r *Replica, by *pb.Range) {
+	r.Stop()
+	WriteTombstone(h.env.Batch, r.desc, by)
+}
 
 // Run answers with what it was told. Push and Finish never end: the script plays the other ranges.
 func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Duration, answer func(*pb.Response)) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -78,10 +79,17 @@ type Host interface {
 	// Soon is Later, and starts a turn for it.
 	Soon(f func())
 
+	// AwaitCommits returns once the engine has all that was applied before Env.Batch was begun.
+	AwaitCommits()
+
 	// Born adds the right half of a split.
 	Born(*Replica)
-	// Remove destroys a replica that a newer descriptor leaves out.
+	// Tombstone returns the descriptor that removed the node's replica of a range, or nil.
+	Tombstone(rangeID uint64) *pb.Range
+	// Remove destroys a replica that a newer descriptor leaves out. Only Replica.Remove may call it.
 	Remove(r *Replica, by *pb.Range)
+	// Discard destroys a replica whose range has gone on without it, and leaves the node a member.
+	Discard(*Replica)
 	// SendSnapshot copies a replica to a member.
 	SendSnapshot(r *Replica, to uint64)
 	// QueueMaintenance says that the replica has markers to settle or history to collect.
@@ -163,14 +171,21 @@ func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
 	}
 	me := s.desc.Member(env.Node)
 	r.group = consensus.New(&env.Env, owner{r}, me, env.Tokens.of(s.desc, me))
-	return r, r.Resume()
+	return r, r.run(r.claimLog())
+}
+
+// claimLog tells the log that it need not keep what the replica has applied. So that state must have come from
+// the disk, or else from a split that the other half's log still has.
+func (r *Replica) claimLog() *raftlog.Group {
+	return r.env.Log.Group(r.desc.Id, r.group.ID(), r.applied.Index, r.applied.Term)
 }
 
 // Resume runs a stopped replica from the state that it has.
-func (r *Replica) Resume() error {
+func (r *Replica) Resume() error { return r.run(r.group.Log()) }
+
+func (r *Replica) run(log *raftlog.Group) error {
 	r.stopped = false
 	r.checkMaintenance()
-	log := r.env.Log.Group(r.desc.Id, r.group.ID(), r.applied.Index, r.applied.Term)
 	return r.group.Start(log, r.desc, r.applied.Index, r.applied.Term)
 }
 
@@ -191,7 +206,20 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.Resume()
+	return r.run(r.claimLog())
+}
+
+// MayOweAHalf reports whether a later descriptor shows a split that may be among the committed entries which the replica has yet to
+// apply, as after a crash. Its span then includes the right half's, which it must not be destroyed or replaced along with.
+func (r *Replica) MayOweAHalf(later *pb.Range) bool {
+	return !keys.Encloses(later.Span, r.desc.Span) && r.applied.Index < r.group.Log().HardState().GetCommit()
+}
+
+// Remove destroys a replica that a later descriptor leaves out, unless it may owe a half. It will be told again.
+func (r *Replica) Remove(by *pb.Range) {
+	if !r.MayOweAHalf(by) {
+		r.env.Host.Remove(r, by)
+	}
 }
 
 // Range returns the applied descriptor.
@@ -293,7 +321,8 @@ type owner struct{ *Replica }
 
 func (o owner) Wake()                  { o.env.Host.Wake(o.Replica) }
 func (o owner) SendSnapshot(to uint64) { o.env.Host.SendSnapshot(o.Replica, to) }
-func (o owner) Removed(by *pb.Range)   { o.env.Host.Remove(o.Replica, by) }
+func (o owner) Removed(by *pb.Range)   { o.Remove(by) }
+func (o owner) Outgrown()              { o.env.Host.Discard(o.Replica) }
 
 func (o owner) Republish() {
 	o.stirred = true

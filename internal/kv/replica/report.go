@@ -21,7 +21,7 @@ func (r *Replica) State() *pb.RangeState {
 	closed, _ := r.Closed()
 	return &pb.RangeState{
 		Route: r.Route(), Bytes: r.applied.Bytes, Load: r.load.rate, Closed: closed,
-		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks)),
+		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks)), Behind: r.group.Behind(),
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) Census() Census {
 	} else if !r.group.Led() {
 		c.Leaderless++
 	}
-	if len(r.group.Awaits()) > 0 {
+	if r.Waits() {
 		c.Waiting++
 	}
 	return c

@@ -98,10 +98,17 @@ func (r *Replica) bornNow() []*pb.Member {
 	return members
 }
 
+// Waits reports whether a restart still keeps the replica from voting freely.
+func (r *Replica) Waits() bool { return len(r.group.Awaits()) > 0 || r.group.Unsure() }
+
 // whyWaiting says how a restart keeps a range from electing a leader, and what an operator can do, or returns "".
 func (r *Replica) whyWaiting() string {
 	if nodes := r.group.Awaits(); len(nodes) > 0 {
 		return fmt.Sprintf("node %d has restarted and needs to hear from %s; %s", r.env.Node, text.Nodes(nodes), text.TrustAdvice(r.env.Node))
+	}
+	if r.group.Unsure() {
+		return fmt.Sprintf("node %d has restarted as its only replica, and needs to hear from every address in its --join, in case the cluster has grown; %s",
+			r.env.Node, text.TrustAdvice(r.env.Node))
 	}
 	if node := r.group.Stuck(); node != 0 {
 		return fmt.Sprintf("node %d has restarted and needs to hear from every other replica; %s", node, text.TrustAdvice(node))

@@ -31,6 +31,9 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 
 // applySplit moves no versions: both halves read the same engine. It divides the records.
 func (r *Replica) applySplit(c *pb.Command) {
+	r.env.Host.AwaitCommits() // the records of span deletes are read from the engine
+	// Whatever the right half logs follows this, so a restart knows to apply the split again: see MayOweAHalf.
+	r.group.Log().SaveCommit()
 	b, whole := r.env.Batch, r.applied
 	right := newState(c.Right.CloneVT())
 	right.setRange(b, right.desc)
@@ -48,6 +51,11 @@ func (r *Replica) applySplit(c *pb.Command) {
 	r.group.SetRange(r.desc)
 	r.changed()
 
+	// The half can have come and gone by a snapshot of its own, while one from before the split was on its way.
+	if by := r.env.Host.Tombstone(right.desc.Id); by != nil {
+		WriteTombstone(b, right.desc, by)
+		return
+	}
 	// If the split is being replayed, the log gives the child its vote and entries back.
 	child, err := start(r.env, right, nil)
 	if err != nil {

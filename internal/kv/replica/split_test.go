@@ -13,12 +13,7 @@ func TestACrashJustAfterASplitLosesNoState(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r := h.replicas[0]
 	r.applied.Threshold, r.applied.Collected, r.applied.FirstWrite, r.applied.LastWrite, r.applied.Rewound = 2, 1, 3, 5, 4
-	r.Submit(&Request{
-		Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: 2 * h.mono, Done: func(*pb.Response) {},
-	})
-	for h.turn(); len(h.replicas) == 1; {
-		h.syncOnce()
-	}
+	h.splitAt("m")
 	h.start()
 	left, right := h.replicas[0].applied, h.replicas[1].applied
 	if right.Index != 1 || !keys.Contains(h.replicas[1].desc.Span, []byte("m")) {
@@ -26,5 +21,61 @@ func TestACrashJustAfterASplitLosesNoState(t *testing.T) {
 	}
 	if right.Index, right.Term = left.Index, left.Term; right.String() != left.String() || right.Rewound != 4 {
 		t.Errorf("the new half has %v, and the old %v", right, left)
+	}
+}
+
+// splitAt returns once the split has been applied.
+func (h *testHost) splitAt(key string) {
+	answered := false
+	h.replicas[0].Submit(&Request{
+		Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte(key)}}}, RightID: 3, Deadline: 2 * h.mono, Done: func(*pb.Response) { answered = true },
+	})
+	for h.turn(); !answered; {
+		h.syncOnce()
+	}
+}
+
+// The engine has lost the split in a crash, and the node hears that it has left the left half before it has applied it again.
+func TestRemovalWaitsForASplitToBeAppliedAgain(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	h.Fatal(h.env.Batch.Commit())
+	h.splitAt("m")
+	h.env.Batch = h.engine.NewBatch()
+	h.reopenLog()
+	h.start()
+	whole, by := h.replicas[0], &pb.Range{Id: 2, Span: &pb.Span{End: []byte("m")}, Generation: 9, Members: []*pb.Member{{Node: 2, Since: 3}}}
+	tell := func() {
+		whole.Group().Receive(h.env.Leases.Peer(2), &pb.RangeMessage{Range: 2, Kind: pb.RangeMessage_REMOVED, Descriptors: []*pb.Range{by}})
+	}
+	if tell(); whole.Stopped() {
+		t.Fatalf("the replica was destroyed with the keys %s", keys.Format(whole.desc.Span))
+	}
+	h.turn()
+	if tell(); !whole.Stopped() || len(h.replicas) != 2 || h.replicas[1].Stopped() {
+		t.Errorf("the left half is removed: %v, and there are %d halves", whole.Stopped(), len(h.replicas))
+	}
+}
+
+func TestHalfThatHasComeAndGoneStaysGone(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	by := &pb.Range{Id: 3, Span: &pb.Span{Start: []byte("m")}, Generation: 9, Members: []*pb.Member{{Node: 2, Since: 3}}}
+	WriteTombstone(h.env.Batch, by, by)
+	h.tombstones = map[uint64]*pb.Range{3: by}
+	h.splitAt("m")
+	h.Fatal(h.env.Batch.Commit())
+	records, err := h.engine.Records()
+	h.Fatal(err)
+	if left, _ := Tombstone(records[3]); left == nil || len(h.replicas) != 1 {
+		t.Errorf("there are %d replicas, and the half has the records %q", len(h.replicas), records[3])
+	}
+}
+
+// The release with format 2 could store this.
+func TestHalfBesideItsTombstoneLoads(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	h.splitAt("m")
+	h.env.Batch.SetRecord(3, tombstoneKey, encode(&pb.Range{Id: 3, Generation: 9}))
+	if h.start(); len(h.replicas) != 2 {
+		t.Errorf("%d replicas were loaded", len(h.replicas))
 	}
 }

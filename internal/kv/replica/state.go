@@ -139,6 +139,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 			err = pb.DecodeStored(piece, rec.Value)
 			s.staged = append(s.staged, piece)
 		case mvcc.SpanDeleteRecord:
+		case tombstoneKey: // a build of format 2 could start a half beside it, which its range will remove again
 		default:
 			err = fmt.Errorf("its kind is unknown: %w", pb.ErrUnknown)
 		}

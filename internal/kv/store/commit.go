@@ -14,6 +14,9 @@ import (
 // commitWithin bounds how long it gathers, while there are turns.
 const commitWithin = 20 * time.Millisecond
 
+// simulatedCommit stands for the time that a commit takes, so that later turns can run before it has ended.
+const simulatedCommit = 10 * time.Millisecond
+
 type committer struct {
 	handed sched.Signal
 	// last is when a turn last left the loop's batch empty.
@@ -64,9 +67,18 @@ func (s *Store) commitSoon() {
 
 // runCommitter commits each batch that the loop hands over, unless the loop has needed it first.
 func (s *Store) runCommitter() {
-	for c := &s.committer; c.handed.Wait(s.ctx, sched.Forever); {
-		c.mu.Lock()
-		s.commitInOrder(c.batch)
-		c.mu.Unlock()
+	for s.committer.handed.Wait(s.ctx, sched.Forever) {
+		if s.cfg.Simulated {
+			sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedCommit))
+		}
+		s.commitHanded()
 	}
+}
+
+// commitHanded commits the batch that the loop is not filling. That has only whole entries.
+func (s *Store) commitHanded() {
+	c := &s.committer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.commitInOrder(c.batch)
 }

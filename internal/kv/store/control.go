@@ -65,6 +65,16 @@ func (s *Store) renewStatusSnapshot() {
 	s.statusSnapshot.Store(g)
 }
 
+// MetaBehind returns consensus.Group.Behind of the meta range, if this node leads it.
+func (s *Store) MetaBehind() (nodes []uint32, err error) {
+	err = s.onLoop(func() {
+		if meta := s.replicas.meta; meta != nil && meta.Leading() {
+			nodes = meta.Group().Behind()
+		}
+	})
+	return nodes, err
+}
+
 // MetaRoute returns the route of this node's replica of the meta range, or nil, as of the last heartbeat.
 func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
 	g := s.statusSnapshot.Load()

@@ -182,7 +182,10 @@ func (s *Store) shortenLog() {
 	buried := s.disk.buried
 	s.disk.flushing, s.disk.buried = true, nil
 	s.tasks.Go(func() {
-		s.fail(s.engine.FlushSeldom())
+		if err := s.engine.FlushSeldom(); err != nil {
+			s.fail(err)
+			return
+		}
 		_ = s.onLoop(func() { // a store that has stopped needs no shorter log
 			s.disk.flushing = false
 			for _, m := range marks {

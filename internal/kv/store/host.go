@@ -32,6 +32,8 @@ func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	return h.engine.NewReader(view)
 }
 
+func (h host) AwaitCommits() { h.commitHanded() }
+
 func (h host) Offload(lane replica.Lane, read func()) bool {
 	switch lane {
 	case replica.Plans:
@@ -48,11 +50,23 @@ func (h host) Born(r *replica.Replica) {
 	h.cfg.Router.Directory().Learn(r.Route())
 }
 
+func (h host) Tombstone(rangeID uint64) *pb.Range { return h.replicas.tombstones[rangeID] }
+
+func (h host) Discard(r *replica.Replica) {
+	desc := r.Range()
+	h.cfg.Logger.Warn("the range has gained voters that this copy of the folder never knew, so its replica is thrown away and rebuilt", "range", desc.Id)
+	r.Stop()
+	h.log.Remove(desc.Id, r.Group().ID())
+	h.env.Batch.Clear(desc.Id, replica.Space(desc.Id), desc.Span)
+	h.replicas.remove(r)
+}
+
 func (h host) Remove(r *replica.Replica, by *pb.Range) {
 	h.cfg.Logger.Debug("replica removed", "range", by.Id, "generation", by.Generation)
 	r.Stop()
 	replica.WriteTombstone(h.env.Batch, r.Range(), by)
-	h.replicas.remove(r, by)
+	h.replicas.remove(r)
+	h.replicas.tombstones[by.Id] = by
 	h.dropLog(by.Id)
 	h.cfg.Router.Directory().Learn(&pb.Route{Range: by})
 }

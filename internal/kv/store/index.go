@@ -51,10 +51,9 @@ func (x *index) add(r *replica.Replica) {
 	x.user = slices.Insert(x.user, x.after(desc.Span.GetStart()), placed{desc.Span.GetStart(), r})
 }
 
-func (x *index) remove(r *replica.Replica, by *pb.Range) {
-	delete(x.byID, by.Id)
+func (x *index) remove(r *replica.Replica) {
+	delete(x.byID, r.Range().Id)
 	x.touch(r)
-	x.tombstones[by.Id] = by
 	if r == x.meta {
 		x.meta = nil
 	}
@@ -120,6 +119,19 @@ func (x *index) intruder(desc *pb.Range) *replica.Replica {
 		}
 	}
 	return nil
+}
+
+// startingIn returns the replicas whose first keys are in a range of users' keys.
+func (x *index) startingIn(desc *pb.Range) (found []*replica.Replica) {
+	for _, p := range x.user[max(0, x.after(desc.Span.GetStart())-1):] {
+		if desc.Id == pb.MetaRange || !keys.Below(p.start, desc.Span.GetEnd()) {
+			break
+		}
+		if keys.Contains(desc.Span, p.start) {
+			found = append(found, p.Replica)
+		}
+	}
+	return found
 }
 
 // all yields every replica in a fixed order. None may be added or removed meanwhile.

@@ -22,7 +22,7 @@ func (s *Store) newLife(why string) {
 	}
 	s.cfg.NewLife()
 	s.env.Leases.NewLife(s.boot)
-	s.env.Trusted, s.env.Tokens = false, replica.Tokens{}
+	s.env.Trust, s.env.Tokens = nil, replica.Tokens{}
 	s.fail(s.recallAll())
 }
 
@@ -74,9 +74,9 @@ func (s *Store) waiting() *pb.Waiting {
 	w := &pb.Waiting{Life: s.boot}
 	var nodes []uint32
 	for r := range s.replicas.all() {
-		if awaited := r.Group().Awaits(); len(awaited) > 0 {
+		if r.Waits() {
 			w.Replicas++
-			nodes = append(nodes, awaited...)
+			nodes = append(nodes, r.Group().Awaits()...)
 		}
 	}
 	if w.Replicas == 0 {
@@ -95,7 +95,7 @@ func (s *Store) waiting() *pb.Waiting {
 	return w
 }
 
-// Trust admits the replicas that wait, and those still to come in this life, on an operator's word.
+// Trust lets the replicas that wait, and those still to come in this life, do without the nodes that an operator names.
 // If none waits, it does nothing.
 func (s *Store) Trust(word *pb.Trust) (refusal error) {
 	stopped := s.onLoop(func() {
@@ -109,7 +109,7 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
 		default:
 			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
-			s.env.Trusted = true
+			s.env.Trust = &pb.Trust{Stopped: slices.Concat(s.env.Trust.GetStopped(), word.GetStopped())}
 		}
 	})
 	if stopped != nil {

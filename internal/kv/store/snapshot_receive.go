@@ -123,10 +123,20 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	if by := s.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
 		return refuse("it is not a member")
 	}
+	// This also finds the halves that a copy of the folder split off while it ran alone, and that no other node knows of.
+	for _, r := range s.replicas.startingIn(desc) {
+		if !r.Stopped() && r.Group().OutgrownBy(desc) {
+			host{s}.Discard(r)
+		}
+	}
 	r := s.replicas.byID[desc.Id]
-	if r != nil && !r.Stopped() && consensus.Excludes(desc, r.Group().ID()) {
-		host{s}.Remove(r, desc)
-	} else if r != nil && r.Index() >= offer.Index {
+	switch {
+	case r == nil:
+	case r.MayOweAHalf(desc):
+		return refuse("it has yet to apply its own log")
+	case !r.Stopped() && consensus.Excludes(desc, r.Group().ID()):
+		r.Remove(desc)
+	case r.Index() >= offer.Index:
 		return pb.Errorf(pb.Code_STALE, "node %d has no need of a snapshot of range %d", s.cfg.Node, desc.Id)
 	}
 	if s.replicas.intruder(desc) != nil {

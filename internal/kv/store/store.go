@@ -56,7 +56,7 @@ type Config struct {
 	// LastStop is what CleanStop last returned for this folder, or nil.
 	LastStop *pb.CleanStop
 	// Others is consensus.Env's. It must not block.
-	Others func() (known []uint32, stranger uint32)
+	Others func() (nodes []uint32, unsure bool)
 	// Loop, if set, runs the turns. Otherwise they have a task of their own.
 	Loop sched.Loop
 	// Send must not block, and may drop the packet.

@@ -140,7 +140,7 @@ func (s *Store) checkRemoved(r *replica.Replica) {
 		return s.onLoop(func() {
 			for _, route := range append([]*pb.Route{response.GetLookup().GetMeta()}, response.GetLookup().GetRoutes()...) {
 				if by := route.GetRange(); by.GetId() == desc.Id && !r.Stopped() && consensus.Excludes(by, r.Group().ID()) {
-					host{s}.Remove(r, by)
+					r.Remove(by)
 				}
 			}
 		})

@@ -34,10 +34,11 @@ type Env struct {
 	Send func(*pb.RangeMessage)
 	// AfterSync runs f once everything appended to the log so far is durable.
 	AfterSync func(f func())
-	// Others returns the other nodes that this one knows of, and one that has called it without being known, or 0.
-	Others func() (known []uint32, stranger uint32)
-	// Trusted is an operator's word for this life of the node: see recall.go.
-	Trusted bool
+	// Others returns the other nodes that this one knows of, or that have called it. It is unsure while it
+	// has been told of addresses at which there may be more.
+	Others func() (nodes []uint32, unsure bool)
+	// Trust is an operator's word for this life of the node, or nil: see recall.go.
+	Trust *pb.Trust
 	// Room is what this node's disk can take.
 	Room pb.Room
 	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
@@ -62,6 +63,8 @@ type Owner interface {
 	SendSnapshot(to uint64)
 	// Removed says that a newer descriptor leaves this replica out.
 	Removed(by *pb.Range)
+	// Outgrown says that this replica takes itself for the only voter of a range that has others.
+	Outgrown()
 }
 
 // Group is one member of one Raft group.

@@ -26,6 +26,8 @@ type follower struct {
 
 	epoch uint64 // of the promise under which it supports this leader
 	match uint64 // the highest index that it has acknowledged
+	// joined is the log's last index when that support began. No earlier life of the follower had more.
+	joined uint64
 	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
 	owed uint64
 	// answered is the turn in which it last answered a heartbeat.
@@ -171,6 +173,16 @@ func (g *Group) Supported(node uint32) bool {
 	const nearly = 16
 	f := g.otherOn(node)
 	return f != nil && f.peer.Backs(f.epoch) != 0 && f.match > 0 && f.match+nearly >= g.applied
+}
+
+// Behind returns the voters that have not shown this leader, in their present lives, that they have all that they ever had.
+func (g *Group) Behind() (nodes []uint32) {
+	for _, f := range g.others {
+		if f.voter && (f.peer.Backs(f.epoch) == 0 || f.match < f.joined) {
+			nodes = append(nodes, f.peer.Node)
+		}
+	}
+	return nodes
 }
 
 // CaughtUp reports whether the member on a node has the whole log.

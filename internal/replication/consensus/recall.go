@@ -18,11 +18,10 @@ import (
 //     the replica's floor, and until its own log reaches that, it votes only for a log as good.
 //   - Token. The node stopped cleanly and recorded one voter as holder, and the holder has seen no life
 //     between that one and this. Any life that was admitted in between would have had to meet the holder.
-//   - Trust. An operator attests that the disk is the latest, and that the neighbours out of reach have stopped.
+//   - Trust. An operator attests that the disk is the latest, and that some neighbours have stopped. It is a recall without those.
 //
 // The voters meant are those of the newest membership that anyone has applied, and of all logged after it.
-// A sole voter asks every node within reach instead, since its disk may be from before the cluster grew. It first
-// listens for as long as it could not vote anyway, so that nodes which that disk never knew can speak up.
+// A sole voter asks every node instead: see sole.go.
 // Except after birth, the replica never votes in the term in which it is admitted.
 // Whoever answers a life refuses the node's lower ones for good, in case they still run: see lives.go.
 //
@@ -138,29 +137,14 @@ func (g *Group) otherVoters() (nodes []uint32) {
 func (g *Group) unheard() []uint32 {
 	nodes := g.otherVoters()
 	if len(nodes) == 0 {
-		nodes = g.signsOfGrowth()
+		nodes, _ = g.env.Others()
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), g.accounted)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node uint32) bool { return g.accounted(node) || g.excused(node) })
 }
 
-// signsOfGrowth returns the nodes that a sole voter must ask. It does without a known one that stays silent,
-// or a node that died while joining would stop a cluster that had never needed it.
-func (g *Group) signsOfGrowth() []uint32 {
-	nodes, stranger := g.env.Others()
-	if g.recall.rounds > stuckAfter {
-		nodes = slices.DeleteFunc(nodes, func(node uint32) bool { return !g.env.Leases.Peer(node).InTouch(g.now()) })
-	}
-	if stranger != 0 {
-		nodes = append(nodes, stranger)
-	}
-	return nodes
-}
-
-// knowsWhomToAsk reports whether the replica has other voters, or has listened for long enough.
-func (g *Group) knowsWhomToAsk() bool {
-	return g.env.Leases.Uptime() >= lease.Quiet || len(g.otherVoters()) > 0
-}
+// excused reports whether an operator has said that a node has stopped.
+func (g *Group) excused(node uint32) bool { return slices.Contains(g.env.Trust.GetStopped(), node) }
 
 // vouched reports whether the token's holder has vouched for it, and may.
 func (g *Group) vouched() bool {
@@ -177,10 +161,10 @@ func (g *Group) vouched() bool {
 	})
 }
 
-// decide admits the replica if it may be. One whose disk is known to be the latest needs no floor.
+// decide admits the replica if it may be. One whose disk a holder has shown to be the latest needs no floor.
 func (g *Group) decide() {
 	r := &g.recall
-	latest := g.env.Trusted || g.vouched()
+	latest := g.vouched()
 	if !r.admitted && (latest || g.knowsWhomToAsk() && len(g.unheard()) == 0) {
 		r.admitted, r.term = true, g.term
 		for _, a := range r.answers {
@@ -189,6 +173,9 @@ func (g *Group) decide() {
 		g.raiseTerm(r.term)
 		g.scheduleElection(0)
 		g.owner.Wake()
+	}
+	if r.admitted {
+		r.answers = slices.DeleteFunc(r.answers, func(a answer) bool { return g.excused(a.node) })
 	}
 	if latest || g.caughtUp() {
 		r.answers = nil

@@ -169,12 +169,34 @@ func TestTrustAdmitsAndEndsTheFloor(t *testing.T) {
 		for _, node := range answered {
 			r.hear(node, &pb.RangeMessage{LogTerm: 2, Index: 9})
 		}
-		r.env.Trusted = true
+		r.env.Trust = &pb.Trust{Stopped: []uint32{2, 3}}
 		r.tickRecall()
 		r.wantAwaits()
 		r.wantVote(5, 2, false)
 		r.wantVote(6, 2, true)
 	}
+}
+
+func TestTrustExcusesOnlyTheNodesThatItNames(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3, 4), 0)
+	r.env.Trust = &pb.Trust{Stopped: []uint32{4, 9}}
+	r.tickRecall()
+	r.wantAwaits(2, 3)
+	r.hear(2, &pb.RangeMessage{})
+	r.hear(3, &pb.RangeMessage{LogTerm: 2, Index: 9})
+	r.wantVote(6, 2, false)
+	r.wantVote(6, 9, true)
+}
+
+func TestSoleVoterWaitsForEveryNodeThatItKnowsOf(t *testing.T) {
+	r := restart(t, voters(1, 1), 0)
+	r.env.Others = func() ([]uint32, bool) { return []uint32{2, 3}, false }
+	r.hear(3, &pb.RangeMessage{Descriptors: []*pb.Range{{}}})
+	for range 4 * stuckAfter {
+		r.env.Leases.Advance(r.now() + askEvery)
+		r.tickRecall()
+	}
+	r.wantAwaits(2)
 }
 
 func TestBirthAdmitsOnlyTheLifeThatItNames(t *testing.T) {

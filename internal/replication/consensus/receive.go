@@ -19,6 +19,10 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.owner.Removed(m.Descriptors[0])
 		return
 	}
+	if g.outgrown(m) {
+		g.owner.Outgrown()
+		return
+	}
 	if len(m.Descriptors) > 0 && !g.hearLives(m.Descriptors[0]) {
 		return // it will be repeated
 	}
@@ -135,6 +139,7 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 	}
 	if m.Support > f.epoch {
 		f.epoch = m.Support
+		f.joined, _ = g.log.LastIndex()
 		g.owner.Republish()
 	}
 	if m.Reject && m.Index <= f.match {

@@ -63,6 +63,9 @@ func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
 	g.log.evict()
 }
 
+// SaveCommit logs the commit index, which Append does only along with something else.
+func (g *Group) SaveCommit() { g.write(nil) }
+
 // write buffers a record of the group's state and of entries that follow its last, and indexes them.
 func (g *Group) write(entries []*raftpb.Entry) {
 	l, last := g.log, g.last()

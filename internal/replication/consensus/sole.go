@@ -1,0 +1,53 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// A sole voter has nobody to recall from, and its disk may be a copy from before the range gained more. So it asks every
+// node that it knows of. It first listens for as long as it could not vote anyway, so that nodes which that disk never knew
+// can speak up. Only an operator's word lets it do without one that is silent.
+//
+// A copy that knew of nobody may have led since. It has then used terms and indexes that the real range has used
+// for other entries, which Raft cannot tell apart. So a sole voter that meets other voters keeps nothing.
+
+// knowsWhomToAsk reports whether the replica has other voters, or has listened for long enough.
+func (g *Group) knowsWhomToAsk() bool {
+	return len(g.otherVoters()) > 0 || g.env.Leases.Uptime() >= lease.Quiet && !g.Unsure()
+}
+
+// Unsure reports whether the replica is a sole voter that waits to hear from an address, and not from a node that it knows.
+func (g *Group) Unsure() bool {
+	if g.recall.admitted || g.env.Trust != nil || len(g.otherVoters()) > 0 {
+		return false
+	}
+	_, unsure := g.env.Others()
+	return unsure
+}
+
+func (g *Group) hasOtherVoter(desc *pb.Range) bool {
+	return slices.ContainsFunc(desc.Members, func(m *pb.Member) bool { return m.Node != g.env.Node && votes(desc, m) })
+}
+
+// sole reports whether the replica is the only voter, to the end of its log.
+func (g *Group) sole() bool {
+	return !g.hasOtherVoter(g.desc) && !slices.ContainsFunc(g.unapplied(), g.hasOtherVoter)
+}
+
+// OutgrownBy reports whether a descriptor that is in force for the replica's keys shows its disk to be from before they had
+// other voters. No range goes back to one, and a sole voter has every committed change in its own log.
+func (g *Group) OutgrownBy(desc *pb.Range) bool { return g.hasOtherVoter(desc) && g.sole() }
+
+// outgrown is OutgrownBy for a message.
+func (g *Group) outgrown(m *pb.RangeMessage) bool {
+	kind := raftpb.MessageType(m.Type)
+	if m.Kind == pb.RangeMessage_RAFT && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) {
+		return g.sole() // and yet another leads
+	}
+	return len(m.Descriptors) > 0 && g.OutgrownBy(m.Descriptors[0])
+}

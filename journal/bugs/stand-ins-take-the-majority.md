@@ -1,0 +1,14 @@
+# Two boots without a volume left every range without a majority
+
+**Found by** an independent model's test of suspected bugs.
+
+**How it showed.** Two machines booted without their volumes, one after the other. The documented steps then left each range with one replica of three, for good.
+
+**Cause.** A node stopped being a stand-in once it had taken over its predecessor's replicas, so the second was allowed to do the same. `nodes lost` never looked at majorities.
+
+**Fix.** A node is a stand-in until its predecessor is declared lost, and status says so when that holds another back. `nodes lost` refuses to take a range's last majority.
+
+**Tests.** `TestNoRangeComesToDependOnTwoStandIns`, two of whose cases demanded the old rule, and `TestNoRangeIsLeftWithoutAMajorityForGood`.
+The finder's script wants a healthy status beside the second stand-in, which it rightly no longer gets. I ran a copy that waits 15 s there instead.
+
+**Cost.** After a disk has been replaced, the next one is not rebuilt on its own machine until `ebb nodes lost` has been run for the first.
