@@ -14,7 +14,6 @@ import (
 const (
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
-	markSuffix    = ".newest"
 	// maxSpares has room for all that one reclaiming frees. Deleting a file holds up every sync behind it.
 	maxSpares = 12
 )
@@ -43,13 +42,17 @@ func (s *segment) corrupt(position uint64, what string) error {
 	return fmt.Errorf("%w: %s, byte %d: %s", ErrCorrupt, s.name(), s.offset(position), what)
 }
 
-// writeAt writes frames. When they grow the file it grows it further, up to limit: syncing blocks that
+// writeAt writes frames and a trailer. When they grow the file it grows it further, up to limit: syncing blocks that
 // already exist does not wait for the file system's own journal.
 func (s *segment) writeAt(frames []byte, position uint64, limit int64) error {
 	if _, err := s.file.WriteAt(frames, s.offset(position)); err != nil {
 		return err
 	}
-	end := s.offset(position) + int64(len(frames))
+	position += uint64(len(frames))
+	if _, err := s.file.WriteAt(s.trailer(position), s.offset(position)); err != nil {
+		return err
+	}
+	end := s.offset(position) + frameHeaderBytes
 	if end <= s.size {
 		return nil
 	}
@@ -72,7 +75,7 @@ type folder struct {
 	handle   vfs.File
 	segments []*segment // those with an open file
 	spares   []string   // reclaimed files that wait to be written over
-	mark     string     // the empty file that is named for the newest segment
+	mark     mark
 }
 
 func openFolder(opts Options) (*folder, error) {
@@ -107,40 +110,13 @@ func (f *folder) load() error {
 		} else if strings.HasSuffix(name, spareSuffix) {
 			err = f.FS.Remove(f.path(name))
 		} else if strings.HasSuffix(name, markSuffix) {
-			f.mark = name
+			f.mark.name = name
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if newest := strings.TrimSuffix(f.mark, markSuffix); newest != "" && (len(f.segments) == 0 || f.segments[len(f.segments)-1].name() < newest) {
-		return fmt.Errorf("%w: %s is missing", ErrCorrupt, newest)
-	}
 	return f.handle.Sync()
-}
-
-// markNewest records that s holds synced frames. Without that, a log that has lost its last file would look whole.
-// It needs no sync: an older mark only says less.
-func (f *folder) markNewest(s *segment) error {
-	old := f.mark
-	f.mark = s.name() + markSuffix
-	if old != "" {
-		return f.FS.Rename(f.path(old), f.path(f.mark))
-	}
-	file, err := f.FS.Create(f.path(f.mark), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-// unmark durably forgets the newest segment, which is about to go.
-func (f *folder) unmark() error {
-	old := f.mark
-	if f.mark = ""; old == "" {
-		return nil
-	}
-	return errors.Join(f.FS.Remove(f.path(old)), f.handle.Sync())
 }
 
 func (f *folder) open(s *segment, name string) (err error) {
@@ -195,6 +171,9 @@ func (f *folder) retire(s *segment) error {
 
 func (f *folder) close() error {
 	err := f.handle.Close()
+	if f.mark.file != nil {
+		err = errors.Join(err, f.mark.file.Close())
+	}
 	for _, s := range f.segments {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 )
 
 // The disk format. Fixed fields are little-endian; the fields of records are unsigned varints.
 //
-//	segment = magic[8] version[4] salt[4] start[8] checksum[4] frame... leftovers
+//	segment = magic[8] version[4] salt[4] start[8] checksum[4] frame... trailer leftovers
 //	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
 //	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
 //	        | removeRecord range | ceilingRecord timestamp | floorRecord position | lifeRecord node life
@@ -17,6 +18,9 @@ import (
 // A frame's header checksum also covers the segment's random salt and the frame's position. So neither the
 // leftovers in a recycled file nor a value that a user wrote can pass for a frame. Its durable field is the
 // position up to which the log had been synced before it was written, which tells damage from a torn write.
+//
+// Each write ends in a trailer, which the next overwrites. It is the header of a frame that is too long to exist,
+// and shows that the file once ended there. A segment may lack one.
 const (
 	magic              = "ebb-raft"
 	formatVersion      = 1
@@ -77,6 +81,13 @@ func (s *segment) finishFrames(frames []byte, position uint64) {
 		le.PutUint32(frame, s.headerChecksum(frame, position+at))
 		at += uint64(len(frame))
 	}
+}
+
+func (s *segment) trailer(position uint64) []byte {
+	t := make([]byte, frameHeaderBytes)
+	le.PutUint64(t[8:], math.MaxUint64)
+	le.PutUint32(t, s.headerChecksum(t, position))
+	return t
 }
 
 // isFrameHeader reports whether data, found at position, starts with a header that was written there.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -20,7 +21,11 @@ type recovery struct {
 // recover replays every segment, and leaves the stream ending at the last whole frame.
 func (l *Log) recover() error {
 	dir := l.writer.folder
-	if err := dir.load(); err != nil || len(dir.segments) == 0 {
+	if err := dir.load(); err != nil {
+		return err
+	}
+	marked, err := dir.readMark()
+	if err != nil || len(dir.segments) == 0 {
 		return err
 	}
 	l.segments = slices.Clone(dir.segments)
@@ -44,15 +49,24 @@ func (l *Log) recover() error {
 	if first.start > r.floor {
 		return fmt.Errorf("%w: the files before %s are missing", ErrCorrupt, first.name())
 	}
+	// A file that ends in its trailer is whole. It was copied before the mark was, and is merely an older log.
+	if end < marked && !bytes.HasPrefix(data[last.offset(end):], last.trailer(end)) {
+		return last.corrupt(end, "a frame that had been synced is cut short or fails its checksum")
+	}
 	if err := last.rewrite(data, max(r.synced, last.start), end); err != nil {
 		return err
 	}
 	l.open.start = end
 	if end == last.start { // it holds nothing, and the next segment needs its name
 		l.segments = l.segments[:len(l.segments)-1]
-		return errors.Join(dir.unmark(), dir.retire(last))
+		if err := errors.Join(dir.unmark(), dir.retire(last)); err != nil || len(l.segments) == 0 {
+			return err
+		}
 	}
-	return nil
+	if err := dir.setMark(l.segments[len(l.segments)-1], end); err != nil {
+		return err
+	}
+	return dir.syncMark()
 }
 
 // segment replays one file, and returns the position after its last whole frame.

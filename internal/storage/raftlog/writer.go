@@ -14,6 +14,8 @@ type batch struct {
 	data    []byte     // whole frames
 	begins  []*segment // to create; each starts at a frame of data
 	retires []*segment // to delete once data is durable
+	// onlyCopy says that no other node need have data before it is acknowledged.
+	onlyCopy bool
 }
 
 func (b *batch) end() uint64 { return b.start + uint64(len(b.data)) }
@@ -36,6 +38,7 @@ func (b *batch) moveTo(next *batch) {
 		next.data = append(next.data, b.data...)
 		next.begins = append(next.begins, b.begins...)
 		next.retires = append(next.retires, b.retires...)
+		next.onlyCopy = next.onlyCopy || b.onlyCopy
 	}
 	b.reset(end)
 }
@@ -113,6 +116,11 @@ func (w *writer) write(b *batch) error {
 	if err := w.append(b.data[w.durable-b.start:]); err != nil {
 		return err
 	}
+	if b.onlyCopy {
+		if err := w.folder.syncMark(); err != nil {
+			return err
+		}
+	}
 	for _, s := range b.retires {
 		if err := w.folder.retire(s); err != nil {
 			return err
@@ -134,9 +142,6 @@ func (w *writer) append(frames []byte) error {
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
-	first := w.durable == s.start
-	if w.durable += uint64(len(frames)); first {
-		return w.folder.markNewest(s)
-	}
-	return nil
+	w.durable += uint64(len(frames))
+	return w.folder.setMark(s, w.durable)
 }
