@@ -25,3 +25,6 @@ ends in its trailer is whole and merely older. To the released builds a trailer 
 **Tests.** `TestDamageToTheLastSyncIsNotTakenForATornWrite` flips, cuts and zeroes at every byte. `TestOnlyVoterNoticesDamageAfterPowerLoss` does it in the simulator.
 
 **Cost.** Two small writes to the kernel's cache for each sync. In a cluster of one node, a second fsync for each write.
+
+The change moved the simulator's random draws, and `TestGroupsUnderCrashes` then found no moment to strike at. It waited 5 s for a message that comes about every 2 s, and so failed for 1 seed in 40 before and 5 after,
+while transactions flowed as usual. It waits for up to a minute, and its checks are unchanged. The first case's variant with `trust` needed a copy that does not trust a node which has refused to start.

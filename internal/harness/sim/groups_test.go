@@ -35,7 +35,8 @@ func isGroupResolve(r *pb.Request) bool { return len(r.GetResolve().GetOutcome()
 func TestGroupsUnderCrashes(t *testing.T) {
 	playGroups(t, func(c *cluster) {
 		for _, step := range slices.Repeat([]func(*pb.Request) bool{isGroupCommit, isGroupResolve}, 2) {
-			from, to := c.await(5*time.Second, step)
+			// Most groups commit at their coordinator's own node. One of several crosses the network only every few seconds.
+			from, to := c.await(time.Minute, step)
 			if to == nil {
 				c.fail("scenario", "no group reached the step")
 			}
