@@ -98,6 +98,7 @@ func TestDamageStopsTheStart(t *testing.T) {
 		{"raft folder missing", "store/raft", os.RemoveAll},
 		{"log file missing", "store/raft/*.log", os.Remove},
 		{"log flipped", "store/raft/*.log", flip(0.5)},
+		{"log cut", "store/raft/*.log", halve},
 		{"log header flipped", "store/raft/*.log", flip(0)},
 		{"data folder missing", "store/data", os.RemoveAll},
 		{"table missing", "store/data/0*.sst", os.Remove},
@@ -105,6 +106,8 @@ func TestDamageStopsTheStart(t *testing.T) {
 		{"manifest missing", "store/data/MANIFEST-*", os.Remove},
 		{"manifest marker missing", "store/data/marker.manifest.*", os.Remove},
 		{"manifest flipped at its start", "store/data/MANIFEST-*", flip(0.02)},
+		{"manifest flipped at its end", "store/data/MANIFEST-*", flip(1)},
+		{"manifest cut", "store/data/MANIFEST-*", halve},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			r := &rig{t, l.Cluster, l.Client}
@@ -190,10 +193,14 @@ func TestLogDamagedWhileRunning(t *testing.T) {
 // even though the newest writes were only on it and one other.
 func TestHiddenDamageHeals(t *testing.T) {
 	for name, damage := range map[string]func(r *rig, old string){
-		"old log":          func(r *rig, old string) { r.replaceFolder(r.largest("store/raft"), filepath.Join(old, "store/raft")) },
-		"old tables":       func(r *rig, old string) { r.replaceFolder(r.largest("store/data"), filepath.Join(old, "store/data")) },
-		"log cut":          func(r *rig, _ string) { r.must(halve(r.largest("store/raft/*.log"))) },
-		"manifest flipped": func(r *rig, _ string) { r.must(flip(1)(r.largest("store/data/MANIFEST-*"))) },
+		"old log":    func(r *rig, old string) { r.replaceFolder(r.largest("store/raft"), filepath.Join(old, "store/raft")) },
+		"old tables": func(r *rig, old string) { r.replaceFolder(r.largest("store/data"), filepath.Join(old, "store/data")) },
+		"log cut, and its mark too": func(r *rig, _ string) {
+			r.must(errors.Join(halve(r.largest("store/raft/*.log")), halve(r.largest("store/raft/*.newest"))))
+		},
+		"manifest flipped, and its mark too": func(r *rig, _ string) {
+			r.must(errors.Join(flip(1)(r.largest("store/data/MANIFEST-*")), flip(1)(r.largest("store/data/synced-manifest"))))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type bench struct {
 	nodes sync.Map // by address
 	// hangs picks the calls that wait, at any address, until it is replaced.
 	hangs atomic.Pointer[func(address string, op errorfs.Op) bool]
+	// noInodes says that n1 can make no table, though it has bytes to spare.
+	noInodes atomic.Bool
 }
 
 func newBench(t *testing.T, splitKeys ...[]byte) *bench {
@@ -39,6 +42,9 @@ func newBench(t *testing.T, splitKeys ...[]byte) *bench {
 
 func (b *bench) start(address string) {
 	fs := errorfs.Wrap(memDisk{vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if b.noInodes.Load() && address == "n1" && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
 		if hangs := b.hangs.Load(); hangs != nil && (*hangs)(address, op) {
 			for b.hangs.Load() == hangs {
 				time.Sleep(time.Millisecond)
@@ -59,6 +65,7 @@ func (b *bench) start(address string) {
 	b.nodes.Store(address, n)
 	b.Cleanup(func() {
 		b.hangs.Store(nil)
+		b.noInodes.Store(false)
 		b.nodes.Delete(address)
 		b.must(n.Close())
 	})
@@ -95,6 +102,23 @@ func TestHungTablesAreNoWorseThanADeadNode(t *testing.T) {
 	})
 	b.hangs.Store(nil)
 	b.eventually(30*time.Second, b.healthy)
+	b.audit()
+}
+
+func TestDiskWithoutInodesIsNoWorseThanADeadNode(t *testing.T) {
+	b := newBench(t, []byte("b"), []byte("c"))
+	b.noInodes.Store(true)
+	for _, prefix := range []string{"a", "b", "c"} {
+		b.load(500, 32*kib, numbered(prefix))
+	}
+	b.eventually(10*time.Second, func() error {
+		if err := b.healthy(); err == nil || !strings.Contains(err.Error(), "inodes") {
+			return fmt.Errorf("status does not give the cause: %w", err)
+		}
+		return nil
+	})
+	b.noInodes.Store(false)
+	b.eventually(time.Minute, b.healthy)
 	b.audit()
 }
 

@@ -18,6 +18,10 @@ func (d memDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts
 	return memFile{f}, nil
 }
 
+func (memDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+}
+
 type memFile struct{ vfs.File }
 
 // WriteAt extends the file at once, with Write, which continues where the last Read ended.

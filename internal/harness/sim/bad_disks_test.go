@@ -105,6 +105,22 @@ func TestSettlingWaitsForRoom(t *testing.T) {
 	})
 }
 
+// No disk is full. The markers stack up to their limit long before the threshold passes them.
+func TestLowDisksDoNotStopRewinds(t *testing.T) {
+	s := calm(3)
+	s.settings.Retention = 20 * time.Second
+	play(t, s, func(c *cluster) {
+		defer c.onAll(c.machines, func(m *machine) func() { return c.leaveFree(m, shortOfRoom) })()
+		c.driver.Sleep(time.Second)
+		c.admin.timeout = 10 * time.Second
+		for range 20 {
+			good := c.write("a")
+			c.write("a")
+			c.require("a rewind", &c.admin.rewind(rewindOf(points("a"), good, "")).Call, check.OK)
+		}
+	})
+}
+
 func TestDeletingOtherKeysMakesRoomBesideAMarker(t *testing.T) {
 	const noneToLend = 200 << 20
 	play(t, calm(3), func(c *cluster) {

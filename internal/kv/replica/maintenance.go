@@ -38,7 +38,7 @@ const (
 	// SettleNeeded keeps the rest of a disk for traffic. It allows what SettleOverdue does, and ranges with a long chain.
 	SettleNeeded
 	// SettleOverdue allows a range's markers once the threshold has passed them all. They then keep
-	// collection from giving back more than they take.
+	// collection from giving back more than they take. It also allows those that could hold up another rewind.
 	SettleOverdue
 	// SettleBegun allows only an overdue range that has begun, while the room of the one before comes back.
 	SettleBegun
@@ -57,7 +57,8 @@ func (r *Replica) maySettle() bool {
 	if len(r.markers) == 0 {
 		return false
 	}
-	overdue := r.markers[len(r.markers)-1].At <= r.applied.Threshold
+	// A rewind that the markers hold up has a pin, which may keep the threshold from ever passing them.
+	overdue := r.markers[len(r.markers)-1].At <= r.applied.Threshold || len(r.markers) >= maxStacked
 	switch r.env.Settling {
 	case SettleAll:
 		return true

@@ -22,7 +22,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		env, clock := s.env, s.cfg.Clock
 		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
-				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: "the disk is full, so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
+				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: s.disk.room.whyFull() + ", so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
 			})
 		}
 		if p := s.ailing(); p != nil {

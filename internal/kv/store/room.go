@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -10,9 +12,9 @@ import (
 // kind of writing stops in turn, so that none can take what a more needed one would use:
 //
 //	data / 4     settling that nothing waits for, which could take what a day of traffic needs
-//	2 reserves   settling, unless collection is waiting for it
+//	2 reserves   settling, unless collection or a rewind is waiting for it
 //	1            users' puts, and new replicas: the disk is FULL
-//	1/2          all settling that stores anything, and snapshots that replace larger replicas
+//	1/2          all settling that stores anything, and snapshots, but for those that halve a replica
 //	1/4          users' deletes: the disk is SPENT
 //	1/8          compactions
 //	0            flushes; the log and the manifest go on into the ballast
@@ -32,10 +34,20 @@ type room struct {
 	free, reserve uint64
 	// data is the size of the engine.
 	data uint64
+	// stuck is why the engine cannot write tables. Nothing then counts as free.
+	stuck error
 }
 
 // short reports whether work that can wait should.
 func (r room) short() bool { return r.free < 2*r.reserve }
+
+// whyFull is for the operator of a node that takes no more data.
+func (r room) whyFull() string {
+	if r.stuck != nil {
+		return fmt.Sprintf("the disk takes no more tables (%v; check its inodes and quota, and the limit on open files)", r.stuck)
+	}
+	return "the disk is full"
+}
 
 // level returns what the node can take. It takes a little more room to leave a level than to enter it.
 func (r room) level(was pb.Room) pb.Room {
@@ -72,6 +84,8 @@ func (r room) fits(snapshot, replica, others uint64) bool {
 	switch {
 	case r == room{}:
 		return true
+	case snapshot < replica/2 && snapshot+others < r.free/2:
+		return true // however little is free, or the node that filled first could never shrink
 	case snapshot+others+r.reserve/2 > r.free:
 		return false
 	}
@@ -94,7 +108,9 @@ func (s *Store) measureRoom() (r room, ok bool) {
 	}
 	r.data = s.engine.DiskBytes()
 	r.free, r.reserve = usage.AvailBytes, min(max(r.data/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
-	if r.short() {
+	if r.stuck = s.engine.Stuck(); r.stuck != nil {
+		r.free = 0
+	} else if r.short() {
 		r.free += s.engine.TransientBytes()
 	}
 	s.engine.SetRoom(r.reserve/8, r.short())
@@ -106,7 +122,7 @@ func (s *Store) setRoom(measured room) {
 	d.room, s.env.Room = measured, measured.level(was)
 	if s.env.Room != was {
 		if was == pb.Room_AMPLE {
-			s.cfg.Logger.Warn("the disk is nearly full, so the node takes no more data", "free", measured.free)
+			s.cfg.Logger.Warn(measured.whyFull()+", so the node takes no more data", "free", measured.free)
 		} else if s.env.Room == pb.Room_AMPLE {
 			s.cfg.Logger.Info("the disk has room again", "free", measured.free)
 		}

@@ -35,6 +35,9 @@ func TestWhichSnapshotsFit(t *testing.T) {
 		{"but only half of it", 1000, 501, 501, 0, false},
 		{"a full disk takes a smaller replica", 700, 200, 400, 0, true},
 		{"but not one that gains it little", 999, 390, 400, 0, false},
+		{"a spent disk takes a replica that has been emptied", 10, 0, 400, 0, true},
+		{"or halved", 240, 100, 400, 0, true},
+		{"but not with most of what it has left", 240, 100, 400, 20, false},
 	} {
 		if got := (room{free: c.free, reserve: 1000}).fits(c.snapshot, c.replica, c.others); got != c.want {
 			t.Errorf("%s: got %v", c.why, got)

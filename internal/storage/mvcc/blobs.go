@@ -4,16 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const blobSuffix = ".blob"
 
 // checkBlobs looks for blob files that are missing or cut short. Pebble does that for tables when it
-// opens, but finds it of a blob file only on the first read, and then panics.
+// opens, but finds it of a blob file only on the first read.
 func (e *Engine) checkBlobs() error {
 	var want, have uint64
 	for range 5 { // a compaction may replace files meanwhile
@@ -44,13 +47,37 @@ func (e *Engine) blobSize(name string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	size, err := checkFooter(file)
+	return uint64(size), errors.Join(err, file.Close())
+}
+
+// checkFooter returns the size of a blob file, or 0 and what is wrong with its end.
+func checkFooter(file vfs.File) (int64, error) {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return 0, errors.Join(err, file.Close())
+		return 0, err
 	}
-	size := uint64(readable.Size())
 	if _, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{}); err != nil {
-		size = 0
+		return 0, err
 	}
-	return size, errors.Join(err, readable.Close())
+	return readable.Size(), nil
+}
+
+// openBlob finds a blob file missing or cut short before Pebble can, which would panic.
+func (fs bufferedFS) openBlob(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	fatal := fs.upkeep.options.Fatal
+	file, err := fs.FS.Open(name, opts...)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, corrupt(fatal, name, "it is missing")
+	} else if err != nil {
+		return nil, err
+	}
+	size, err := checkFooter(file)
+	if pebble.IsCorruptionError(err) {
+		err = corrupt(fatal, name, err.Error())
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return checkedFile{File: file, name: name, fatal: fatal, blobBytes: size}, nil
 }

@@ -31,6 +31,7 @@ var formatKey = appendPrefix(nil, regionOwn, []byte("format"))
 type Engine struct {
 	db      *pebble.DB
 	options Options
+	files   *markingFS
 	pebble  *pebble.Options
 	upkeep  *upkeep
 	yield   func()
@@ -48,21 +49,24 @@ type Engine struct {
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
 	e := &Engine{options: o, upkeep: newUpkeep(o), yield: o.Budget.Yield}
-	e.pebble = o.pebble(e.upkeep)
-	e.pebble.EventListener = e.upkeep.listener()
-	e.pebble.EnsureDefaults()
 	err := rewriteManifests(o.FS, o.Dir)
+	if err == nil {
+		e.files, err = openMarking(o.FS, o.Dir)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, err)
 	}
+	e.pebble = o.pebble(e.files, e.upkeep)
+	e.pebble.EventListener = e.upkeep.listener()
+	e.pebble.EnsureDefaults()
 	e.pebble.Cache = pebble.NewCache(e.pebble.CacheSize)
 	defer e.pebble.Cache.Unref() // the database holds it until it closes
 	e.loan.cache = e.pebble.Cache
 	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, markDamage(err))
+		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(markDamage(err), e.files.mark.Close()))
 	}
 	if err := errors.Join(e.checkFormat(), e.checkBlobs(), e.dead.open(e.db, o), o.FS.RemoveAll(e.incomingDir())); err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close()))
+		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close(), e.files.mark.Close()))
 	}
 	e.upkeep.start(e.db, e.pebble.MemTableSize)
 	return e, nil
@@ -142,7 +146,7 @@ func (e *Engine) Close() error {
 	if errors.Is(err, errStuck) {
 		err = nil
 	}
-	return errors.Join(err, e.db.Close())
+	return errors.Join(err, e.db.Close(), e.files.mark.Close())
 }
 
 // Pressure says how far flushes and compactions are behind. From 1 up, writes should be refused.

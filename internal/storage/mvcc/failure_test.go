@@ -17,7 +17,7 @@ import (
 // openFragile returns a fixture with Pebble's own background work, and a way to wait for the failure that stops it.
 func openFragile(t *testing.T, fs vfs.FS, dir string) (f *fixture, stopsWith func(words ...string) error) {
 	failures := make(chan error, 1)
-	engine, err := Open(Options{FS: fs, Dir: dir, Fatal: func(err error) {
+	engine, err := Open(Options{FS: fs, Dir: dir, blobAge: 2 * time.Second, Fatal: func(err error) {
 		select {
 		case failures <- err:
 		default:
@@ -35,7 +35,7 @@ func openFragile(t *testing.T, fs vfs.FS, dir string) (f *fixture, stopsWith fun
 				}
 			}
 			return err
-		case <-time.After(10 * time.Second):
+		case <-time.After(time.Minute):
 			t.Fatal("the engine has not asked to stop")
 			return nil
 		}
@@ -140,4 +140,28 @@ func TestDeletedDataIsReclaimedAfterARestartOnceThereIsRoomToCompact(t *testing.
 		}
 	}
 	f.must(f.engine.Close())
+}
+
+func TestEngineThatCannotFlushSaysSo(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			t.Parallel()
+			var failing atomic.Bool
+			f, _ := openFragile(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && op.Kind == errorfs.OpCreate && IsDataFile(op.Path) {
+					return &os.PathError{Op: "open", Path: op.Path, Err: errno}
+				}
+				return nil
+			})), "data")
+			failing.Store(true)
+			f.put("k", 10, "v", "")
+			flushed := make(chan error)
+			go func() { flushed <- f.engine.Flush() }()
+			f.await("the engine to be stuck", func() bool { return errors.Is(f.engine.Stuck(), errno) })
+			failing.Store(false)
+			f.must(<-flushed)
+			f.await("the engine to recover", func() bool { return f.engine.Stuck() == nil })
+			f.must(f.engine.Close())
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"time"
@@ -41,10 +42,19 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	}
 	buffer := writeBuffers.Get().(*bufio.Writer)
 	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}, nil
+	file = &bufferedFile{File: file, buffer: buffer, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}
+	if category == rewriteCategory {
+		output := &rewriteOutput{File: file, name: name}
+		fs.upkeep.blobs.output.Store(output)
+		return output, nil
+	}
+	return file, nil
 }
 
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasSuffix(name, blobSuffix) {
+		return fs.openBlob(name, opts...)
+	}
 	file, err := fs.FS.Open(name, opts...)
 	if err != nil || !IsDataFile(name) {
 		return file, err
@@ -59,20 +69,32 @@ type checkedFile struct {
 	vfs.File
 	name  string
 	fatal func(error)
+	// blobBytes is the size of a blob file. All of its blocks are tested, since Pebble may panic at a bad one.
+	blobBytes int64
 }
 
 const largeBlock = 64 << 10
 
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if end := n - block.TrailerLen; err == nil && n >= largeBlock {
+	inBlob := offset+int64(len(p)) < f.blobBytes // and not its footer
+	if n < len(p) && errors.Is(err, io.EOF) {
+		return n, corrupt(f.fatal, f.name, "it has been cut short")
+	}
+	if end := n - block.TrailerLen; err == nil && (n >= largeBlock || inBlob && end >= 0) {
 		sum := block.Checksummer{Type: block.ChecksumTypeCRC32c}
 		if sum.Checksum(p[:end], p[end]) != binary.LittleEndian.Uint32(p[end+1:]) {
-			err = fmt.Errorf("%w: %s is corrupt: the block at byte %d fails its checksum", ErrCorrupt, f.name, offset)
-			f.fatal(err)
+			err = corrupt(f.fatal, f.name, fmt.Sprintf("the block at byte %d fails its checksum", offset))
 		}
 	}
 	return n, err
+}
+
+// corrupt reports a damaged file, and returns an error that Pebble passes on without taking it for one of its own.
+func corrupt(fatal func(error), name, why string) error {
+	err := fmt.Errorf("%w: %s is corrupt: %s", ErrCorrupt, name, why)
+	fatal(err)
+	return err
 }
 
 // bufferedFile is written once, from start to end, and is not read until it has been closed.

@@ -19,7 +19,7 @@ func rewriteManifests(fsys vfs.FS, dir string) error {
 		return nil
 	}
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, "MANIFEST-") {
+		if err == nil && strings.HasPrefix(name, manifestPrefix) {
 			err = rewriteTail(fsys, fsys.PathJoin(dir, name))
 		}
 	}

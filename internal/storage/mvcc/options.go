@@ -35,6 +35,8 @@ type Options struct {
 	MustExist bool
 	// Fatal, if set, is told that a file is damaged, or that what is on disk is no longer known.
 	Fatal func(error)
+
+	blobAge time.Duration // for tests, which cannot wait a minute
 }
 
 const (
@@ -68,12 +70,12 @@ func (o Options) withDefaults() Options {
 
 // pebble returns the settings that journal/storage-tuning.md measures. The format is named rather
 // than "newest", so that upgrading the library does not change what is on disk.
-func (o Options) pebble(u *upkeep) *pebble.Options {
+func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	// Large memtables make a level 0 that holds more for its depth, but the smallest nodes have no room for them.
 	memtable := min(max(o.Memory/8, o.Memory/4-8<<20), 64<<20)
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(o.Memory>>25), 4))
 	p := &pebble.Options{
-		FS:                          bufferedFS{o.FS, u},
+		FS:                          bufferedFS{files, u},
 		Logger:                      logger{o.Logger, o.Fatal},
 		ErrorIfNotExists:            o.MustExist,
 		Comparer:                    comparer,
@@ -110,12 +112,12 @@ func (o Options) pebble(u *upkeep) *pebble.Options {
 	// table that it passes. Apart, it is read only by whoever wants it.
 	p.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
+			Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: cmp.Or(o.blobAge, blobAge), TargetGarbageRatio: u.blobGarbageRatio(),
 		}
 	}
 	p.Experimental.SpanPolicyFunc = keepUsersApart
 	if o.ManualFlush {
-		p.FS, p.TargetByteDeletionRate = o.FS, 0
+		p.FS, p.TargetByteDeletionRate = files, 0
 		// Memtables start small and double; Pebble flushes by itself only at half of this.
 		p.MemTableSize = 1 << 30
 		p.DisableAutomaticCompactions = true

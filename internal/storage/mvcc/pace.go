@@ -23,6 +23,7 @@ const (
 const (
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 )
 
 func classOf(category vfs.DiskWriteCategory) budget.Class {

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -55,7 +56,7 @@ func (u *upkeep) keepReclaiming(ctx context.Context) {
 		before := written[0]
 		written = append(written[1:], u.written.Load())
 		eager := func() bool { return u.short.Load() || u.written.Load()-before < quietBytes }
-		if err := u.reclaim(ctx, eager); err != nil && ctx.Err() == nil {
+		if err := errors.Join(u.tendBlobs(), u.reclaim(ctx, eager)); err != nil && ctx.Err() == nil {
 			u.backgroundError(err)
 		}
 	}

@@ -3,7 +3,9 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // SetRoom says how many bytes of the disk compactions and snapshots must leave free, and whether
@@ -26,6 +28,45 @@ func (e *Engine) TransientBytes() uint64 {
 
 // Reclaiming reports whether deleted data's space is on its way back.
 func (e *Engine) Reclaiming() bool { return e.upkeep.garbage.working.Load() }
+
+// Stuck returns why the engine can take no more data, if its flushes keep failing, or its compactions do and it is
+// behind. The free bytes do not show that: a disk may be out of inodes or over a quota, or the process out of descriptors.
+func (e *Engine) Stuck() error {
+	if e.options.ManualFlush {
+		return nil
+	}
+	if err := e.upkeep.failedFlushes.lasting(); err != nil || e.Pressure() < 1 {
+		return err
+	}
+	return e.upkeep.failedCompactions.lasting()
+}
+
+// stuckAfter is how long one kind of work must have been failing.
+const stuckAfter = time.Second
+
+// failures is the present run of failures of one kind of work.
+type failures struct{ first atomic.Pointer[failure] }
+
+type failure struct {
+	err error
+	at  time.Time
+}
+
+// note is told how each try ended. Pebble also gives errors for work that was cancelled, or had nothing to write.
+func (f *failures) note(err error) {
+	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+		f.first.CompareAndSwap(nil, &failure{errno, time.Now()})
+	} else {
+		f.first.Store(nil)
+	}
+}
+
+func (f *failures) lasting() error {
+	if first := f.first.Load(); first != nil && time.Since(first.at) >= stuckAfter {
+		return first.err
+	}
+	return nil
+}
 
 // checkFloor fails a table that would take the last of the disk from flushes and the Raft log.
 func (u *upkeep) checkFloor() error {

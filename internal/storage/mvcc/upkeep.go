@@ -57,6 +57,9 @@ type upkeep struct {
 	short atomic.Bool
 
 	garbage reclaimer
+	blobs   blobRewrites
+
+	failedFlushes, failedCompactions failures
 }
 
 func newUpkeep(o Options) *upkeep {
@@ -66,12 +69,14 @@ func newUpkeep(o Options) *upkeep {
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
 func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		FlushBegin:      func(pebble.FlushInfo) { u.flushBegins() },
-		FlushEnd:        func(pebble.FlushInfo) { u.notify() },
-		CompactionEnd:   func(pebble.CompactionInfo) { u.notify() },
-		TableIngested:   func(pebble.TableIngestInfo) { u.notify() },
-		TableDeleted:    func(pebble.TableDeleteInfo) { u.notify() },
-		BackgroundError: u.backgroundError,
+		FlushBegin:         func(pebble.FlushInfo) { u.flushBegins() },
+		FlushEnd:           func(info pebble.FlushInfo) { u.failedFlushes.note(info.Err); u.notify() },
+		CompactionEnd:      func(info pebble.CompactionInfo) { u.failedCompactions.note(info.Err); u.notify() },
+		BlobFileRewriteEnd: u.rewriteEnds,
+		BlobFileDeleted:    func(pebble.BlobFileDeleteInfo) { u.notify() },
+		TableIngested:      func(pebble.TableIngestInfo) { u.notify() },
+		TableDeleted:       func(pebble.TableDeleteInfo) { u.notify() },
+		BackgroundError:    u.backgroundError,
 		// Carrying on would leave keys unreadable that other replicas hold, and compaction stuck.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			u.options.Fatal(fmt.Errorf("%w: %s is corrupt: %w", ErrCorrupt, info.Path, info.Details))
@@ -107,6 +112,7 @@ func (u *upkeep) backgroundError(err error) {
 
 func (u *upkeep) start(db *pebble.DB, memtable uint64) {
 	u.db, u.memtable = db, memtable
+	u.blobs.allowed.Store(true)
 	if u.options.ManualFlush {
 		return
 	}
@@ -200,5 +206,6 @@ func (u *upkeep) measure() {
 	pressure := max(waiting/(softMemtables-1), float64(m.Levels[0].Sublevels)/softSublevels)
 	u.pressureBits.Store(math.Float64bits(pressure))
 	u.setDebts(m, waiting)
-	u.diskBytes.Store(m.DiskSpaceUsage())
+	// Pebble counts its local blob files from 0 at each start, and that wraps as the older ones go.
+	u.diskBytes.Store(m.DiskSpaceUsage() - m.BlobFiles.Local.LiveSize + m.BlobFiles.LiveSize)
 }

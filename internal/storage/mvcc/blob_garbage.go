@@ -1,0 +1,109 @@
+package mvcc
+
+import (
+	"errors"
+	"io/fs"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compaction drops only its references to large values. Their space comes back when Pebble rewrites their blob file.
+// It reports a failed rewrite to one listener alone, leaves the output open and in place, and tries again at once.
+
+const (
+	// blobAge is how long a blob file is left alone, since all its values may yet go.
+	blobAge = time.Minute
+	// rewritePause follows a failed rewrite, and separates the reminders that Pebble gets to begin one.
+	rewritePause = 5 * time.Second
+)
+
+// blobRewrites is what upkeep knows of the rewrites, of which Pebble runs one at a time.
+type blobRewrites struct {
+	// allowed is set once the blob files have been checked, and cleared for a while by a failure.
+	allowed atomic.Bool
+	// output is that of the rewrite under way, and abandoned that of one which has failed.
+	output, abandoned atomic.Pointer[rewriteOutput]
+	// next is when tendBlobs next acts, in Unix nanoseconds.
+	next atomic.Int64
+}
+
+// rewriteOutput can be closed while Pebble's writer, which a failed rewrite does not stop, is still using it.
+type rewriteOutput struct {
+	vfs.File
+	name   string
+	mu     sync.Mutex
+	closed bool
+}
+
+func (f *rewriteOutput) Write(p []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return 0, fs.ErrClosed
+	}
+	return f.File.Write(p)
+}
+
+func (f *rewriteOutput) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return nil
+	}
+	f.closed = true
+	return f.File.Close()
+}
+
+// blobGarbageRatio is the share of the blob files' bytes above which Pebble rewrites them. At 1 it never does.
+func (u *upkeep) blobGarbageRatio() float64 {
+	switch {
+	case !u.blobs.allowed.Load():
+		return 1
+	case u.short.Load():
+		return 1.0 / shortRatio
+	}
+	return 1.0 / busyRatio
+}
+
+func (u *upkeep) rewriteEnds(info pebble.BlobFileRewriteInfo) {
+	output := u.blobs.output.Swap(nil)
+	if u.notify(); info.Err == nil || errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+		return
+	}
+	u.blobs.next.Store(time.Now().Add(rewritePause).UnixNano())
+	u.blobs.abandoned.Store(output)
+	u.blobs.allowed.Store(false)
+	u.backgroundError(info.Err)
+}
+
+// tendBlobs clears up after a failed rewrite, and has Pebble begin one that is due.
+func (u *upkeep) tendBlobs() error {
+	b := &u.blobs
+	if f := b.abandoned.Swap(nil); f != nil {
+		_ = f.Close() // its contents do not matter
+		if err := u.options.FS.Remove(f.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	next := b.next.Load()
+	if now := time.Now(); now.UnixNano() < next || !b.next.CompareAndSwap(next, now.Add(rewritePause).UnixNano()) {
+		return nil
+	}
+	b.allowed.Store(true)
+	m := u.db.Metrics()
+	garbage := m.BlobFiles.ValueSize - min(m.BlobFiles.ValueSize, m.BlobFiles.ReferencedValueSize)
+	if !u.short.Load() || m.Compact.NumInProgress > 0 || garbage < minReclaim || float64(garbage) <= u.blobGarbageRatio()*float64(m.BlobFiles.ValueSize) {
+		return nil
+	}
+	// Pebble looks at the files' ages only when its tables change, and a node that is full may get no writes.
+	if err := u.db.Set(formatKey, []byte(strconv.Itoa(formatVersion)), pebble.NoSync); err != nil {
+		return err
+	}
+	_, err := u.db.AsyncFlush()
+	return err
+}
