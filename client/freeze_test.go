@@ -128,3 +128,36 @@ func TestBadFreezesAreRefused(t *testing.T) {
 	freeze(s.prefix, s.all(), client.Filter{Until: 1}, time.Hour)
 	s.ok(s.try("", s.put(0)))
 }
+
+func TestFreezeJudgesOnlyTheBranchTaken(t *testing.T) {
+	s := newSpace(t, c, 10, 20)
+	s.set("", map[int]string{0: "open"})
+	_, err := s.Freeze(ctx, s.prefix, []client.Span{client.Key(s.key(5)), client.Key(s.key(15)), client.Key(s.key(25))}, client.Filter{}, time.Hour)
+	s.ok(err)
+	defer func() { s.ok(s.Unfreeze(ctx, s.prefix)) }()
+
+	free := []client.Write{s.put(1)}
+	// A span delete keeps a transaction out of groups.
+	alone := []client.Write{s.put(1), client.DeleteSpan(client.Span{Start: s.key(2), End: s.key(3)})}
+	for _, others := range [][]client.Write{free, alone} {
+		for _, key := range []int{5, 15, 25} {
+			frozen := append([]client.Write{s.put(key), s.put(11)}, others...)
+			for _, holds := range []bool{true, false} {
+				condition, taking := client.Exists(s.key(0)), func(taken, other []client.Write) client.Txn { return client.Txn{Then: taken, Else: other} }
+				if !holds {
+					condition, taking = client.Exists(s.key(9)), func(taken, other []client.Write) client.Txn { return client.Txn{Then: other, Else: taken} }
+				}
+				run := func(txn client.Txn) error {
+					txn.If = []client.Condition{condition}
+					_, err := s.Txn(ctx, txn)
+					return err
+				}
+				s.ok(run(taking(others, frozen)))
+				s.fails(run(taking(frozen, others)), client.ErrFrozen)
+			}
+			_, err := s.Txn(ctx, client.Txn{If: []client.Condition{client.Exists(s.key(9))}, Then: append(slices.Clone(others), s.put(key))})
+			s.fails(err, client.ErrConditionFailed)
+		}
+	}
+	s.same(s.rows(client.Current), "[0=open 1=1]")
+}

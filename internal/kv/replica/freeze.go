@@ -68,6 +68,18 @@ func (r *Replica) checkFrozen(t *pb.Txn, branches ...[]*pb.Write) error {
 	return nil
 }
 
+// refuseFrozen makes a freeze's refusal the effect of each branch that it chooses, so that it counts only if that branch is taken.
+func (r *Replica) refuseFrozen(t *pb.Txn, v *verdict) {
+	refuse := func(f *effect, branch []*pb.Write) {
+		if err := r.checkFrozen(t, branch); err != nil && f.err == nil {
+			*f = effect{err: pb.AsError(err)}
+		}
+	}
+	if refuse(&v.otherwise, t.Otherwise); v.holds {
+		refuse(&v.then, t.Then)
+	}
+}
+
 // frozenWrite returns the first of a transaction's writes that f chooses, or nil.
 func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
 	if !f.Filter.Matches(t.GetTag(), t.GetUser(), 0) {

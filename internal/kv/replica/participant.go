@@ -37,7 +37,8 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 
 	t := asked.Txn
 	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Anchor: asked.Anchor, Failed: !succeeded}
-	if err := r.checkWrite(t, keys.Branch(t, succeeded), t.Otherwise); err != nil {
+	r.refuseFrozen(t, &v)
+	if err := r.checkWrite(t, v.taken(succeeded).writes, v.otherwise.writes); err != nil {
 		return q.fail(err)
 	}
 	l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}

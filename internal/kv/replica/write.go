@@ -39,6 +39,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	if !ok {
 		return answered
 	}
+	r.refuseFrozen(t, &v)
 	turn := r.takeTurn(q, t)
 	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites

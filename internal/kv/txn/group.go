@@ -155,12 +155,12 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 		m := g.members[left.Member]
 		switch g.members[left.Member] = nil; {
 		case m == nil:
-		case left.Error != nil:
+		case left.Error != nil && !mayPass(m.txn, left.Error):
 			m.answer(pb.Failure(left.Error))
 		case len(left.Taken) > 0 && len(m.contended) < mostContended:
 			m.contend(left.Taken)
 			g.again = append(g.again, m)
-		case len(left.Taken) == 0 && !m.unread:
+		case len(left.Taken) == 0 && left.Error == nil && !m.unread:
 			m.unread, g.again = true, append(g.again, m)
 		case m.delegated:
 			m.answer(&pb.Response{})
@@ -168,6 +168,11 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 			g.aside([]*member{m}, func() { g.runAlone(m) })
 		}
 	}
+}
+
+// mayPass reports whether a refusal may be of a branch that the transaction does not take. A group's prepare cannot tell, and one made alone can.
+func mayPass(t *pb.Txn, refusal *pb.Error) bool {
+	return refusal.Code == pb.Code_FROZEN && len(t.Conditions)+len(t.Otherwise) > 0
 }
 
 var errTaken = pb.Errorf(pb.Code_UNAVAILABLE, "the transaction's keys were taken by others until its time ran out")
