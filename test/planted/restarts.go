@@ -102,7 +102,10 @@ func init() {
 
 		// Copies from when a range had one voter.
 		{name: "restart: a sole voter passes over its --join", scenario: "TestCopyFromOneNodeStartsFirst", edits: []edit{
-			{"cluster/node/strangers.go", "!m.joinAccounted.Load()", "false"},
+			{"cluster/node/strangers.go", "len(addresses) == 0 && !unmet", "!unmet"},
+		}},
+		{name: "restart: a sole voter asks for no news", unit: "TestSoleVoterAsksForNewsOfLaterNodes", edits: []edit{
+			{"cluster/node/strangers.go", "len(addresses) == 0 && !unmet", "len(addresses) == 0 && (unmet || true)"},
 		}},
 		{name: "restart: a sole voter keeps what it wrote alone", scenario: "TestCopyThatRanAloneIsRebuilt", edits: []edit{
 			{"replication/consensus/sole.go", "return !g.hasOtherVoter(g.desc) &&", "return false &&"},

@@ -27,6 +27,8 @@ const (
 
 	maxFounders  = 10_000
 	maxSplitKeys = 200_000
+
+	startAfresh = "if nothing has been written yet, stop the nodes, empty every data folder, and start again"
 )
 
 // found serves Init: it starts the cluster, and waits for every range to have a leader.
@@ -122,6 +124,10 @@ func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders
 	seen := map[uint64]bool{}
 	for _, h := range hellos {
 		if h.Cluster != 0 {
+			if i := slices.IndexFunc(hellos, func(other *pb.HelloResult) bool { return other.Cluster != 0 && other.Cluster != h.Cluster }); i >= 0 {
+				return nil, 0, pb.Errorf(pb.Code_CONFLICT, "two runs of `ebb init` have begun different clusters, at %s and %s; %s",
+					h.Node.Address, hellos[i].Node.Address, startAfresh)
+			}
 			resp, err := n.strangers.Address(ctx, h.Node.Address, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}})
 			if founders = resp.GetLookup().GetNodes(); err == nil && !slices.ContainsFunc(founders, func(f *pb.Node) bool { return f.Token == n.token }) {
 				err = pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began a cluster at %s without this node; repeat it there", h.Node.Address)
@@ -186,6 +192,9 @@ func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {
 }
 
 // bootstrapAll gives each founder its share of a plan that lists every range.
+//
+// A node accepts only one plan, so the founder with the lowest token goes first, as a lock. Of several
+// runs of Init that have numbered the same founders differently, only one gets past it.
 func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
 	own := map[uint32][]*pb.Range{}
 	for _, r := range plan.Ranges {
@@ -193,43 +202,54 @@ func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
 			own[member.Node] = append(own[member.Node], r)
 		}
 	}
-	failures := make([]error, len(plan.Nodes))
-	sched.Parallel(n.cfg.Runtime, len(plan.Nodes), foundingWidth, func(i int) {
-		f := plan.Nodes[i]
-		req := &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: &pb.Bootstrap{
+	start := func(f *pb.Node) error {
+		return n.startFounder(ctx, f.Address, &pb.Bootstrap{
 			Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Ranges: own[f.Id], Settings: plan.Settings,
-		}}}
-		// A half-started cluster is of no use to anyone, so a silent founder gets all the time that there is.
-		for {
-			_, err := n.strangers.Address(ctx, f.Address, req)
-			if err == nil {
-				return
-			}
-			code := pb.AsError(err).Code
-			if code == pb.Code_UNREACHABLE || code == pb.Code_INTERRUPTED {
-				code = pb.Code_UNAVAILABLE
-			}
-			if code != pb.Code_UNAVAILABLE || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
-				failures[i] = pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", f.Address, err)
-				return
-			}
-		}
-	})
+		})
+	}
+	founders := slices.SortedFunc(slices.Values(plan.Nodes), func(a, b *pb.Node) int { return cmp.Compare(a.Token, b.Token) })
+	if err := start(founders[0]); err != nil {
+		return err
+	}
+	rest := founders[1:]
+	failures := make([]error, len(rest))
+	sched.Parallel(n.cfg.Runtime, len(rest), foundingWidth, func(i int) { failures[i] = start(rest[i]) })
 	return cmp.Or(failures...)
+}
+
+// startFounder gives a silent founder all the time that there is, for a half-started cluster is of no use to anyone.
+func (n *Node) startFounder(ctx context.Context, address string, share *pb.Bootstrap) error {
+	for {
+		_, err := n.strangers.Address(ctx, address, &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: share}})
+		if err == nil || pb.Is(err, pb.Code_CONFLICT) {
+			return err
+		}
+		code := pb.AsError(err).Code
+		if code == pb.Code_UNREACHABLE || code == pb.Code_INTERRUPTED {
+			code = pb.Code_UNAVAILABLE
+		}
+		if code != pb.Code_UNAVAILABLE || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
+			return pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", address, err)
+		}
+	}
 }
 
 // bootstrap serves Bootstrap.
 func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	b := req.GetBootstrap()
 	if meta.FindNode(b.GetNodes(), b.GetNode()).GetToken() != n.token || b.Cluster == 0 || b.Meta == nil {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "%s has another disk than when the cluster was planned", n.cfg.Address)
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%s has another disk than when the cluster was planned; start it on that one or, %s", n.cfg.Address, startAfresh)
 	}
 	ranges := b.Ranges
 	if b.Meta.Member(b.Node) != nil {
 		ranges = append([]*pb.Range{b.Meta}, ranges...)
 	}
 	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
-	return &pb.Response{}, n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, ranges)
+	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, ranges)
+	if pb.Is(err, pb.Code_CONFLICT) {
+		err = pb.Errorf(pb.Code_CONFLICT, "another `ebb init` came first: %v; if that one does not finish, run it again", err)
+	}
+	return &pb.Response{}, err
 }
 
 // awaitLeaders returns when every founder has the policy, and every range a leader that the directory knows.

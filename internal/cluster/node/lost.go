@@ -49,6 +49,10 @@ func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
 func (m *member) checkSpare(ctx context.Context, id uint32) error {
 	nodes := m.known.Load().Nodes
 	check := func(rg *pb.Range) error {
+		if rg.GetId() == 0 {
+			return pb.Errorf(pb.Code_CONFLICT, "no running node has reported the keys %s, so node %d may have the last copy; "+
+				"start the nodes that are down, and try again", keys.Format(rg.GetSpan()), id)
+		}
 		voters := rg.Voters()
 		left := slices.DeleteFunc(slices.Clone(voters), func(node uint32) bool { return node == id || meta.FindNode(nodes, node).Gone() })
 		if 2*len(left) <= len(voters) && slices.Contains(voters, id) {

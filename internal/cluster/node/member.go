@@ -64,8 +64,10 @@ type member struct {
 	waiting []*waiter
 	// stranger is the last node to have sent a packet without being known, or 0.
 	stranger atomic.Uint32
-	// joinAccounted says that --join leads to no member that the node does not know of.
-	joinAccounted atomic.Bool
+	// accounted says that neither --join nor any known node leads to a member that this one does not know of.
+	accounted atomic.Bool
+	// soleAsks is notified while a sole voter waits for that.
+	soleAsks sched.Signal
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -79,7 +81,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	cfg := n.cfg
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
-		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
+		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), soleAsks: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
 	}
 	m.known.Store(known)
 	if m.self().GetToken() != id.Token {
@@ -132,7 +134,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 func (m *member) run() {
 	beside := sched.NewGroup(m.rt)
 	beside.Go(m.keepTime)
-	beside.Go(m.accountForJoinList)
+	beside.Go(m.accountForOthers)
 	newReporter(m).run()
 	beside.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))

@@ -79,7 +79,7 @@ func (m *member) hear(meet *pb.Control_Meet) {
 // findPeers swaps news with a few nodes. It is how a node finds a meta range that has moved, and
 // how the nodes of that range find each other when their addresses have changed.
 func (r *reporter) findPeers() {
-	if !r.checkJoinList() {
+	if !r.reached && !r.checkJoinList() {
 		return
 	}
 	addresses := sample(r.rt, r.node.cfg.Join)
@@ -120,29 +120,6 @@ func (n *Node) greetAll(ctx context.Context, addresses []string, width int) []*p
 	hellos := make([]*pb.HelloResult, len(addresses))
 	sched.Parallel(n.cfg.Runtime, len(addresses), width, func(i int) { hellos[i], _ = n.greet(ctx, addresses[i]) })
 	return hellos
-}
-
-// checkJoinList ends a node whose --join leads to another cluster and not to its own. One reused
-// address among several that are down is not enough.
-func (m *member) checkJoinList() bool {
-	addresses := sample(m.rt, m.node.others(m.node.cfg.Join))
-	var foreign []*pb.HelloResult
-	for _, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
-		switch {
-		case h.GetNode().GetToken() == m.node.token:
-		case h.GetCluster() == m.cluster:
-			return true
-		case h.GetCluster() != 0:
-			foreign = append(foreign, h)
-		}
-	}
-	if 2*len(foreign) <= len(addresses) {
-		return true
-	}
-	m.fail("the data folder %s belongs to cluster %016x, but --join leads to another cluster, %016x, at %s; "+
-		"use the right folder or addresses, or empty the folder to join that cluster as a new node",
-		m.node.cfg.Dir, m.cluster, foreign[0].Cluster, foreign[0].Node.GetAddress())
-	return false
 }
 
 // claimAddress makes this process's address and zone the node's, unless a copy of the folder is running at the registered one.

@@ -44,6 +44,8 @@ type reporter struct {
 	failingSince            time.Duration // 0 if the last report arrived
 	saved                   *pb.Known
 	saveFailed              bool
+	// reached says that a report has arrived since the node started.
+	reached bool
 	// revision is that of the last address that this process has started with or claimed.
 	revision uint32
 }
@@ -125,6 +127,7 @@ func (r *reporter) round() {
 		return
 	}
 	r.due, r.failingSince = r.rt.Mono()+reportEvery-sched.Jitter(r.rt, reportEvery/10), 0
+	r.reached = true
 	r.introduced.Store(true)
 	if r.metaDown.Swap(false) {
 		r.log.Info("the meta range is back")

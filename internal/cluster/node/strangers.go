@@ -20,8 +20,11 @@ func (m *member) noteStranger(id uint32) {
 }
 
 // others returns the active nodes but this one, and the last stranger unless it has left the cluster.
-// It is unsure until every address in --join has been accounted for.
+// It is unsure until accountForOthers has returned.
 func (m *member) others() (others []uint32, unsure bool) {
+	if unsure = !m.accounted.Load(); unsure { // before the nodes are read, which must be as complete as it says
+		m.soleAsks.Notify()
+	}
 	nodes, stranger := m.known.Load().Nodes, m.stranger.Load()
 	for _, n := range nodes {
 		if n.Id != m.id && !n.Gone() {
@@ -31,25 +34,45 @@ func (m *member) others() (others []uint32, unsure bool) {
 	if stranger != 0 && meta.FindNode(nodes, stranger) == nil {
 		others = append(others, stranger)
 	}
-	return others, !m.joinAccounted.Load()
+	return others, unsure
 }
 
-// accountForJoinList returns once each address in --join is that of a node in the registry, or has answered as no member.
-// A member at any other joined after this copy of the folder was made. Once every replica has had a leader, none needs to know.
-func (m *member) accountForJoinList() {
-	for addresses := m.node.others(m.node.cfg.Join); m.ctx.Err() == nil; sched.Sleep(m.ctx, m.rt, reportEvery) {
-		addresses = slices.DeleteFunc(addresses, func(address string) bool {
-			return slices.ContainsFunc(m.known.Load().Nodes, func(n *pb.Node) bool { return n.Address == address })
-		})
-		var left []string
-		for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
-			if h == nil || h.Cluster == m.cluster && meta.FindNode(m.known.Load().Nodes, h.Node.GetId()) == nil {
-				left = append(left, addresses[i])
-			}
-		}
-		if addresses = left; len(left) == 0 || m.rejoined.Load() {
-			m.joinAccounted.Store(true)
+// accountForOthers waits until a sole voter asks. It returns once every known node has given its news, which names any that joined
+// after this copy of the folder was made, and --join leads to no more. Once every replica has had a leader, none needs to know.
+func (m *member) accountForOthers() {
+	addresses, met := m.node.others(m.node.cfg.Join), map[uint32]bool{m.id: true}
+	for m.soleAsks.Wait(m.ctx, sched.Forever) {
+		m.meetRest(met)
+		addresses = m.unaccounted(addresses)
+		unmet := slices.ContainsFunc(m.activeNodes(), func(n *pb.Node) bool { return !met[n.Id] })
+		if len(addresses) == 0 && !unmet || m.rejoined.Load() {
+			m.accounted.Store(true)
 			return
 		}
+		sched.Sleep(m.ctx, m.rt, idlePoll)
 	}
+}
+
+// meetRest swaps news with the active nodes that are not in met, and adds those that answer.
+func (m *member) meetRest(met map[uint32]bool) {
+	rest := slices.DeleteFunc(m.activeNodes(), func(n *pb.Node) bool { return met[n.Id] })
+	for i, answer := range m.control.AskAll(m.ctx, rest, m.meetRequest()) {
+		if answer.Error == nil {
+			m.hear(answer.GetControl().GetMeet())
+			met[rest[i].Id] = true
+		}
+	}
+}
+
+// unaccounted returns the addresses that are not those of nodes in the registry, and have not answered as no member.
+func (m *member) unaccounted(addresses []string) (left []string) {
+	addresses = slices.DeleteFunc(addresses, func(address string) bool {
+		return slices.ContainsFunc(m.known.Load().Nodes, func(n *pb.Node) bool { return n.Address == address })
+	})
+	for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
+		if h == nil || h.Cluster == m.cluster && meta.FindNode(m.known.Load().Nodes, h.Node.GetId()) == nil {
+			left = append(left, addresses[i])
+		}
+	}
+	return left
 }

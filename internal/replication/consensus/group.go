@@ -35,7 +35,7 @@ type Env struct {
 	// AfterSync runs f once everything appended to the log so far is durable.
 	AfterSync func(f func())
 	// Others returns the other nodes that this one knows of, or that have called it. It is unsure while it
-	// has been told of addresses at which there may be more.
+	// has yet to hear from a node or an address that may lead to more.
 	Others func() (nodes []uint32, unsure bool)
 	// Trust is an operator's word for this life of the node, or nil: see recall.go.
 	Trust *pb.Trust

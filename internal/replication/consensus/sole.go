@@ -21,7 +21,7 @@ func (g *Group) knowsWhomToAsk() bool {
 	return len(g.otherVoters()) > 0 || g.env.Leases.Uptime() >= lease.Quiet && !g.Unsure()
 }
 
-// Unsure reports whether the replica is a sole voter that waits to hear from an address, and not from a node that it knows.
+// Unsure reports whether the replica is a sole voter that does not yet know every node that it must ask.
 func (g *Group) Unsure() bool {
 	if g.recall.admitted || g.env.Trust != nil || len(g.otherVoters()) > 0 {
 		return false
