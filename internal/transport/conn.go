@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -281,7 +282,7 @@ func (c *conn) takeFrame(k kind, body []byte) error {
 func (c *conn) takeTransfer(k kind, body []byte) error {
 	const longest = 256
 	t := new(pb.Transfer)
-	if len(body) > longest || t.UnmarshalVT(body) != nil {
+	if len(body) > longest || t.UnmarshalVT(body) != nil || t.Size > math.MaxInt32 { // an int may have 32 bits
 		return breach("a transfer that cannot be read")
 	}
 	switch k {

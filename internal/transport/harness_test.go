@@ -52,7 +52,7 @@ func startService(t testing.TB, memory int64, caller Caller) (*Service, string) 
 					secure, _ = SecureServer(reread{conn, io.MultiReader(bytes.NewReader(head), conn)}, config, false)
 					_, _ = io.ReadFull(secure, make([]byte, len(Preface)))
 				}
-				service.Serve(conn.(*net.TCPConn), secure, func() {})
+				service.Serve(conn.(*net.TCPConn), secure, Uncounted)
 			}()
 		}
 	}()

@@ -16,32 +16,46 @@ const maxParts = 4 * keys.MaxRewindSpans
 var errTooManyParts = pb.Errorf(pb.Code_LIMIT, "the request has more than %d parts; the limits are %d operations in a transaction and %d spans",
 	maxParts, keys.MaxTxnOps, keys.MaxRewindSpans)
 
-// CheckParts refuses data, the encoding of a request like m, if decoding it would take too much memory.
-func CheckParts(data []byte, m protoreflect.ProtoMessage) *pb.Error {
-	if len(data) > 2*maxParts && countParts(data, m.ProtoReflect().Descriptor()) > maxParts {
+// harmlessBytes is the size of a request that is too short to take much memory or stack, however it is made.
+const harmlessBytes = 2 << 10
+
+// checkParts refuses data, the encoding of a request, if decoding it would take too much memory.
+func checkParts(data []byte, req *pb.Request) *pb.Error {
+	if len(data) > harmlessBytes && CountParts(data, req.ProtoReflect().Descriptor(), maxParts) > maxParts {
 		return errTooManyParts
 	}
 	return nil
 }
 
-// countParts counts a little past maxParts at most.
-func countParts(data []byte, shape protoreflect.MessageDescriptor) (parts int) {
-	for len(data) > 0 && parts <= maxParts {
-		number, kind, size := protowire.ConsumeField(data)
+// maxDepth bounds how deeply messages nest, since each level takes stack, here and in a decoder.
+const maxDepth = 32
+
+// CountParts counts the nested messages and list items in the encoding of a message, a little past limit at most.
+// One that is nested too deeply, or cannot be read, counts as past it.
+func CountParts(data []byte, shape protoreflect.MessageDescriptor, limit int) int {
+	return countParts(data, shape, limit, maxDepth)
+}
+
+func countParts(data []byte, shape protoreflect.MessageDescriptor, limit, depth int) (parts int) {
+	for len(data) > 0 && parts <= limit {
+		number, kind, tag := protowire.ConsumeTag(data)
+		// Groups nest too, and no protocol here has any. A decoder is more lenient in places, and might go on past here.
+		if tag < 0 || kind == protowire.StartGroupType || depth == 0 {
+			return limit + 1
+		}
+		size := protowire.ConsumeFieldValue(number, kind, data[tag:])
 		if size < 0 {
-			// The decoder is more lenient in places, and might go on past here.
-			return maxParts + 1
+			return limit + 1
 		}
 		if field := shape.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
 			if field.Message() != nil {
-				_, _, tag := protowire.ConsumeTag(data)
 				body, _ := protowire.ConsumeBytes(data[tag:])
-				parts += 1 + countParts(body, field.Message())
+				parts += 1 + countParts(body, field.Message(), limit-parts, depth-1)
 			} else if field.IsList() {
 				parts++
 			}
 		}
-		data = data[size:]
+		data = data[tag+size:]
 	}
 	return parts
 }

@@ -60,9 +60,25 @@ func NewService(config ServiceConfig) *Service {
 // Close resets every connection, and those that come later.
 func (s *Service) Close() { s.close(errors.New("the node is stopping")) }
 
+// Seat is a connection's place among those that a node has room for.
+type Seat interface {
+	// LoggedIn is told that the greeting has been accepted, and whether as a node's. Its error refuses the connection after all.
+	LoggedIn(node bool) error
+	// Leave is called once the connection has closed.
+	Leave()
+}
+
+// Uncounted is the seat of a connection that nobody counts.
+var Uncounted Seat = uncounted{}
+
+type uncounted struct{}
+
+func (uncounted) LoggedIn(bool) error { return nil }
+func (uncounted) Leave()              {}
+
 // Serve takes a connection whose Preface has been read, through secure unless that is nil. It returns after the
-// handshake, for which the caller may have set a deadline. It calls closed once the connection has closed.
-func (s *Service) Serve(raw *net.TCPConn, secure *Secure, closed func()) {
+// handshake, for which the caller may have set a deadline.
+func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	var stream io.ReadWriter = raw
 	var state *tls.ConnectionState
 	if secure != nil {
@@ -75,15 +91,17 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, closed func()) {
 			return pb.Errorf(pb.Code_INVALID, "the node does not know the role %d", g.Role)
 		}
 		greeting = g
-		caller, err = s.Accept(state, g)
-		return err
+		if caller, err = s.Accept(state, g); err != nil {
+			return err
+		}
+		return seat.LoggedIn(g.Role != pb.Greeting_CLIENT)
 	})
 	if err == nil && secure == nil {
 		err = challenge(raw)
 	}
 	if err != nil || raw.SetDeadline(time.Time{}) != nil {
 		_ = raw.Close()
-		closed()
+		seat.Leave()
 		return
 	}
 
@@ -93,7 +111,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, closed func()) {
 	} else {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
-	s.watch(c, closed)
+	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})
 }
 
@@ -114,7 +132,8 @@ func (s *Service) watch(c *conn, closed func()) {
 
 // These are counted in sweeps, so that a pause of this process is not held against anyone.
 const (
-	sweepEvery = 500 * time.Millisecond
+	// SweepEvery is how often a connection that holds memory is looked at.
+	SweepEvery = 500 * time.Millisecond
 	// A sender that holds room for a message may send nothing for stalledAfter, and only other things for withheldAfter.
 	stalledAfter, withheldAfter = 2 * time.Second, 10 * time.Second
 	// evictAfter is how long a caller may leave its responses untaken while memory for them is short.
@@ -129,17 +148,18 @@ var (
 )
 
 // habits is what the sweeps have seen of a connection.
-type habits struct{ reads, writes, chunksIn, chunksOut stillness }
+type habits struct{ reads, writes, chunksIn, chunksOut Stillness }
 
-// stillness is for how long a count has stood still while it should have moved.
-type stillness struct {
+// Stillness is for how long a count has stood still while it should have moved.
+type Stillness struct {
 	count uint64
 	lasts time.Duration
 }
 
-func (s *stillness) look(count *atomic.Uint64, due bool) time.Duration {
+// Look is called at each sweep, and returns for how long that has been.
+func (s *Stillness) Look(count *atomic.Uint64, due bool) time.Duration {
 	was := s.count
-	if s.count, s.lasts = count.Load(), s.lasts+sweepEvery; s.count != was || !due {
+	if s.count, s.lasts = count.Load(), s.lasts+SweepEvery; s.count != was || !due {
 		s.lasts = 0
 	}
 	return s.lasts
@@ -151,31 +171,40 @@ func (s *Service) sweep() {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-time.After(sweepEvery):
+		case <-time.After(SweepEvery):
 		}
-		short := s.Memory.responses.used.Load() > s.Memory.responses.limit/2
 		s.mu.Lock()
 		open := maps.Clone(s.open)
 		s.mu.Unlock()
 		for c, h := range open {
-			if err := h.look(c, short); err != nil {
+			if err := h.look(c, s.Memory); err != nil {
 				c.close(err)
 			}
 		}
 	}
 }
 
-func (h *habits) look(c *conn, memoryIsShort bool) error {
+func (h *habits) look(c *conn, memory *Memory) error {
 	unsent, awaited := c.unsent.Load(), c.in.awaited.Load() > 0
-	silent, withheld := h.reads.look(&c.reads, true), h.chunksIn.look(&c.chunksIn, awaited)
-	untaken := max(h.writes.look(&c.writes, unsent > 0), h.chunksOut.look(&c.chunksOut, c.backlog.Load() > unsent))
+	silent, withheld := h.reads.Look(&c.reads, true), h.chunksIn.Look(&c.chunksIn, awaited)
+	untaken := max(h.writes.Look(&c.writes, unsent > 0), h.chunksOut.Look(&c.chunksOut, c.backlog.Load() > unsent))
 	switch {
 	case silent >= goneAfter:
 		return errIdle
-	case min(silent, withheld) >= stalledAfter || withheld >= withheldAfter:
+	case Stalled(silent, withheld):
 		return errStalled
-	case untaken >= evictAfter && memoryIsShort && c.answers != nil:
+	case c.answers != nil && memory.Hoarded(untaken):
 		return errNotReading
 	}
 	return nil
+}
+
+// Stalled reports whether a sender has lost its room for a message, by how long it has sent nothing at all, and none of that.
+func Stalled(silent, withheld time.Duration) bool {
+	return min(silent, withheld) >= stalledAfter || withheld >= withheldAfter
+}
+
+// Hoarded reports whether a caller that has taken none of its responses for so long must lose them.
+func (m *Memory) Hoarded(untaken time.Duration) bool {
+	return untaken >= evictAfter && m.responses.used.Load() > m.responses.limit/2
 }

@@ -26,14 +26,18 @@ func TestWhoIsPutOut(t *testing.T) {
 		"taking a long answer slowly":  {[]func(*conn){owed, pings, func(c *conn) { c.chunksOut.Add(1) }}, true, 0, nil},
 		"leaving short answers unread": {[]func(*conn){owed, func(c *conn) { c.unsent.Store(1 << 20) }}, true, evictAfter, errNotReading},
 	} {
-		c, h := newSession(NewMemory(plenty), Caller{}, false).conn, new(habits)
+		memory := NewMemory(plenty)
+		if test.short {
+			memory.HoldAnswer(plenty)
+		}
+		c, h := newSession(memory, Caller{}, false).conn, new(habits)
 		var err error
 		var after time.Duration
-		for ; err == nil && after < 2*goneAfter; after += sweepEvery {
+		for ; err == nil && after < 2*goneAfter; after += SweepEvery {
 			for _, do := range test.sweep {
 				do(c)
 			}
-			err = h.look(c, test.short)
+			err = h.look(c, memory)
 		}
 		if !errors.Is(err, test.want) || err != nil && after != test.after {
 			t.Errorf("%s: %v after %v", name, err, after)

@@ -30,6 +30,9 @@ func (*session) closed(error) {}
 // hundreds that came with it.
 func (s *session) receive(data []byte) error {
 	req := new(pb.Request)
+	if checkParts(data, req) != nil { // a frame is too short for too many
+		return breach("a request that is malformed, or nested too deeply")
+	}
 	if err := unmarshal(req, data); err != nil {
 		return err
 	}
@@ -58,7 +61,7 @@ func (s *session) expect(ctx context.Context, t *pb.Transfer, offered bool) *arr
 	decode := func() {
 		defer Buffers.Put(buf)
 		req := new(pb.Request)
-		if refusal := CheckParts(*buf, req); refusal != nil {
+		if refusal := checkParts(*buf, req); refusal != nil {
 			abandon()
 			s.refuse(head, refusal)
 		} else if err := unmarshal(req, *buf); err != nil {

@@ -19,6 +19,9 @@ type Origin struct {
 	Login []byte
 	// Allowed, if set, is asked before each try, and its error ends the call.
 	Allowed func() error
+	// Waiting, if set, is asked before each try of a transaction for the latest time at which the caller is known to have
+	// been waiting. The try counts as sent then, so a range that has been rewound since refuses it. An error ends the call.
+	Waiting func() (int64, error)
 }
 
 type originKey struct{}
@@ -52,6 +55,13 @@ func (o *Origin) vouch(req *pb.Request) *pb.Error {
 		if err := o.Allowed(); err != nil {
 			return pb.AsError(err)
 		}
+	}
+	if t := req.GetTxn(); t != nil && o.Waiting != nil {
+		at, err := o.Waiting()
+		if err != nil {
+			return pb.AsError(err)
+		}
+		t.Sent = min(t.Sent, at)
 	}
 	req.Login = o.Login
 	return nil

@@ -27,7 +27,7 @@ func (c *call) authenticate(req *etcd.AuthenticateRequest) (*etcd.AuthenticateRe
 	case err != nil:
 		return nil, rpctypes.ErrGRPCAuthFailed
 	}
-	return &etcd.AuthenticateResponse{Header: c.header(c.router.Seen()), Token: req.Password}, nil
+	return &etcd.AuthenticateResponse{Header: c.header(c.router.Seen()), Token: req.Password}, c.port.LoggedIn(c.ctx)
 }
 
 // memberList names the nodes that clients should use.

@@ -19,6 +19,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // These tests cover what a real cluster cannot be made to do on cue. The rest are in test/etcd.
@@ -37,10 +38,19 @@ func (s script) call(t *testing.T, timeout time.Duration) *call {
 	user, _ := session.User()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	c := &call{Service: &Service{dateOf: func(context.Context) (int64, error) { return 0, nil }}, ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64}
+	c := &call{
+		Service: &Service{port: openPort{}}, ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64,
+		loan: &loan{memory: transport.NewMemory(256 << 20), conn: new(acceptedConn)},
+	}
+	c.loan.conn.heard.Store(math.MaxInt64)
 	c.hello.Store(new(pb.HelloResult))
 	return c
 }
+
+type openPort struct{}
+
+func (openPort) DateOf(context.Context) (int64, error) { return 0, nil }
+func (openPort) LoggedIn(context.Context) error        { return nil }
 
 func failure(code pb.Code) *pb.Response {
 	// The npm client logs in and sends the call again if it finds these words anywhere in a message.

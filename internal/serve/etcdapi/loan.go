@@ -3,7 +3,9 @@ package etcdapi
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -13,8 +15,16 @@ import (
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
-// maxStrangerRequest bounds the request of a caller who has not logged in.
-const maxStrangerRequest = 1 << 10
+const (
+	// maxStrangerRequest bounds the request of a caller who has not logged in.
+	maxStrangerRequest = 1 << 10
+	// A call that has yet to say how long its request is counts as one of openCallBytes.
+	openCallBytes = 2 << 10
+	// pieceBytes is how much of a request must arrive to count as progress.
+	pieceBytes = 16 << 10
+	// maxParts bounds the messages in a request. A transaction has one for each compare, and two for each operation.
+	maxParts = 8 * maxOps
+)
 
 // rawStream is gRPC's own stream. Its public API reads a request whole before anything can refuse it.
 // The size is in the message's prefix, though.
@@ -39,14 +49,10 @@ func receive(ctx context.Context, memory *transport.Memory, m proto.Message, log
 	if !ok {
 		return l, pb.Errorf(pb.Code_INTERNAL, "this version of gRPC does not show the size of a request")
 	}
-	var prefix [5]byte
-	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
-		return l, unreceived(err)
-	}
-	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
+	size, err := l.readSize(ctx, stream, loggedIn)
 	switch {
-	case compressed:
-		return l, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
+	case err != nil:
+		return l, err
 	case loggedIn:
 		var refusal *pb.Error
 		if l.request, refusal = memory.Admit(ctx, size); refusal != nil {
@@ -55,20 +61,59 @@ func receive(ctx context.Context, memory *transport.Memory, m proto.Message, log
 	case size > maxStrangerRequest:
 		return l, pb.Errorf(pb.Code_LIMIT, "a login may have at most %d bytes", maxStrangerRequest)
 	}
-	data, err := stream.Read(size)
+	data, err := l.readBody(ctx, stream, size)
 	if err != nil {
-		return l, unreceived(err)
+		return l, err
 	}
 	defer data.Free()
 	buf := data.MaterializeToBuffer(transport.Buffers)
 	defer buf.Free()
-	if refusal := transport.CheckParts(buf.ReadOnlyData(), m); refusal != nil {
-		return l, refusal
+	return l, decode(buf.ReadOnlyData(), m)
+}
+
+func (l *loan) readSize(ctx context.Context, stream rawStream, loggedIn bool) (int, error) {
+	if loggedIn { // the port bounds the calls of others
+		grant, refusal := l.memory.Admit(ctx, openCallBytes)
+		if refusal != nil {
+			return 0, refusal
+		}
+		defer l.memory.Release(grant)
 	}
-	if err := proto.Unmarshal(buf.ReadOnlyData(), m); err != nil {
-		return l, pb.Errorf(pb.Code_INVALID, "the request cannot be read: %v", err)
+	defer l.conn.watchRequest(ctx, new(atomic.Uint64))()
+	var prefix [5]byte
+	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
+		return 0, unreceived(err)
 	}
-	return l, nil
+	if prefix[0] != 0 {
+		return 0, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
+	}
+	return int(min(binary.BigEndian.Uint32(prefix[1:]), math.MaxInt32)), nil // an int may have 32 bits
+}
+
+func (l *loan) readBody(ctx context.Context, stream rawStream, size int) (data mem.BufferSlice, _ error) {
+	var pieces atomic.Uint64
+	defer l.conn.watchRequest(ctx, &pieces)()
+	for ; size > 0; size -= pieceBytes {
+		piece, err := stream.Read(min(size, pieceBytes))
+		if err != nil {
+			data.Free()
+			return nil, unreceived(err)
+		}
+		data = append(data, piece...)
+		pieces.Add(1)
+	}
+	return data, nil
+}
+
+// decode bounds a request's parts and their depth before it decodes any. A transaction can contain itself.
+func decode(data []byte, m proto.Message) error {
+	if transport.CountParts(data, m.ProtoReflect().Descriptor(), maxParts) > maxParts {
+		return pb.Errorf(pb.Code_INVALID, "the request is malformed, is nested too deeply, or has more than %d parts; a branch may have %d operations", maxParts, maxOps)
+	}
+	if err := proto.Unmarshal(data, m); err != nil {
+		return pb.Errorf(pb.Code_INVALID, "the request cannot be read: %v", err)
+	}
+	return nil
 }
 
 // unreceived is for a request whose bytes stopped coming. That says nothing against the request, so it may be sent again.
@@ -90,25 +135,33 @@ func (l *loan) Grow(bytes int) error {
 	return nil
 }
 
-// Answer returns what the handler should hand to gRPC. That takes a large answer at once, however slow the
-// caller is, so the answer counts as held until gRPC gives the buffer back or the connection ends.
-func (l *loan) Answer(m proto.Message) (any, error) {
+// Answer hands the answer to gRPC. That takes a large one at once, however slow the caller is,
+// so the answer counts as held until gRPC gives the buffer back or the connection ends.
+func (l *loan) Answer(stream grpc.ServerStream, m proto.Message) error {
 	if l.answer < transport.SmallResponse {
-		return m, nil
+		return stream.SendMsg(m)
 	}
 	size := proto.Size(m)
 	buf := transport.Buffers.Get(size)
 	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*buf)[:0], m); err != nil {
-		return nil, err
+		return err
 	}
 	hold := func(bytes int) {
 		l.conn.backlog.Add(int64(bytes))
 		l.memory.HoldAnswer(int64(bytes))
 	}
 	hold(size)
-	release := sync.OnceFunc(func() { hold(-size) })
+	unwatch := l.conn.watchAnswer(l.memory)
+	release := sync.OnceFunc(func() { unwatch(); hold(-size) })
 	stop := context.AfterFunc(l.conn.ctx, release)
-	return mem.NewBuffer(buf, watchedPool{transport.Buffers, func() { stop(); release() }}), nil
+	done := func() { stop(); release() }
+	l.Repay() // the encoding has taken the place of all that
+	err := stream.SendMsg(mem.NewBuffer(buf, watchedPool{transport.Buffers, done}))
+	// gRPC leaves to the collector an answer that a reset has overtaken. It gives back those that it had queued by then.
+	if err != nil || stream.Context().Err() != nil {
+		done()
+	}
+	return err
 }
 
 // watchedPool tells when a buffer comes back.
@@ -126,4 +179,5 @@ func (p watchedPool) Put(buf *[]byte) {
 func (l *loan) Repay() {
 	l.memory.Release(l.request)
 	l.memory.HoldAnswer(-l.answer)
+	l.request, l.answer = transport.Grant{}, 0
 }

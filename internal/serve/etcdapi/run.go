@@ -98,9 +98,13 @@ func addBranch(t *pb.Txn, writes *[]*pb.Write, ops []op) {
 }
 
 func (c *call) commit(t *pb.Txn) (*pb.TxnResult, error) {
+	waiting, err := c.awaitCaller(t)
+	if err != nil {
+		return nil, err
+	}
 	session := auth.SessionOf(c.ctx)
-	origin := &route.Origin{Expires: c.expires, Login: session.Login(), Allowed: func() error {
-		if _, err := c.dateOf(c.ctx); err != nil {
+	origin := &route.Origin{Expires: c.expires, Waiting: waiting, Login: session.Login(), Allowed: func() error {
+		if _, err := c.port.DateOf(c.ctx); err != nil {
 			return err
 		}
 		u, err := session.User()
@@ -130,7 +134,8 @@ func (c *call) readPast(ops []op) error {
 }
 
 // batchKeys bounds the keys of one Get, whose values arrive before they can be counted against memory. More come in pages.
-const batchKeys = 16
+// A range answers a Get of twelve of the largest values, and no more.
+const batchKeys = 12
 
 // readPresent answers the other queries as of at, each seeing the writes before it, which were
 // committed at written. If at is 0 there are no writes, and it returns the timestamp that it picked.
@@ -163,7 +168,13 @@ func (c *call) prefetch(ops []op, at int64) (int64, error) {
 		return at, nil
 	}
 	if len(points) > batchKeys {
-		return at, c.prefetchPages(points, at)
+		for _, keysOnly := range []bool{true, false} {
+			alike := slices.DeleteFunc(slices.Clone(points), func(q *query) bool { return (q.keysOnly || q.countOnly) != keysOnly })
+			if err := c.prefetchPages(alike, keysOnly, at); err != nil {
+				return 0, err
+			}
+		}
+		return at, nil
 	}
 	got, err := c.router.Get(c.ctx, names, at)
 	if err != nil {
@@ -176,11 +187,11 @@ func (c *call) prefetch(ops []op, at int64) (int64, error) {
 }
 
 // prefetchPages reads many single keys as one scan, which counts their values against memory as they come.
-func (c *call) prefetchPages(points []*query, at int64) error {
-	all := &query{keysOnly: true}
+func (c *call) prefetchPages(points []*query, keysOnly bool, at int64) error {
+	all := &query{keysOnly: keysOnly}
 	spans := make([]*pb.Span, len(points))
 	for i, q := range points {
-		spans[i], all.keysOnly = q.keys(), all.keysOnly && (q.keysOnly || q.countOnly)
+		spans[i] = q.keys()
 	}
 	if _, err := c.scan(all, keys.Normalize(spans), at); err != nil {
 		return err

@@ -1,9 +1,6 @@
 package etcdapi
 
 import (
-	"context"
-	"net"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,7 +9,6 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
 
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -24,7 +20,7 @@ const (
 	ioBuffer     = 32 << 10
 )
 
-// NewServer returns a gRPC server on which to Register. Its connections must have passed through Accepted.
+// NewServer returns a gRPC server on which to Register. Its connections must have passed through Accepted, and its calls through Begin.
 func NewServer(options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(proto.Name)}),
@@ -49,36 +45,4 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{encoded}, nil
 	}
 	return c.CodecV2.Marshal(v)
-}
-
-// Accepted prepares a connection for the server. It may go beneath TLS.
-func Accepted(conn net.Conn) net.Conn {
-	c := &acceptedConn{Conn: conn}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c
-}
-
-type acceptedConn struct {
-	net.Conn
-	ctx     context.Context // ends when the connection is closed
-	cancel  context.CancelFunc
-	backlog atomic.Int64 // bytes of answers not yet sent
-}
-
-// acceptedAddr is how a call finds its connection, of which gRPC shows it only the address.
-type acceptedAddr struct {
-	net.Addr
-	conn *acceptedConn
-}
-
-func connIn(ctx context.Context) *acceptedConn {
-	from, _ := peer.FromContext(ctx)
-	return from.Addr.(acceptedAddr).conn
-}
-
-func (c *acceptedConn) RemoteAddr() net.Addr { return acceptedAddr{c.Conn.RemoteAddr(), c} }
-
-func (c *acceptedConn) Close() error {
-	c.cancel()
-	return c.Conn.Close()
 }

@@ -32,10 +32,11 @@ const (
 	// minLife keeps a short deadline from passing only because the node's clock moves in steps.
 	minLife = time.Second
 
-	// quietFor is how long there must have been no call for every client to have left, and
-	// finishLimit is the longest wait for that.
+	// quietFor is how long there must have been no call for every client to have left. After finishLimit
+	// the calls are interrupted, and have answerLimit to say whether they may have written.
 	quietFor    = 50 * time.Millisecond
-	finishLimit = 3 * time.Second
+	finishLimit = defaultTimeout
+	answerLimit = 3 * time.Second
 )
 
 // Node is what the service needs of the node that it runs on.
@@ -46,25 +47,34 @@ type Node interface {
 	Status(ctx context.Context) (*pb.NodeStatus, error)
 }
 
-// Dater returns the cluster time at which a call arrived, or an error if that cannot be known.
-type Dater func(context.Context) (int64, error)
+// Port is what the service needs of the connection that a call came on.
+type Port interface {
+	// DateOf returns the cluster time at which the call arrived, or an error if that cannot be known.
+	DateOf(context.Context) (int64, error)
+	// LoggedIn is told of a login that the server has not seen. Its error refuses the login after all.
+	LoggedIn(context.Context) error
+}
 
 // Service is the part of etcd's API that a node offers.
 type Service struct {
 	node   Node
 	guard  *auth.Guard
 	memory *transport.Memory
-	dateOf Dater
+	port   Port
 
 	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
 	begun, ended atomic.Uint64
 	remainders   remainders
+	// serving ends once the node can wait no longer for its calls.
+	serving   context.Context
+	interrupt context.CancelFunc
 }
 
 // Register adds the service to a server from NewServer. The server must check each call's login, and put its auth.Session in its context.
-func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Memory, dateOf Dater) *Service {
-	s := &Service{node: node, guard: guard, memory: memory, dateOf: dateOf}
-	for name, methods := range map[string][]grpc.MethodDesc{
+func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Memory, port Port) *Service {
+	s := &Service{node: node, guard: guard, memory: memory, port: port}
+	s.serving, s.interrupt = context.WithCancel(context.Background())
+	for name, methods := range map[string][]grpc.StreamDesc{
 		etcd.KV_ServiceDesc.ServiceName: {
 			method(s, "Range", (*call).get),
 			method(s, "Put", (*call).put),
@@ -76,20 +86,28 @@ func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transpo
 		etcd.Maintenance_ServiceDesc.ServiceName: {method(s, "Status", (*call).status), method(s, "Alarm", (*call).alarm)},
 		etcd.Auth_ServiceDesc.ServiceName:        {method(s, "Authenticate", (*call).authenticate)},
 	} {
-		server.RegisterService(&grpc.ServiceDesc{ServiceName: name, Methods: methods}, nil)
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: name, Streams: methods}, nil)
 	}
 	return s
 }
 
-// Finish waits a short while for calls to stop coming and for those in progress to end.
+// Finish waits for calls to stop coming, and for each to be answered.
 func (s *Service) Finish() {
+	if !s.awaitQuiet(finishLimit) {
+		s.interrupt()
+		s.awaitQuiet(answerLimit)
+	}
+}
+
+func (s *Service) awaitQuiet(limit time.Duration) bool {
 	var seen uint64
-	for limit := time.Now().Add(finishLimit); time.Now().Before(limit); time.Sleep(quietFor) {
+	for end := time.Now().Add(limit); time.Now().Before(end); time.Sleep(quietFor) {
 		if s.begun.Load() == seen {
-			return
+			return true
 		}
 		seen = s.ended.Load()
 	}
+	return false
 }
 
 // call is one RPC in progress.
@@ -104,43 +122,46 @@ type call struct {
 }
 
 // method wraps a handler in what every RPC needs: memory, a deadline, and etcd's words for errors.
+// It serves the call as a stream of one message each way, to see what becomes of the answer.
 func method[T any, Req interface {
 	*T
 	proto.Message
-}, Resp proto.Message](s *Service, name string, serve func(*call, Req) (Resp, error)) grpc.MethodDesc {
-	handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+}, Resp proto.Message](s *Service, name string, serve func(*call, Req) (Resp, error)) grpc.StreamDesc {
+	handler := func(_ any, stream grpc.ServerStream) error {
+		ctx := stream.Context()
 		s.begun.Add(1)
 		defer s.ended.Add(1)
 		req, c := Req(new(T)), &call{Service: s, router: s.node.Router()}
 		_, anonymous := any(req).(*etcd.AuthenticateRequest)
 		var err error
 		if c.user, err = auth.SessionOf(ctx).User(); err != nil && !anonymous {
-			return nil, Refusal(err)
+			return Refusal(err)
 		}
 		c.loan, err = receive(ctx, s.memory, req, c.user != nil)
 		defer c.loan.Repay()
 		if err != nil {
-			return nil, report(ctx, err)
+			return report(ctx, err)
 		}
 		if c.router == nil {
-			return nil, rpctypes.ErrGRPCNoLeader
+			return rpctypes.ErrGRPCNoLeader
 		}
-		date, err := s.dateOf(ctx)
+		date, err := s.port.DateOf(ctx)
 		if err != nil {
-			return nil, report(ctx, err)
+			return report(ctx, err)
 		}
 		allowed := timeAllowed(ctx)
 		c.expires = date + max(allowed, minLife).Microseconds()
 		var cancel context.CancelFunc
 		c.ctx, cancel = context.WithTimeout(ctx, allowed)
 		defer cancel()
+		defer context.AfterFunc(s.serving, cancel)()
 		resp, err := serve(c, req)
 		if err != nil {
-			return nil, report(ctx, err)
+			return report(ctx, err)
 		}
-		return c.loan.Answer(resp)
+		return c.loan.Answer(stream, resp)
 	}
-	return grpc.MethodDesc{MethodName: name, Handler: handler}
+	return grpc.StreamDesc{StreamName: name, Handler: handler}
 }
 
 func timeAllowed(ctx context.Context) time.Duration {

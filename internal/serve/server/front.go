@@ -29,6 +29,7 @@ type backend interface {
 	DeliverLarge(context.Context, *pb.Packet)
 	Router() *route.Router
 	Ready() bool
+	Left() error
 	Users() []*pb.User
 	Status(ctx context.Context) (*pb.NodeStatus, error)
 	Timings() ([]prometheus.Collector, *budget.Report)
@@ -76,7 +77,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	if f.peers != nil {
 		f.native.Share(f.peers, f.address, f.asNeighbour())
 	}
-	f.port = newPort(listener, secure, f.native, f.stalls, f.logger)
+	f.port = newPort(listener, secure, f.native, f.stalls, f.memory, f.logger)
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)

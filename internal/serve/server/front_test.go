@@ -60,6 +60,7 @@ func (stubNode) DeliverLarge(context.Context, *pb.Packet) {}
 
 func (stubNode) Deliver(*pb.Packet)    {}
 func (stubNode) Router() *route.Router { return nil }
+func (stubNode) Left() error           { return nil }
 func (stubNode) Ready() bool           { return true }
 
 func (stubNode) Users() []*pb.User {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,17 +36,19 @@ type port struct {
 	stalls   *stalls
 	logger   *slog.Logger
 	rpc, web *queue
-	open     atomic.Int64
+	seats    *seats
 	warned   atomic.Int64 // when, in Unix seconds
 }
 
-func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, logger *slog.Logger) *port {
-	return &port{listener: listener, tls: secure, native: native, stalls: stalls, logger: logger, rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr())}
+func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, memory int64, logger *slog.Logger) *port {
+	return &port{
+		listener: listener, tls: secure, native: native, stalls: stalls, logger: logger,
+		rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr()), seats: newSeats(descriptors.OfProcess().Connections, memory),
+	}
 }
 
 // serve runs until the listener is closed.
 func (p *port) serve() {
-	maxConnections := int64(descriptors.OfProcess().Connections)
 	for {
 		conn, err := p.listener.Accept()
 		switch {
@@ -56,12 +57,13 @@ func (p *port) serve() {
 		case err != nil:
 			p.warn("cannot accept a connection", "error", err)
 			time.Sleep(50 * time.Millisecond)
-		case p.open.Load() >= maxConnections:
-			p.warn("refusing a connection: too many are open", "limit", maxConnections)
-			_ = conn.Close()
 		default:
-			p.open.Add(1)
-			go p.sort(conn.(*net.TCPConn))
+			if seat := p.seats.take(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); seat != nil {
+				go p.sort(conn.(*net.TCPConn), seat)
+			} else {
+				p.warn("refusing a connection: too many are open, or have yet to log in", "limit", p.seats.limit, "without_login", p.seats.strangerLimit)
+				_ = conn.Close()
+			}
 		}
 	}
 }
@@ -73,19 +75,22 @@ func (p *port) warn(message string, args ...any) {
 	}
 }
 
-func (p *port) sort(tcp *net.TCPConn) {
-	closed := sync.OnceFunc(func() { p.open.Add(-1) })
-	raw := p.stalls.accept(&countedConn{etcdapi.Accepted(socket.Quiet(tcp)), closed})
+func (p *port) sort(tcp *net.TCPConn, seat *seat) {
+	raw := p.stalls.accept(&seatedConn{socket.Quiet(tcp), seat})
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
 	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
 		conn, err = p.secure(conn)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		_ = raw.Close()
+		return
+	}
+	switch conn.seat = seat; {
 	case string(conn.head) == transport.Preface:
-		p.native.Serve(tcp, conn.secure, closed)
+		p.native.Serve(tcp, conn.secure, seat)
+	case string(conn.head) == http2Preface && p.tls == nil && seat.LoggedIn(false) != nil: // there are no logins to wait for
+		_ = raw.Close()
 	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
 	default:
@@ -119,6 +124,7 @@ func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
 type sortedConn struct {
 	net.Conn
 	head []byte
+	seat *seat
 	// These are nil in plain text.
 	secure *transport.Secure
 	tls    *tls.ConnectionState
@@ -139,13 +145,13 @@ func (c *sortedConn) Read(buf []byte) (int, error) {
 	return n, nil
 }
 
-type countedConn struct {
+type seatedConn struct {
 	net.Conn
-	closed func()
+	seat *seat
 }
 
-func (c *countedConn) Close() error {
-	c.closed()
+func (c *seatedConn) Close() error {
+	c.seat.Leave()
 	return c.Conn.Close()
 }
 
@@ -196,7 +202,10 @@ func newSortedCredentials() sortedCredentials { return sortedCredentials{insecur
 
 func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if state := conn.(*sortedConn).tls; state != nil {
-		return conn, credentials.TLSInfo{State: *state}, nil
+		return etcdapi.Accepted(conn), credentials.TLSInfo{State: *state}, nil
 	}
-	return c.TransportCredentials.ServerHandshake(conn)
+	return c.TransportCredentials.ServerHandshake(etcdapi.Accepted(conn))
 }
+
+// seatOf returns the seat of the connection with a local address.
+func seatOf(local net.Addr) *seat { return local.(datedAddr).conn.Conn.(*seatedConn).seat }

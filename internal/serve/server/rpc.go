@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -67,13 +68,23 @@ const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
 	server := etcdapi.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
-	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, dateOfCall)
+	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{})
 	return server
 }
 
-func dateOfCall(ctx context.Context) (int64, error) {
+// calls implements etcdapi.Port.
+type calls struct{}
+
+func (calls) DateOf(ctx context.Context) (int64, error) {
 	from, _ := peer.FromContext(ctx)
 	return dateOf(from.LocalAddr)
+}
+
+func (calls) LoggedIn(ctx context.Context) error { return seatOfCall(ctx).LoggedIn(false) }
+
+func seatOfCall(ctx context.Context) *seat {
+	from, _ := peer.FromContext(ctx)
+	return seatOf(from.LocalAddr)
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.
@@ -87,8 +98,13 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 		return nil, status.Errorf(codes.Unimplemented, "Ebb does not offer %s", call.FullMethodName)
 	}
 	session, login := f.guard.LoginRPC(ctx)
-	if err := audience.admit(session, login); err != nil {
+	if err := cmp.Or(f.node.Left(), audience.admit(session, login)); err != nil {
 		return nil, etcdapi.Refusal(err)
 	}
-	return auth.WithSession(ctx, session), nil
+	seat := seatOfCall(ctx)
+	if login == nil && seat.LoggedIn(false) != nil || !seat.mayTryLogin() {
+		_ = seat.conn.Close()
+		return nil, etcdapi.Refusal(errPortFull)
+	}
+	return etcdapi.Begin(auth.WithSession(ctx, session)), nil
 }

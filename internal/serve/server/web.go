@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,9 +58,16 @@ func (f *front) newWebServer() *http.Server {
 func (f *front) admitWeb(route webRoute) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.Clone(r.Context())
-		r.TLS = r.Context().Value(connKey{}).(*sortedConn).tls
+		conn := r.Context().Value(connKey{}).(*sortedConn)
+		r.TLS = conn.tls
 		session, login := f.guard.LoginHTTP(r)
 		err := route.audience.admit(session, login)
+		if err == nil && route.audience != anyone {
+			err = cmp.Or(f.node.Left(), conn.seat.LoggedIn(false))
+		}
+		if !conn.seat.known.Load() {
+			w.Header().Set("Connection", "close")
+		}
 		if err == nil && route.audience != anyone && f.loopback {
 			err = f.checkHost(r.Host)
 		}
@@ -104,7 +112,7 @@ func probe(ok func() bool) http.Handler {
 func (f *front) measure(ctx context.Context) metrics.State {
 	state := metrics.State{
 		Version: f.version, Ready: f.ready(),
-		Connections: f.port.open.Load(), HeldBytes: f.native.Memory.Held(), Refused: f.native.Memory.Refused(),
+		Connections: int64(f.port.seats.open()), HeldBytes: f.native.Memory.Held(), Refused: f.native.Memory.Refused(),
 	}
 	state.Timings, state.Budget = f.node.Timings()
 	if f.certs != nil {

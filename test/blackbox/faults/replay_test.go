@@ -32,7 +32,7 @@ func TestATapesRequestsArriveAgain(t *testing.T) {
 	go func() {
 		for conn, err := back.Accept(); err == nil; conn, err = back.Accept() {
 			_, _ = io.ReadFull(conn, make([]byte, len(transport.Preface)))
-			go service.Serve(conn.(*net.TCPConn), nil, func() {})
+			go service.Serve(conn.(*net.TCPConn), nil, transport.Uncounted)
 		}
 	}()
 	n := newNetwork()

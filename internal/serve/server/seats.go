@@ -1,0 +1,155 @@
+package server
+
+import (
+	"container/list"
+	"io"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
+// and each gives way to a newcomer in time. Users cannot fill the rest, so there is always room for a neighbour.
+
+const (
+	// strangerBytes is about the most that a stranger's connection holds.
+	strangerBytes = 128 << 10
+	// strangerGrace is how long a stranger keeps its seat against others from its own address. Without it, no
+	// handshake would ever finish when more clients connect at once than there are seats for.
+	strangerGrace = time.Second
+	// maxLogins is how many of etcd's logins a stranger may begin on one connection.
+	maxLogins = 8
+)
+
+var (
+	errPortFull = pb.Errorf(pb.Code_UNREACHABLE, "the node has no room for another client's connection")
+	errEvicted  = pb.Errorf(pb.Code_UNREACHABLE, "the connection took too long to log in")
+)
+
+// seats shares out the room for connections.
+type seats struct {
+	limit, strangerLimit, userLimit int
+
+	mu               sync.Mutex
+	taken, strangers int
+	// waiting has the strangers' seats by their address, oldest first.
+	waiting map[netip.Addr]*list.List
+}
+
+// newSeats returns seats for a node that may have so many connections, and has so much memory for requests.
+func newSeats(connections int, memory int64) *seats {
+	return &seats{
+		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
+		waiting: map[netip.Addr]*list.List{},
+	}
+}
+
+// seat is one connection's. It implements transport.Seat.
+type seat struct {
+	seats *seats
+	conn  io.Closer
+	from  netip.Addr
+	since time.Time
+	// known is set once the connection has logged in, and logins counts its attempts until then.
+	known  atomic.Bool
+	logins atomic.Int32
+
+	// The lock of seats guards these. place is nil unless it is a stranger's.
+	place *list.Element
+	left  bool
+}
+
+func (s *seats) open() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.taken
+}
+
+// take seats a new connection, as a stranger, or returns nil. It may close another stranger's.
+func (s *seats) take(conn io.Closer, from netip.Addr) *seat {
+	s.mu.Lock()
+	if s.taken >= s.limit || s.strangers >= s.strangerLimit {
+		victim := s.victimOf(from)
+		if victim == nil {
+			s.mu.Unlock()
+			return nil
+		}
+		victim.free()
+		defer func() { _ = victim.conn.Close() }()
+	}
+	defer s.mu.Unlock()
+	if s.waiting[from] == nil {
+		s.waiting[from] = list.New()
+	}
+	t := &seat{seats: s, conn: conn, from: from, since: time.Now()}
+	t.place = s.waiting[from].PushBack(t)
+	s.taken, s.strangers = s.taken+1, s.strangers+1
+	return t
+}
+
+// victimOf returns the stranger that must give way to a newcomer: the oldest from the address that has the most.
+func (s *seats) victimOf(newcomer netip.Addr) *seat {
+	var victim *seat
+	most, own := 0, 0
+	for from, waiting := range s.waiting {
+		oldest := waiting.Front().Value.(*seat)
+		if n := waiting.Len(); n > most || n == most && oldest.since.Before(victim.since) {
+			victim, most = oldest, n
+		}
+		if from == newcomer {
+			own = waiting.Len()
+		}
+	}
+	if victim == nil || most <= own+1 && time.Since(victim.since) < strangerGrace {
+		return nil
+	}
+	return victim
+}
+
+func (t *seat) LoggedIn(node bool) error {
+	if t.known.Load() {
+		return nil
+	}
+	s := t.seats
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case t.left:
+		return errEvicted
+	case t.place != nil && !node && s.taken-s.strangers >= s.userLimit:
+		return errPortFull
+	}
+	t.stopWaiting()
+	t.known.Store(true)
+	return nil
+}
+
+// mayTryLogin counts an attempt to log in, and reports whether the connection has had few enough.
+func (t *seat) mayTryLogin() bool { return t.known.Load() || t.logins.Add(1) <= maxLogins }
+
+func (t *seat) Leave() {
+	t.seats.mu.Lock()
+	defer t.seats.mu.Unlock()
+	t.free()
+}
+
+func (t *seat) free() {
+	if !t.left {
+		t.stopWaiting()
+		t.left = true
+		t.seats.taken--
+	}
+}
+
+func (t *seat) stopWaiting() {
+	if s := t.seats; t.place != nil {
+		if s.waiting[t.from].Remove(t.place); s.waiting[t.from].Len() == 0 {
+			delete(s.waiting, t.from)
+		}
+		t.place = nil
+		s.strangers--
+	}
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+type closable struct{ closed bool }
+
+func (c *closable) Close() error {
+	c.closed = true
+	return nil
+}
+
+func TestWhoGetsASeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSeats(32, 4*strangerBytes)
+		crowd, other := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
+		idle := make([]closable, 4)
+		for i := range idle {
+			s.take(&idle[i], crowd)
+		}
+		if s.take(new(closable), crowd) != nil {
+			t.Error("a stranger lost its seat at once to its own address")
+		}
+		if seat := s.take(new(closable), other); seat == nil || seat.LoggedIn(false) != nil || !idle[0].closed || idle[1].closed {
+			t.Errorf("another address must displace the oldest of the crowd: %v", idle)
+		}
+		s.take(new(closable), crowd)
+		time.Sleep(strangerGrace)
+		if s.take(new(closable), crowd) == nil || !idle[1].closed {
+			t.Error("an idle stranger kept its seat")
+		}
+
+		users := 1
+		for ; ; users++ {
+			seat := s.take(new(closable), other)
+			if seat.LoggedIn(false) != nil {
+				seat.Leave()
+				break
+			}
+		}
+		if seat := s.take(new(closable), other); users != 30 || seat == nil || seat.LoggedIn(true) != nil {
+			t.Errorf("after %d users there is no room for a node", users)
+		}
+	})
+}
+
+func TestIdleStrangersAreFewAndKeepNobodyOut(t *testing.T) {
+	ours := issue(t)
+	f := startFront(t, ours.certs)
+	limit := f.port.seats.strangerLimit
+	for range limit + 50 {
+		conn := must(net.Dial("tcp", f.address))
+		defer conn.Close()
+	}
+	if err := getWith(transport.Config{TLS: ours.client, Token: "reader"}, f.address, "a/1").Error; err != nil {
+		t.Error(err)
+	}
+	if open := f.port.seats.open(); open > limit+1 {
+		t.Errorf("%d connections are open", open)
+	}
+}
+
+func TestAProbeDoesNotKeepItsConnection(t *testing.T) {
+	conn := must(net.Dial("tcp", startFront(t, issue(t).certs).address))
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+	must(io.WriteString(conn, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"))
+	answer := bufio.NewReader(conn)
+	resp, err := http.ReadResponse(answer, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if _, err := io.ReadAll(answer); resp.StatusCode != http.StatusOK || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("status %d, and then %v", resp.StatusCode, err)
+	}
+}
+
+func dialRPC(t *testing.T, address string, config *tls.Config) *grpc.ClientConn {
+	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config))))
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+func TestAStrangerMayBeginFewLogins(t *testing.T) {
+	ours := issue(t)
+	conn := dialRPC(t, startFront(t, ours.certs).address, ours.client)
+	for range maxLogins + 1 {
+		must(conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, etcd.Auth_Authenticate_FullMethodName))
+	}
+	for deadline := time.Now().Add(20 * time.Second); conn.GetState() == connectivity.Ready; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the connection is still open")
+		}
+	}
+}

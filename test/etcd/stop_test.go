@@ -1,0 +1,27 @@
+package etcd_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// The put can neither succeed nor time out before the node has stopped. An error of gRPC's own would have some clients send it again.
+func TestAStoppingNodeAnswersEveryCall(t *testing.T) {
+	c := start(t)
+	ctx, kv := patient(t), etcd.NewKVClient(dial(t, c.Endpoints()[0]))
+	must(kv.Put(ctx, &etcd.PutRequest{Key: []byte("k")}))
+	c.Pause(1)
+	c.Pause(2)
+	answer := make(chan error, 1)
+	go func() { answer <- errorOf(kv.Put(ctx, &etcd.PutRequest{Key: []byte("k")})) }()
+	time.Sleep(time.Second)
+	c.Terminate(0)
+	if err := <-answer; status.Code(err) != codes.DataLoss && !strings.Contains(status.Convert(err).Message(), "etcdserver: no leader") {
+		t.Errorf("got %v", err)
+	}
+}
