@@ -20,12 +20,14 @@ type Freeze struct {
 	Expires Timestamp
 	// Releasing says that releasing the freeze has not finished, so it may still hold in some of its keys.
 	Releasing bool
+	// Partial says that it also covers keys which the user may neither write nor rewind, and that Spans leaves them out.
+	Partial bool
 }
 
 func freezeOf(f *pb.Freeze) Freeze {
 	return Freeze{
 		Name: f.Name, Spans: each(f.Spans, spanOf), Filter: filterOf(f.Filter), Owner: f.Owner,
-		At: Timestamp(f.At), Expires: Timestamp(f.Expires), Releasing: f.Released,
+		At: Timestamp(f.At), Expires: Timestamp(f.Expires), Releasing: f.Released, Partial: f.Partial,
 	}
 }
 

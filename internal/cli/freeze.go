@@ -77,7 +77,7 @@ Running the same command again can make the freeze last longer.
 
 func freezeJSON(f client.Freeze) object {
 	return withFilter(object{
-		"name": f.Name, "state": view.FreezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans),
+		"name": f.Name, "state": view.FreezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans), "partial": f.Partial,
 	}, f.Filter)
 }
 
@@ -93,7 +93,7 @@ func (a *app) listFreezes(ctx context.Context) error {
 	return printAll(a, freezes, freezeJSON, []any{"NAME", "STATE", "FROM", "EXPIRES", "OWNER", "SPANS", "REFUSES"}, func(f client.Freeze) []any {
 		return []any{
 			text.Value(f.Name), view.FreezeState(f), a.showTime(f.At), a.showSecond(f.Expires), cmp.Or(f.Owner, "-"),
-			view.Spans(f.Spans, len(f.Spans)), view.Chosen(f.Filter, a.showTime),
+			view.FreezeScope(f), view.Chosen(f.Filter, a.showTime),
 		}
 	})
 }

@@ -193,7 +193,7 @@ test("shows every field that differs, under its own name", async (t) => {
   putAll("bad", ["json/a"], JSON.stringify({ "a/b": 2, lines: { 0: "x" }, ...fields(2) }));
   for (const path of [`diff?prefix=json/&at=${before}`, "key?key=json/a", "rewind?prefix=json/&tag=bad"]) {
     const page = await openConsole(t, browser, cluster.url + path);
-    await page.getByText("188 more").click();
+    await page.getByText("221 more").click();
     await press(page, "Show the last 33 too");
     await page.getByText("221 more").click();
     const paths = await page.locator(".path").allInnerTexts();

@@ -37,8 +37,10 @@ type Freeze struct {
 	Released bool `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
 	// Only in the meta range: who added it, and a timestamp above which no write that it chooses commits.
 	// That is 0 until every range has logged the freeze.
-	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
-	At            int64  `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
+	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	At    int64  `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
+	// Not stored: it also covers keys that the user has no right to see, which spans leaves out.
+	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Freeze) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Freeze) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // AddFreeze adds a freeze or makes it last longer, and returns it once it holds in every range.
@@ -337,7 +346,7 @@ var File_freeze_proto protoreflect.FileDescriptor
 const file_freeze_proto_rawDesc = "" +
 	"\n" +
 	"\ffreeze.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\ffilter.proto\"\xda\x01\n" +
+	"data.proto\x1a\ffilter.proto\"\xf4\x01\n" +
 	"\x06Freeze\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05added\x18\x02 \x01(\x03R\x05added\x12\"\n" +
@@ -346,7 +355,8 @@ const file_freeze_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\x03R\aexpires\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12\x0e\n" +
-	"\x02at\x18\b \x01(\x03R\x02at\"}\n" +
+	"\x02at\x18\b \x01(\x03R\x02at\x12\x18\n" +
+	"\apartial\x18\t \x01(\bR\apartial\"}\n" +
 	"\tAddFreeze\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12&\n" +

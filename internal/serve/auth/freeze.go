@@ -20,6 +20,7 @@ func vetFreezes(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	own := keys.Normalize(slices.Concat(u.spans[pb.Grant_WRITE], u.spans[pb.Grant_REWIND]))
 	seen := new(pb.FreezeList)
 	for _, f := range resp.GetFreezes().GetFreezes() {
+		f.Partial = len(keys.Subtract(f.Spans, own)) > 0
 		if f.Spans = keys.Common(f.Spans, own); len(f.Spans) > 0 {
 			seen.Freezes = append(seen.Freezes, f)
 		}

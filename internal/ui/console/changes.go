@@ -19,26 +19,28 @@ type changeList struct {
 
 type changeRow struct {
 	Key, Label, Kind, Tag string
-	Conflict              bool
+	// LeftAlone is set for a conflict that the rewind does not change, and Holds is then its value.
+	LeftAlone bool
+	Holds     string
 	// Doubt says what the adds that stay leave the key as, if that is doubtful.
 	Doubt      string
 	History    link
 	Difference difference
-	// Since says what has become of a conflict since its rewind. Settled means that it has been rewound after all.
-	Since           string
-	Settled, Ticked bool
+	// Prospect is set in a list of conflicts.
+	Prospect *prospect
+	Ticked   bool
 }
 
 // rowOf links to the key as it was at a timestamp. list is the address of the list that the change is in.
 func (v *visit) rowOf(c client.Change, style view.Style, at client.Timestamp, list link) changeRow {
 	row := changeRow{Key: text.Value(c.Key), Label: text.Short(c.Key, previewBytes), Tag: style.Tag(c), History: v.keyLink(c.Key, at)}
-	before, after := c.Before, c.After
-	// A key can be both changed and a conflict. It is shown as what the list is about.
-	if c.Conflict = c.Conflict && (!c.Rewound || v.Param("conflicts") != ""); c.Conflict && c.Rewound {
-		before, after = c.After, c.Undamaged
+	// A key that is both changed and a conflict is shown as changed.
+	c.Conflict = c.Conflict && !c.Rewound
+	if row.Kind, row.LeftAlone = style.Kind(c), c.Conflict; row.LeftAlone {
+		row.Holds = shortValue(c.Before)
+	} else {
+		row.Difference = v.differ(c.Before, c.After, list.With("start", row.Key))
 	}
-	row.Kind, row.Conflict = style.Kind(c), c.Conflict
-	row.Difference = v.differ(before, after, list.With("start", row.Key))
 	if c.Negative {
 		row.Doubt = "below zero"
 	} else if c.AddsOnly {
@@ -49,27 +51,32 @@ func (v *visit) rowOf(c client.Change, style view.Style, at client.Timestamp, li
 
 // listChanges returns a page of a listing. Its keys link to their values at a timestamp.
 func (v *visit) listChanges(style view.Style, at client.Timestamp, list func(client.ChangeOptions) *client.Listing[client.Change]) (*changeList, error) {
-	return v.listRows(list, func(c client.Change) changeRow { return v.rowOf(c, style, at, v.Here()) })
-}
-
-func (v *visit) listRows(list func(client.ChangeOptions) *client.Listing[client.Change], convert func(client.Change) changeRow) (*changeList, error) {
-	start, err := v.bytes("start")
+	opts, err := v.changeOptions()
 	if err != nil {
 		return nil, err
 	}
-	opts := client.ChangeOptions{ConflictsOnly: v.Param("conflicts") != "", DoubtfulOnly: v.Param("doubtful") != "", Start: start, Limit: v.rows() + 1}
 	listing := list(opts)
-	rows, next, err := paginate(listing, v.rows(), convert)
-	l := &changeList{Heading: "Keys", Rows: rows, Pager: v.pagerOf("start", ""), at: listing.At()}
+	rows, next, err := paginate(listing.All(), v.rows(), func(c client.Change) changeRow { return v.rowOf(c, style, at, v.Here()) })
+	return v.changeListOf(rows, next, listing.At()), err
+}
+
+// changeOptions asks for a page, and the key that the next starts with.
+func (v *visit) changeOptions() (client.ChangeOptions, error) {
+	start, err := v.bytes("start")
+	return client.ChangeOptions{ConflictsOnly: v.Param("conflicts") != "", DoubtfulOnly: v.Param("doubtful") != "", Start: start, Limit: v.rows() + 1}, err
+}
+
+func (v *visit) changeListOf(rows []changeRow, next *client.Change, at client.Timestamp) *changeList {
+	l := &changeList{Heading: "Keys", Rows: rows, Pager: v.pagerOf("start", ""), at: at}
 	if next != nil {
-		l.Pager.Next = new(v.Here().Without("whole").With("until", l.at.String()).With("start", text.Value(next.Key)))
+		l.Pager.Next = new(v.Here().Without("whole").With("until", at.String()).With("start", text.Value(next.Key)))
 	}
-	if opts.ConflictsOnly {
+	if v.Param("conflicts") != "" {
 		l.Heading = "Conflicts"
-	} else if opts.DoubtfulOnly {
+	} else if v.Param("doubtful") != "" {
 		l.Heading = "Keys left below zero, or in existence only through adds"
 	}
-	return l, err
+	return l
 }
 
 type tally struct {

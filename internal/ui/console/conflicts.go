@@ -1,12 +1,13 @@
 package console
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -21,17 +22,6 @@ type ticks struct {
 	All *link
 }
 
-// settling returns the plan that takes back the damage which a rewind has left in some spans.
-//
-// It chooses the same writes again, with those that build on them. A rewind of the keys to the first one's
-// time would also lose good writes from before each key's damage.
-func settling(r client.Rewind, spans []client.Span) client.RewindPlan {
-	if r.Undoes != 0 { // its damage is the rewind that it undid, and its time is just before that
-		return client.RewindPlan{Spans: spans, To: r.To}
-	}
-	return client.RewindPlan{Spans: spans, To: r.To, Filter: r.Filter, Leave: r.Leave, Dependents: client.UndoDependents}
-}
-
 func (v *visit) previewTicked(r client.Rewind) error {
 	spans, err := v.spansOf("tick", "key")
 	if err != nil {
@@ -40,20 +30,17 @@ func (v *visit) previewTicked(r client.Rewind) error {
 	if len(spans) == 0 {
 		return mistakef("no conflict is ticked")
 	}
-	v.redirect(planLink(settling(r, spans)))
+	v.redirect(planLink(view.Settling(r, spans)))
 	return nil
 }
 
 // conflicts returns a page of a rewind's conflicts, as they stand now.
 func (v *visit) conflicts(r client.Rewind) (*changeList, error) {
-	var failed error
-	list, err := v.listRows(func(o client.ChangeOptions) *client.Listing[client.Change] { return v.db.RewindChanges(v.ctx, r.ID, o) },
-		func(c client.Change) changeRow {
-			row, err := v.conflictRow(r, c)
-			failed = cmp.Or(failed, err)
-			return row
-		})
-	if err = cmp.Or(err, failed); err != nil || !v.mayRewind(r.Spans) {
+	list, err := v.listConflicts(r.To, r.At, func(o client.ChangeOptions) (iter.Seq2[view.Conflict, error], *client.Listing[client.Change]) {
+		listing := v.db.RewindChanges(v.ctx, r.ID, o)
+		return view.Conflicts(v.ctx, v.db, r, listing.All()), listing
+	})
+	if err != nil || r.Partial || !v.mayRewind(r.Spans) {
 		return list, err
 	}
 	elsewhere := slices.DeleteFunc(v.Params("tick"), func(key string) bool {
@@ -64,32 +51,57 @@ func (v *visit) conflicts(r client.Rewind) (*changeList, error) {
 	if next := list.Pager.Next; next != nil {
 		list.Ticks.Next = next.query.Get("start")
 	}
-	if r.Undoes == 0 && !r.Partial && len(r.Spans) <= linkedSpans {
-		list.Ticks.All = new(planLink(settling(r, r.Spans)))
+	if r.Undoes == 0 && len(r.Spans) <= linkedSpans {
+		list.Ticks.All = new(planLink(view.Settling(r, r.Spans)))
 	}
 	return list, nil
 }
 
-func (v *visit) conflictRow(r client.Rewind, c client.Change) (changeRow, error) {
-	versions, _, err := v.db.GetMany(v.ctx, [][]byte{c.Key}, client.Current)
+// listConflicts returns a page of conflicts. Their keys link to their values at to. committed is 0 for a preview.
+func (v *visit) listConflicts(to, committed client.Timestamp, list func(client.ChangeOptions) (iter.Seq2[view.Conflict, error], *client.Listing[client.Change])) (*changeList, error) {
+	opts, err := v.changeOptions()
 	if err != nil {
-		return changeRow{}, err
+		return nil, err
 	}
-	now, undamaged := versions[0], c.After
-	if c.Rewound {
-		undamaged = c.Undamaged
+	conflicts, listing := list(opts)
+	rows, next, err := paginate(conflicts, v.rows(), func(c view.Conflict) changeRow { return v.conflictRow(c, to, committed) })
+	if next == nil {
+		return v.changeListOf(rows, nil, listing.At()), err
 	}
-	if now.At > r.At {
-		c.Before, c.After, c.Rewound = now, undamaged, false
+	return v.changeListOf(rows, &next.Change, listing.At()), err
+}
+
+// prospect is how a conflict stands.
+type prospect struct {
+	// Since says what has become of it since its rewind.
+	Since   string
+	Settled bool
+	// Holds is its value. Rest is what taking back the rest would change, or nil if that is not known.
+	Holds string
+	Rest  *difference
+}
+
+func (v *visit) conflictRow(c view.Conflict, to, committed client.Timestamp) changeRow {
+	row := v.rowOf(c.Change, rewindStyle, to, v.Here())
+	row.Kind, row.Ticked = client.Conflicted.String(), slices.Contains(v.Params("tick"), row.Key)
+	row.Prospect = &prospect{Settled: c.Settled, Holds: shortValue(c.Holds)}
+	if c.Repaired != nil {
+		row.Prospect.Rest = new(v.differ(c.Holds, *c.Repaired, v.Here().With("start", row.Key)))
 	}
-	row := v.rowOf(c, rewindStyle, r.To, v.Here())
-	row.Ticked = slices.Contains(v.Params("tick"), row.Key)
-	switch id, rewound := strings.CutPrefix(now.Tag, pb.RewindTagPrefix); {
-	case now.At <= r.At:
-	case rewound && len(row.Difference.Fields) == 0:
-		row.Since, row.Settled, row.Kind = "Rewind "+id+" has put it back as it was before the damage.", true, "settled"
-	default:
-		row.Since = "Written again since, under " + view.Writer(now.Tag, now.User) + "."
+	switch id, rewound := strings.CutPrefix(c.Holds.Tag, pb.RewindTagPrefix); {
+	case c.Settled && rewound:
+		row.Prospect.Since, row.Kind = "Rewind "+id+" has put it back, and none of the damage is left in it.", "settled"
+	case c.Settled:
+		row.Prospect.Since, row.Kind = "None of the damage is left in it.", "settled"
+	case committed != 0 && c.Holds.At > committed:
+		row.Prospect.Since = "Written again since, under " + view.Writer(c.Holds.Tag, c.Holds.User) + "."
 	}
-	return row, nil
+	return row
+}
+
+func shortValue(held client.Version) string {
+	if !held.Exists {
+		return ""
+	}
+	return text.Short(held.Value, room(held.Value))
 }

@@ -77,7 +77,7 @@ func Routes(connect Connect) []Route {
 		{"GET /console/rewinds/{id}/progress", c.handler(page{"job", "Rewind", "log", (*visit).progress})},
 		{"POST /console/rewinds/{id}/cancel", c.handler(page{"refusal", "Cancel a rewind", "log", (*visit).cancel})},
 		{"GET /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freezes})},
-		{"POST /console/freezes", c.handler(page{"refusal", "Freeze writes", "freezes", (*visit).freeze})},
+		{"POST /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freeze})},
 		{"POST /console/freezes/release", c.handler(page{"refusal", "Release a freeze", "freezes", (*visit).unfreeze})},
 		{"GET /console/health", c.handler(page{"health", "Health", "health", (*visit).health})},
 		{"GET /console/static/{file}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

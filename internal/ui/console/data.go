@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"iter"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -20,8 +21,8 @@ type pager struct{ First, Next *link }
 
 // paginate converts a page of items as they arrive, so that large values are not held. The listing
 // must have been asked for n+1: the last is where the next page starts.
-func paginate[T, Row any](listing *client.Listing[T], n int, convert func(T) Row) (rows []Row, next *T, err error) {
-	for item, err := range listing.All() {
+func paginate[T, Row any](listing iter.Seq2[T, error], n int, convert func(T) Row) (rows []Row, next *T, err error) {
+	for item, err := range listing {
 		if err != nil {
 			return nil, nil, err
 		}
@@ -76,7 +77,8 @@ func (v *visit) data() error {
 	if err != nil {
 		return err
 	}
-	at, ok, err := v.times("at")
+	// until is the moment of a first page of current data. It is no pick, so the other tabs do not get it.
+	at, ok, err := v.times("at", "until")
 	if !ok {
 		return err
 	}
@@ -84,13 +86,15 @@ func (v *visit) data() error {
 		return err
 	}
 	return v.section("rows", "Reading", func() (any, error) {
-		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], client.AsOfNow), Start: start, Limit: pageRows + 1})
-		rows, next, err := paginate(listing, pageRows, func(r client.Row) dataRow {
+		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), Start: start, Limit: pageRows + 1})
+		rows, next, err := paginate(listing.All(), pageRows, func(r client.Row) dataRow {
 			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, at[0]), v.moment(r.At)}
 		})
-		exact := v.Here().With("at", listing.At().String())
+		exact := v.Here().Without("until").With("at", listing.At().String())
 		pages := v.pagerOf("start", "")
-		if next != nil {
+		if next != nil && at[0] == 0 {
+			pages.Next = new(v.Here().With("until", listing.At().String()).With("start", text.Value(next.Key)))
+		} else if next != nil {
 			pages.Next = new(exact.With("start", text.Value(next.Key)))
 		}
 		return map[string]any{"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Rows": rows, "Pager": pages, "Exact": exact}, err
@@ -102,7 +106,7 @@ type versionRow struct {
 	Tag, User string
 	// Amount is set for an add.
 	Amount string
-	// Kind is empty for the oldest version that is kept, since what it replaced is not known.
+	// Kind is empty for the oldest version that is kept, if what it replaced is not known.
 	Kind, Value string
 	Difference  difference
 	InForce     bool
@@ -135,7 +139,7 @@ func (v *visit) valueAt(key []byte, at client.Timestamp) (any, error) {
 	}
 	held := versions[0]
 	return map[string]any{
-		"At": v.moment(readAt), "Past": at != 0, "Exists": held.Exists, "Written": v.moment(held.At), "Tag": held.Tag, "User": held.User,
+		"Key": text.Value(key), "At": v.moment(readAt), "Past": at != 0, "Exists": held.Exists, "Written": v.moment(held.At), "Tag": held.Tag, "User": held.User,
 		"Size": uint64(len(held.Value)), "Value": whole(held.Value), "Exact": v.keyLink(key, readAt), "Now": v.keyLink(key, 0).Without("at"),
 		"Restore": v.Link("rewind", "key", "at"),
 	}, nil
@@ -171,6 +175,13 @@ func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error)
 		}
 		if newer = older; older.Exists {
 			rows[len(rows)-1].Value = text.Short(older.Value, room(older.Value))
+		}
+	}
+	if next == "" && len(rows) > 0 && newer.Exists {
+		// If the moment before the oldest version can be read, that version is where the key began.
+		if before, _, err := v.db.GetMany(v.ctx, [][]byte{key}, newer.At-1); err == nil && !before[0].Exists {
+			row := &rows[len(rows)-1]
+			row.Kind, row.Difference = client.Created.String(), v.differ(before[0], newer, v.Here().With("from", newer.At.String()))
 		}
 	}
 	return map[string]any{"Rows": rows, "Pager": v.pagerOf("from", next)}, nil

@@ -41,7 +41,10 @@ type difference struct {
 // Shown returns the fields that show at first.
 func (d difference) Shown() []field { return d.Fields[:min(len(d.Fields), shownFields)] }
 
-// Folded returns the others.
+// Unshown counts the others, with those that are left out.
+func (d difference) Unshown() int { return len(d.Folded()) + d.More }
+
+// Folded returns the others that the row holds.
 func (d difference) Folded() []field { return d.Fields[len(d.Shown()):] }
 
 // differ compares two versions for a row. list is the address of a list that starts with that row.

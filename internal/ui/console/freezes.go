@@ -2,6 +2,7 @@ package console
 
 import (
 	"strings"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -11,8 +12,8 @@ import (
 
 type freezeRow struct {
 	client.Freeze
-	State, Refuses string
-	From, Until    *moment
+	State, Refuses, Scope string
+	From, Until           *moment
 	// Release is nil unless the user has the right to.
 	Release *link
 }
@@ -24,12 +25,12 @@ func (v *visit) freezes() error {
 	}
 	rows := make([]freezeRow, len(freezes))
 	for i, f := range freezes {
-		rows[i] = freezeRow{Freeze: f, State: view.FreezeState(f), Refuses: view.Chosen(f.Filter, v.show), From: v.moment(f.At), Until: v.moment(f.Expires)}
-		if v.mayRewind(f.Spans) {
+		rows[i] = freezeRow{Freeze: f, State: view.FreezeState(f), Scope: view.FreezeScope(f), Refuses: view.Chosen(f.Filter, v.show), From: v.moment(f.At), Until: v.moment(f.Expires)}
+		if !f.Partial && v.mayRewind(f.Spans) {
 			rows[i].Release = new(v.Carry("freezes/release").With("name", text.Value(f.Name)))
 		}
 	}
-	return v.add("freezeList", rows)
+	return v.add("freezeList", map[string]any{"Rows": rows, "Whole": v.mayRewind([]client.Span{client.All()}), "Longer": v.Param("longer") != ""})
 }
 
 func (v *visit) freeze() error {
@@ -49,10 +50,16 @@ func (v *visit) freeze() error {
 	if err != nil {
 		return mistakef("%v", err)
 	}
-	if _, err = v.db.Freeze(v.ctx, strings.TrimSpace(v.Param("name")), spans, filter, length); err == nil {
-		v.redirect(v.Carry("freezes"))
+	f, err := v.db.Freeze(v.ctx, strings.TrimSpace(v.Param("name")), spans, filter, length)
+	if err != nil {
+		return err
 	}
-	return err
+	list := v.Carry("freezes")
+	if now, err := v.db.Clock(v.ctx); err == nil && f.Expires > now.Add(length+time.Second) {
+		list = list.With("longer", "1")
+	}
+	v.redirect(list)
+	return nil
 }
 
 func (v *visit) unfreeze() error {

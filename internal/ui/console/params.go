@@ -68,17 +68,15 @@ func (v *visit) Link(path string, keep ...string) link {
 }
 
 // picks are the parameters that say which keys, moment and writers someone is looking into. Every
-// link and form carries them on, so that what is picked on one page is there on the next.
-var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "upto", "leave", "leaverange", "dependents"}
+// link and form carries them on, so that what is picked on one page is there on the next. A plan's end and its
+// choice for dependents are not among them: each is made for one plan, and must not slip into the next.
+var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "leave", "leaverange"}
 
 // Carry returns the address of a page, with what has been picked but for some parameters.
 func (v *visit) Carry(path string, but ...string) link {
 	l := v.Link(path, picks...).Without(but...)
 	if v.Page.Name == "key" { // its key is what it shows, and no pick
 		l = l.Without("key")
-	}
-	if v.Param("undo") != "" { // an undo's choice is not a rewind's
-		l = l.Without("dependents")
 	}
 	if len(v.Params("prefix")) > 0 {
 		l = l.Without("all")
@@ -183,6 +181,12 @@ func zoneOf(r *http.Request) *time.Location {
 	return time.UTC
 }
 
+// awaitsZone reports whether this is a browser's first page, after which its script gives the zone and asks again.
+func (v *visit) awaitsZone() bool {
+	_, err := v.r.Cookie(zoneCookie)
+	return err != nil && v.Param("zone") == "" && strings.Contains(v.r.Header.Get("Accept"), "text/html")
+}
+
 // Zone names the zone that times are shown and typed in.
 func (v *visit) Zone() string { return v.zone.String() }
 
@@ -200,8 +204,11 @@ func (v *visit) TypedTime(name string) string {
 // redirects to the address with timestamps, which means the same to everyone at any time, and
 // reports false.
 func (v *visit) times(names ...string) (at []client.Timestamp, ok bool, err error) {
-	exact, ok := v.Here(), true
+	exact, ok := v.Here().Without("zone"), true
 	for _, name := range names {
+		if when.IsDated(v.Param(name)) && v.awaitsZone() {
+			return nil, false, v.add("zoneless", v.Here().With("zone", "UTC"))
+		}
 		t, err := v.time(v.Param(name))
 		if err != nil {
 			return nil, false, err

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -27,7 +28,9 @@ func phrase(plan client.RewindPlan) string {
 	if plan.Undo != 0 {
 		return fmt.Sprint("undo ", plan.Undo)
 	}
-	if kind, arg := view.SpanWords(plan.Spans[0]); kind != "all" && len(arg) <= 60 {
+	// The form gives each span in its shortest words, so their order there is by kind.
+	words := planLink(plan).Query()
+	if arg := cmp.Or(words.Get("prefix"), words.Get("key"), words.Get("range")); arg != "" && len(arg) <= 60 {
 		return arg
 	}
 	return "rewind"
@@ -84,14 +87,14 @@ type previewed struct {
 func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	self := planLink(p.Plan)
 	d = previewed{
-		Preview: p, Outcome: view.Outcome{Plan: p.Plan, Account: p.Account}, Scope: view.Spans(p.Spans, len(p.Spans)),
+		Preview: p, Outcome: view.Outcome{Plan: p.Plan, Account: p.Account}, Scope: view.AllSpans(p.Spans),
 		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
 		Keys: self.To("rewind/keys").With("until", p.At.String()), Listed: self.To("rewind/transactions").With("until", p.At.String()),
 		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()), Phrase: phrase(p.Plan),
 	}
 	d.Alternatives, d.Cautions = alternatives(d.Outcome.Alternatives(p)), view.Cautions(p)
 	if p.Plan.Undo == 0 {
-		d.Scope = view.Spans(p.Plan.Spans, len(p.Plan.Spans))
+		d.Scope = view.AllSpans(p.Plan.Spans)
 	}
 	if !p.Plan.Filter.Empty() {
 		d.Chosen, d.Dependents = view.Chosen(p.Plan.Filter, v.show), view.Dependents(p.Plan.Dependents)
@@ -112,7 +115,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	}
 	// The preview's own samples are cut short, and may differ only after that.
 	changes := p.Changes(v.ctx, client.ChangeOptions{Limit: shownSamples})
-	d.Examples, _, err = paginate(changes, pageRows, func(c client.Change) changeRow { return v.rowOf(c, rewindStyle, p.To, d.Keys) })
+	d.Examples, _, err = paginate(changes.All(), pageRows, func(c client.Change) changeRow { return v.rowOf(c, rewindStyle, p.To, d.Keys) })
 	return d, err
 }
 
@@ -150,6 +153,12 @@ func (v *visit) planned() error {
 		return err
 	}
 	return v.section("changes", "Listing", func() (any, error) {
+		if v.Param("conflicts") != "" {
+			return v.listConflicts(plan.To, 0, func(o client.ChangeOptions) (iter.Seq2[view.Conflict, error], *client.Listing[client.Change]) {
+				listing := v.db.PlanChanges(v.ctx, plan, asOf, o)
+				return view.PlanConflicts(v.ctx, v.db, plan, asOf, listing.All()), listing
+			})
+		}
 		return v.listChanges(rewindStyle, plan.To, func(o client.ChangeOptions) *client.Listing[client.Change] {
 			return v.db.PlanChanges(v.ctx, plan, asOf, o)
 		})

@@ -2,11 +2,10 @@ package console
 
 import (
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
 	"github.com/ebbkv/ebb/internal/ui/view"
@@ -26,22 +25,26 @@ const (
 
 // chart is writes over time. Places on it are in percent of its width.
 type chart struct {
-	Scope       string
-	From, To    *moment
-	Width       time.Duration
-	Peak        uint64
-	Lanes       []lane
-	HiddenTags  int
-	Columns     []column
-	Ticks       []tick
-	Marks       []mark
+	Scope      string
+	From, To   *moment
+	Width      time.Duration
+	Peak       uint64
+	Lanes      []lane
+	HiddenTags int
+	Columns    []column
+	Ticks      []tick
+	Marks      []mark
+	// MoreMarks, if the search for marks was cut short, is where the log goes on.
+	MoreMarks   *link
 	Unmarked    error
 	Picked      *column
 	Here, Zooms link
 	// Uncounted says that the writes before the chart could not be counted.
 	Uncounted bool
-	Visit     *visit
-	Closer    string // the length of a chart that is zoomed in
+	// Clipped says that the chart starts later than was asked.
+	Clipped bool
+	Visit   *visit
+	Closer  string // the length of a chart that is zoomed in
 }
 
 type lane struct {
@@ -95,7 +98,7 @@ func (v *visit) timeline() error {
 			return nil, err
 		}
 		c := v.drawChart(activity, view.FetchEarlier(v.ctx, v.db, spans, activity), at[2])
-		c.Scope = view.Spans(spans, len(spans))
+		c.Scope, c.Clipped = view.Spans(spans, len(spans)), at[0] != 0 && at[0] == window.From && activity.From > at[0]
 		// The data can be read while the log cannot, and then the chart is still of use.
 		c.Unmarked = v.markRewinds(c, spans)
 		return c, nil
@@ -167,7 +170,7 @@ func (v *visit) column(c *chart, at client.Timestamp) column {
 	return column{X: c.place(at), moment: v.moment(at), Link: c.Here.With("at", at.String())}
 }
 
-func isRewind(tag client.TagActivity) bool { return strings.HasPrefix(tag.Tag, pb.RewindTagPrefix) }
+func isRewind(tag client.TagActivity) bool { return view.IsRewindTag(tag.Tag) }
 
 // drawLane draws all clients' tags to one scale, so that a burst stands out. A rewind, whose writes
 // are all in one column, may be off that scale. Any write at all leaves a mark.
@@ -184,7 +187,7 @@ func (v *visit) drawLane(c *chart, tag client.TagActivity, earlier view.Earlier,
 		l.Class = "rewound"
 	}
 	// A rewind is undone from its own page.
-	if l.Onset.Link = l.Onset.Link.Without("tag", "untagged"); tag.Tag == "" {
+	if l.Onset.Link = l.Onset.Link.Without("tag", "tagprefix", "untagged"); tag.Tag == "" {
 		l.Onset.Link = l.Onset.Link.With("untagged", "1")
 	} else if !isRewind(tag) {
 		l.FilterBy = text.Value(tag.Tag)
@@ -228,11 +231,15 @@ func (v *visit) markRewinds(c *chart, spans []client.Span) error {
 		if err != nil {
 			return err
 		}
-		if r.At > c.From.At && r.At <= c.To.At && (r.SpanCount > len(r.Spans) || view.Meet(r.Spans, spans)) {
-			c.Marks = append(c.Marks, mark{v.record(r), c.place(r.At), c.place(r.To)})
-		}
-		if searched++; searched == searchedRewinds || len(c.Marks) == shownMarks {
+		marked := r.At > c.From.At && r.At <= c.To.At && (r.SpanCount > len(r.Spans) || view.Meet(r.Spans, spans))
+		if searched++; searched > searchedRewinds || marked && len(c.Marks) == shownMarks {
+			if r.At == 0 || r.At > c.From.At {
+				c.MoreMarks = new(v.Carry("rewinds").With("from", strconv.FormatUint(r.ID, 10)))
+			}
 			break
+		}
+		if marked {
+			c.Marks = append(c.Marks, mark{v.record(r), c.place(r.At), c.place(r.To)})
 		}
 	}
 	return nil

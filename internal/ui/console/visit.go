@@ -30,6 +30,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"writes":       func(n uint64) string { return text.Count(n, "write") },
 	"transactions": func(n uint64) string { return text.Count(n, "transaction") },
 	"spans":        func(spans []client.Span) string { return view.Spans(spans, len(spans)) },
+	"allSpans":     view.AllSpans,
 	"exact":        when.Duration,
 	"words":        func(s string) string { return strings.ReplaceAll(s, "_", " ") },
 }).ParseFS(files, "templates/*.html"))
@@ -224,6 +225,9 @@ func (v *visit) explain(err error) failure {
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
 		f.Message = fmt.Sprintf("History is kept from %s, and that edge moves on.", when.FormatSecond(int64(e.Earliest), v.zone))
 		f.Early = v.moment(view.Readable(e.Earliest, v.now))
+		if began := view.BeganAfter(v.ctx, v.db, e.Earliest); began != 0 {
+			f.Message, f.Early = fmt.Sprintf("This cluster did not exist at that time. It began at %s.", v.show(began)), v.moment(began)
+		}
 	}
 	return f
 }

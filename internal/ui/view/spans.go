@@ -60,10 +60,31 @@ func Spans(spans []client.Span, total int) string {
 	return some(shown, total)
 }
 
-// How many things a sentence names. A repair often has four or five prefixes, and whoever confirms it should see them all.
+// AllSpans names every span, for someone who is to confirm them. Of a very long list it names the first few.
+func AllSpans(spans []client.Span) string {
+	if len(spans) > confirmedSpans {
+		return Spans(spans, len(spans))
+	}
+	names := make([]string, len(spans))
+	for i, s := range spans {
+		names[i] = Span(s)
+	}
+	return strings.Join(names, ", ")
+}
+
+// FreezeScope names the keys of a freeze.
+func FreezeScope(f client.Freeze) string {
+	if f.Partial {
+		return Spans(f.Spans, len(f.Spans)) + ", and keys that you may not see"
+	}
+	return Spans(f.Spans, len(f.Spans))
+}
+
+// How many things a sentence names. A repair often has four or five prefixes.
 const (
-	shownNames = 3
-	shownSpans = 6
+	shownNames     = 3
+	shownSpans     = 6
+	confirmedSpans = 500
 )
 
 // some joins the first few names of total.

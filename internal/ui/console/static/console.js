@@ -59,6 +59,7 @@ function pick(link) {
   fields("#moment")[0].value = exact;
   if (tag !== undefined) {
     fields(".moment [name=tag]").forEach((input, i) => (input.value = i === 0 ? tag : ""));
+    fields(".moment [name=tagprefix]").forEach((input) => (input.value = ""));
     fields(".moment [name=untagged]")[0].checked = untagged !== undefined;
   }
   document.querySelector("#cursor")?.setAttribute("x", x);
@@ -149,9 +150,10 @@ document.addEventListener("formdata", (event) => {
   if (event.target instanceof HTMLFormElement && event.target.querySelector("[data-pick]")) carry(/** @type {FormDataEvent} */ (event).formData);
 });
 
-// After Back, the form shows the plan that is previewed beneath it, and not the one that was sent next.
-addEventListener("pageshow", () => {
-  for (const form of document.querySelectorAll("form")) if (form.id === "plan") form.reset();
+// After Back, a form says what the page beneath it shows, and not what was sent next. A page that is loaded
+// again has autocomplete="off" for that, and keeps what was typed while it loaded.
+addEventListener("pageshow", ({ persisted }) => {
+  for (const form of document.querySelectorAll("form")) if (persisted && "shows" in form.dataset) form.reset();
   checkStale();
   updateLinks();
 });
@@ -176,6 +178,7 @@ async function follow(status) {
 }
 
 function start() {
+  if (document.querySelector("#zoneless") && hasZone()) location.reload(); // the zone is UTC, which needs no reload otherwise
   checkStale();
   const status = document.querySelector("[data-progress]");
   if (status instanceof HTMLElement) follow(status);

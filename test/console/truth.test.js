@@ -1,0 +1,177 @@
+// What a page shows is so, and what it starts is what was chosen. Each test has keys of its own.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { confirm, openConsole, press, see, startBrowser } from "./browser.js";
+import { startCluster, startSecureCluster } from "./cluster.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const browser = await startBrowser();
+const cluster = await startCluster(3);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+
+/** @type {(tag: string, steps: string) => string} */
+const txn = (tag, steps) => cluster.ebb(["txn", "--tag", tag, ...steps.split(" ")]);
+
+/** @type {(tag: string, keys: string[], value: string) => string} */
+const putAll = (tag, keys, value) => cluster.ebb(["import", "--tag", tag], keys.map((key) => JSON.stringify({ key, value })).join("\n"));
+
+/** @type {(prefix: string, n: number) => string[]} */
+const numbered = (prefix, n) => Array.from({ length: n }, (_, i) => `${prefix}${100 + i}`);
+
+/** @param {string} prefix */
+const stored = (prefix) => Object.fromEntries(cluster.json("scan", "--prefix", prefix).map((row) => [row.key.slice(prefix.length), row.value]));
+
+const now = () => cluster.ebb(["now"]).trim();
+
+/** @type {(page: Page, key: string) => Promise<string>} */
+const rowOf = async (page, key) => (await page.locator("tr", { hasText: key }).locator("td.wide").innerText()).replace(/\s+/g, " ").trim();
+
+/** @type {(page: Page, name: string) => Promise<unknown>} */
+const go = (page, name) => Promise.all([page.waitForEvent("load"), page.getByRole("button", { name, exact: true }).or(page.getByRole("link", { name, exact: true })).first().click()]);
+
+test("shows the conflicts of balances that are kept with adds", async (t) => {
+  txn("web", "put books/ada 100 put books/bob 100");
+  txn("bad", "put books/i1 due add books/ada 9000");
+  txn("bad", "put books/i2 due add books/ada 500");
+  txn("bad", "put books/i3 due add books/bob 700");
+  txn("web", "put books/i2 paid add books/ada -500");
+  txn("web", "put books/i3 paid add books/bob -200");
+  txn("web", "add books/ada -10 add books/bob -10");
+  const ada = "Changed by this rewind: 9090 → 90 Taking back the rest would leave it as 90";
+  const bob = "Left alone. Taking back the rest would mean: 590 → 90";
+
+  const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=books/&tag=bad`);
+  await press(page, "List the conflicts");
+  await see(page, "Left alone.");
+  assert.deepEqual([await rowOf(page, "books/ada"), await rowOf(page, "books/bob")], [ada, bob]);
+
+  const [{ id }] = cluster.json("rewind", "--prefix", "books/", "--only-tag", "bad", "--yes");
+  await page.goto(`${cluster.url}rewinds/${id}?conflicts=1`);
+  assert.deepEqual([await rowOf(page, "books/ada"), await rowOf(page, "books/bob")], [ada, bob]);
+
+  txn("web", "add books/bob -1");
+  await page.reload();
+  assert.equal(await rowOf(page, "books/bob"), "Left alone. Written again since, under web. Taking back the rest would mean: 589 → 89");
+  await press(page, "all of them, on every page");
+  await confirm(page, "the rest", "books/");
+  await see(page, "It changed 4 keys");
+  assert.deepEqual(stored("books/"), { ada: "90", bob: "89" });
+
+  txn("web", "add books/ada -5");
+  await page.goto(`${cluster.url}rewinds/${id}?conflicts=1`);
+  assert.equal(await page.locator(".pill.settled").count(), 4);
+  assert.equal(await page.locator("[name=tick]").count(), 0);
+  assert.equal(await rowOf(page, "books/ada"), "None of the damage is left in it. It is 85");
+});
+
+test("names the key and the prefix that it shows after Back", async (t) => {
+  txn("web", "put then/a first put then/b second put else/c third");
+  const page = await openConsole(t, browser, `${cluster.url}key?key=then/a`);
+  await page.getByLabel("Key").fill("then/b");
+  await go(page, "Show");
+  await page.goBack();
+  assert.deepEqual([await page.getByLabel("Key").inputValue(), await page.locator("pre").innerText()], ["then/a", "first"]);
+  await see(page, "Value of then/a");
+  assert.equal(await page.locator(".pill.created").count(), 1);
+
+  await page.goto(`${cluster.url}data?prefix=then/`);
+  await page.getByLabel("Prefix", { exact: true }).fill("else/");
+  await go(page, "Show");
+  await page.goBack();
+  assert.equal(await page.getByLabel("Prefix", { exact: true }).inputValue(), "then/");
+  assert.match((await page.getByRole("link", { name: "Changes" }).getAttribute("href")) ?? "", /prefix=then/);
+
+  // A browser's page cache keeps the fields as they were left.
+  await page.getByLabel("Prefix", { exact: true }).fill("else/");
+  await page.evaluate(() => dispatchEvent(new PageTransitionEvent("pageshow", { persisted: true })));
+  assert.equal(await page.getByLabel("Prefix", { exact: true }).inputValue(), "then/");
+});
+
+test("carries no choice into the next plan unseen", async (t) => {
+  txn("worse", "put next/a 1");
+  const between = now();
+  txn("worse", "put next/b 1");
+  txn("other", "put next/c 1");
+  const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=next/&tag=worse&tagprefix=oth&upto=${between}&dependents=undo`);
+  await press(page, "List every key");
+  await press(page, "Back to the preview");
+  await see(page, /up to .* taking back the transactions that build on them/);
+  await go(page, "Timeline");
+  assert.equal(await page.getByLabel("Or whose tag starts with").inputValue(), "oth");
+  await page.locator(".labels").getByText("worse").click();
+  await press(page, "Preview rewind");
+  await see(page, "It takes back all 2 chosen transactions");
+  assert.match(await page.locator(".confirm").innerText(), /only the writes tagged worse, keeping each transaction/);
+});
+
+test("leaves nothing out of a list without a word", async (t) => {
+  const before = now();
+  putAll("web", numbered("long/", 60), "v");
+  const page = await openConsole(t, browser, `${cluster.url}data?prefix=long/`);
+  txn("web", "put long/155 later");
+  await go(page, "Next page");
+  assert.equal(await rowOf(page, "long/155"), "v");
+  assert.doesNotMatch((await page.getByRole("link", { name: "Rewind", exact: true }).getAttribute("href")) ?? "", /at=/);
+
+  await page.goto(`${cluster.url}rewind?${numbered("key=long/", 9).join("&")}&at=${before}`);
+  assert.match(await page.locator(".confirm").innerText(), /key long\/107, key long\/108, back to/);
+
+  for (const key of numbered("long/", 21)) cluster.ebb(["rewind", "--key", key, "--to", before, "--yes", "--no-preview"]);
+  await page.goto(`${cluster.url}?prefix=long/`);
+  await see(page, "Older rewinds are not marked");
+  await page.goto(`${cluster.url}?prefix=long/&from=-3d`);
+  await see(page, "The chart starts later than you asked");
+  await page.goto(`${cluster.url}diff?prefix=long/&at=-3d`);
+  await see(page, "This cluster did not exist at that time");
+});
+
+test("asks for the phrase that it then demands", async (t) => {
+  const before = now();
+  txn("bad", "put say/a 1 put said 1");
+  const page = await openConsole(t, browser, `${cluster.url}rewind?key=said&range=say/..say0&at=${before}`);
+  await confirm(page, "both", await page.locator(".confirm label code").innerText());
+  await see(page, "It changed 2 keys");
+});
+
+test("reads a time of day in the browser's zone on a first visit", async (t) => {
+  for (const [timezoneId, offset] of [["Asia/Tokyo", "\\+09:00"], ["UTC", "UTC"]]) {
+    const page = await openConsole(t, browser, `${cluster.url}data?prefix=x/&at=2020-02-02 15:50`, { timezoneId });
+    await see(page, new RegExp(`did not exist at 2020-02-02 15:50:00.000000 ${offset}`));
+  }
+});
+
+test("keeps a refused freeze's form, and says that a freeze is not shortened", async (t) => {
+  const page = await openConsole(t, browser, `${cluster.url}freezes?prefix=cold/&tag=bad`);
+  await page.getByLabel("Every key").check();
+  await page.getByLabel("Name").fill("INC-1");
+  await go(page, "Freeze");
+  await see(page, "not both");
+  await page.getByLabel("Every key").uncheck();
+  await go(page, "Freeze");
+  assert.deepEqual(cluster.json("freeze").map((f) => f.name), ["INC-1"]);
+  assert.equal(await page.getByText("never shortened").count(), 0);
+  await page.getByLabel("Name").fill("INC-1");
+  await page.getByLabel("For", { exact: true }).fill("5m");
+  await go(page, "Freeze");
+  await see(page, "never shortened");
+  await go(page, "Release");
+});
+
+test("tells a user with some rights that there is more", async (t) => {
+  const secure = await startSecureCluster();
+  t.after(secure.stop);
+  /** @type {(username: string, rights: string) => Promise<Page>} */
+  const openAs = (username, rights) => {
+    const password = secure.ebb(["users", "add", username]).trim();
+    secure.ebb(["users", "grant", username, rights, "--prefix", "invoice/"]);
+    return openConsole(t, browser, `${secure.url}console/freezes`, { httpCredentials: { username, password }, ignoreHTTPSErrors: true });
+  };
+  secure.ebb(["freeze", "add", "INC-2", "--prefix", "invoice/", "--prefix", "account/", "--only-tag", "worse"]);
+  const auditor = await openAs("auditor", "history");
+  await see(auditor, "so there may be some");
+  assert.equal(await auditor.getByText("Nothing is frozen").count(), 0);
+  const support = await openAs("support", "history,rewind");
+  await see(support, "prefix invoice/, and keys that you may not see");
+  assert.equal(await support.getByRole("button", { name: "Release" }).count(), 0);
+});
