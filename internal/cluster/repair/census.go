@@ -47,8 +47,10 @@ type entry struct {
 const (
 	// isConcerned marks a transaction with a write that the rewind sets out to switch.
 	isConcerned = 1 << iota
-	// wasFound marks one that a search has found outside the spans.
+	// wasFound marks one that a search has found outside the spans, or for an undo, among what later rewinds have switched.
 	wasFound
+	// switchesSpan marks one with a span delete that the rewind sets out to switch.
+	switchesSpan
 	oneWrite
 )
 
@@ -159,6 +161,8 @@ func (s *shard) note(w *chain.Counted) {
 		if e.missing--; w.Concerned && e.flags <= math.MaxUint32-oneWrite {
 			e.flags += oneWrite
 		}
+	} else if w.Concerned {
+		e.flags |= switchesSpan
 	}
 	if e.short() {
 		s.short++
@@ -223,10 +227,10 @@ func (c *census) entry(t transaction) *entry {
 	return nil
 }
 
-// switches returns how many of a transaction's writes the rewind sets out to switch.
+// switches returns how many of a transaction's writes the rewind sets out to switch. Its span deletes count as one more.
 func (c *census) switches(t transaction) uint32 {
 	if e := c.entry(t); e != nil {
-		return e.flags / oneWrite
+		return e.flags/oneWrite + e.flags&switchesSpan/switchesSpan
 	}
 	return 1
 }

@@ -138,6 +138,9 @@ func (l *ledger) note(kind chain.Kind, number int64) {
 func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	s := step{at: w.At, number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
 	l.put = l.put || w.Kind != chain.Add
+	if w.Overruled() {
+		p.link(root, n, p.prefixOf(l))
+	}
 	if w.Kind != chain.Add && w.Role != chain.StaysOff && w.Role != chain.Goes && isNew {
 		from := l.sinceOn
 		if w.Role == chain.Returns {

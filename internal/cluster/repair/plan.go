@@ -80,6 +80,8 @@ type Spec struct {
 	Spans, Leave []*pb.Span
 	To           int64
 	Rule         *pb.Rule
+	// Later, if set, returns the rewinds that committed in (after, upTo] or still may, with all their spans.
+	Later func(ctx context.Context, after, upTo int64) ([]*pb.Job, error)
 }
 
 // Reading is some spans as of a timestamp.
@@ -93,9 +95,9 @@ type Reading struct {
 type Plan struct {
 	Spec
 	env *Env
-	// read tiles Spans with how far they have been read. leftRead is the same for Leave.
-	read     []Reading
-	leftRead int64
+	// read tiles Spans with how far they have been read. leftRead is the same for Leave, and switchedRead for readSwitched.
+	read                   []Reading
+	leftRead, switchedRead int64
 
 	census census
 
@@ -156,12 +158,16 @@ const readers, wideReaders = 48, 64
 func (p *Plan) Advance(ctx context.Context, at int64) error {
 	old := p.read
 	p.read = []Reading{{p.Spans, at}}
-	return p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
+	err := p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
 		}
 		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At, Summary: p.summary != nil && old[i].At == 0}, p.take)
 	})
+	if err != nil {
+		return err
+	}
+	return p.readSwitched(route.Evenly(ctx), p.read, at)
 }
 
 // Concerned returns a set that holds every key in which the rewind could switch a write that the plan has read.
@@ -188,6 +194,12 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
 		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since}, p.take)
 	})
+}
+
+// Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart
+// what another has switched since the last Advance, perhaps in keys that are not fenced.
+func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
+	return p.readSwitched(ctx, fenced, commit-1)
 }
 
 func (p *Plan) readLeft(ctx context.Context, at int64) error {

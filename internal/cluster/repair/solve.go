@@ -128,7 +128,9 @@ func (p *Plan) countTransactions() {
 	case p.discards():
 		a.Undone, a.Discarded = all.concerned-all.returning, p.exceptions.count()
 	case p.cuts:
-		p.findCuts()
+		if p.findCuts(); p.Rule.Undoes != 0 {
+			p.countTorn()
+		}
 		a.Undone = all.concerned - a.Kept - a.Cut
 	default:
 		a.Kept = p.exceptions.count()
@@ -136,15 +138,15 @@ func (p *Plan) countTransactions() {
 	}
 }
 
-// findCuts goes from the writes that stay to their transactions. A span delete decides only for one that has no others.
+// findCuts goes from the writes that stay to their transactions.
 func (p *Plan) findCuts() {
 	staying := make(map[transaction]uint32, p.exceptions.count())
 	for n := range p.exceptions.all() {
 		t := p.nodes.at(n).transaction
 		if owner := *p.owner.at(n); owner != 0 {
 			staying[transaction{owner, t.at}]++
-		} else if p.census.switches(t) == 0 {
-			staying[t] = 0
+		} else {
+			staying[t]++
 		}
 	}
 	p.fates = make(map[transaction]pb.Transaction_Fate, len(staying))

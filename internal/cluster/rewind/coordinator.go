@@ -143,7 +143,7 @@ func (c *coordinator) attempt() {
 	began := c.rt.Mono()
 	r := c.fence(attempt)
 	if r.err == nil {
-		r.err = c.decide(r.written)
+		r.err = c.decide(r.written, r.commit)
 	}
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.

@@ -80,6 +80,7 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	if c.plan == nil {
 		spec := specOf(c.job, c.asked)
+		spec.Later = c.later
 		if c.plan = c.previews.take(spec); c.plan == nil {
 			c.plan = repair.New(c.plans, spec)
 		}
@@ -122,13 +123,19 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 // decide is the last round, inside the fences of the ranges that have been written since the one before.
 // It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
 // and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
-func (c *coordinator) decide(fenced []repair.Reading) error {
-	if c.plan == nil || len(fenced) == 0 {
+func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
+	if c.plan == nil {
 		return nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
-	err := c.solve(ctx, c.plan.Finish(ctx, fenced))
+	err := c.plan.Confirm(ctx, fenced, commit)
+	if err == nil && len(fenced) == 0 {
+		return nil
+	} else if err == nil {
+		err = c.plan.Finish(ctx, fenced)
+	}
+	err = c.solve(ctx, err)
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
@@ -152,7 +159,7 @@ func (c *coordinator) giveUp(attempt uint64, err error) {
 			c.withdraw(attempt, t.detail())
 		}
 	}
-	if pb.Is(err, pb.Code_REFUSED) {
+	if pb.Is(err, pb.Code_REFUSED) && c.plan != nil {
 		c.plan.Locate(c.ctx)
 		t.account = c.account()
 	}

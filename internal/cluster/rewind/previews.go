@@ -126,7 +126,7 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 }
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
-	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule}
+	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
 	kept := p.hold(spec, req.At)
 	defer p.release(kept, spec.Rule.Selective())
 	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {

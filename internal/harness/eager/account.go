@@ -49,6 +49,8 @@ type Entry struct {
 	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
+	// partial says that it has writes besides those of Keys.
+	partial bool
 }
 
 // accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
@@ -62,6 +64,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 		e, moved, stayed := Entry{Txn: writes[0].unit.Txn}, false, false
 		for _, w := range writes {
 			if w.Op == pass {
+				moved, stayed = moved || switched(w), stayed || !switched(w)
 				continue
 			}
 			if j.leavesOn(w) {
@@ -75,7 +78,8 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 			}
 		}
 		slices.Sort(e.Keys)
-		moved = moved || len(e.Keys) == 0 && slices.ContainsFunc(writes, switched)
+		e.partial = slices.ContainsFunc(writes[0].unit.writes, func(w *write) bool { return !w.passes() && !concerned(w) })
+		stayed = stayed || slices.ContainsFunc(writes[0].unit.writes, func(x *write) bool { return j.tears(x, writes[0]) })
 		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() && w.at() > j.To })
 		for _, w := range writes[0].unit.writes {
 			if moved && j.Undoes == nil && w.Op != pass && j.outside(w.Key) {
@@ -106,12 +110,9 @@ func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
 }
 
 func (s *Store) listChanges(j *Job) {
-	keys, to := j.switchedKeys(), j.To
+	keys, to := j.switchedKeys(), j.goesBackTo()
 	if j.plain() {
 		keys = slices.DeleteFunc(s.keysIn(j.Spans), func(key string) bool { return j.Leaves(key) || last(s.versions[key]).At <= j.To })
-	}
-	if j.Undoes != nil {
-		to = j.Undoes.At - 1
 	}
 	j.held = map[string]Version{}
 	for _, key := range slices.Concat(keys, j.Conflicts) {

@@ -61,6 +61,13 @@ type Plan struct {
 
 func (p Plan) plain() bool { return p.Undoes == nil && !p.Given() }
 
+func (p Plan) goesBackTo() int64 {
+	if p.Undoes != nil {
+		return p.Undoes.At - 1
+	}
+	return p.To
+}
+
 // Leaves reports whether a key is under a left prefix.
 func (p Plan) Leaves(key string) bool {
 	return slices.ContainsFunc(p.Leave, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
@@ -118,10 +125,10 @@ func (s *Store) Preview(p Plan) (*Job, error) {
 
 // Apply commits a job that has just been previewed. Its versions get a tag and a user of their own.
 func (s *Store) Apply(j *Job, at int64, tag, user string) {
-	j.At = at
+	j.At, s.rewinds = at, append(s.rewinds, at)
 	for _, writes := range []set{j.off, j.on} {
 		for w := range writes {
-			w.flips = append(w.flips, at)
+			w.flip(at, j.goesBackTo())
 		}
 	}
 	for _, c := range j.Changes {

@@ -111,7 +111,37 @@ func (h *history) rewind() error {
 	for name, n := range map[string]int{"kept": len(j.Kept), "discarded": len(j.Discarded), "cut": len(j.Cut), "came on": len(j.on), "only adds": len(j.OnlyAdds)} {
 		h.seen[name] += n
 	}
-	return errors.Join(h.checkKeys(j), h.checkWhole(), h.checkAccount(j))
+	return errors.Join(h.checkKeys(j), h.checkWhole(), h.checkAccount(j), h.checkUndo(j))
+}
+
+// checkUndo demands what a user can state of an undo, whatever has been cut before.
+func (h *history) checkUndo(j *Job) error {
+	victim := j.Undoes
+	if victim == nil {
+		return nil
+	}
+	// It reverses no later rewind by a filter, unless that has been reversed in turn.
+	for _, later := range h.jobs {
+		for w := range later.off {
+			if later.At > victim.At && victim.Undoes == nil && later.Given() && j.on[w] && !w.passes() && w.flips[len(w.flips)-2] == later.At {
+				return fmt.Errorf("%+v at %d is back, though the rewind at %d took it", w.Write, w.at(), later.At)
+			}
+		}
+	}
+	// It leaves whole what it finds whole, unless it says so, or puts back just what its victim found.
+	for _, u := range h.units {
+		was, is, restored := map[bool]bool{}, map[bool]bool{}, true
+		for _, w := range u.writes {
+			if !w.passes() {
+				was[w.onAt(j.At-1)], is[w.on()], restored = true, true, restored && w.on() == w.onAt(victim.At-1)
+			}
+		}
+		listed := j.Dependents == Cut && slices.ContainsFunc(j.Cut, func(e Entry) bool { return e.Txn == u.Txn })
+		if len(was) == 1 && len(is) == 2 && !restored && !listed {
+			return fmt.Errorf("the undo has cut the transaction at %d", u.At)
+		}
+	}
+	return nil
 }
 
 func (h *history) checkKeys(j *Job) error {
@@ -124,7 +154,7 @@ func (h *history) checkKeys(j *Job) error {
 			return fmt.Errorf("a plain rewind missed T on %s", key)
 		}
 		for i, w := range h.chains[key] {
-			if w.on() && w.Op != Add && slices.ContainsFunc(h.chains[key][:i], func(x *write) bool { return x.at() < w.at() && x.Op != pass && x.on() != x.onAt(w.at()) }) {
+			if w.on() && w.Op != Add && w.found == nil && slices.ContainsFunc(h.chains[key][:i], func(x *write) bool { return x.at() < w.at() && x.Op != pass && x.on() != x.onAt(w.at()) }) {
 				return fmt.Errorf("%+v at %d no longer rests on what it read", w.Write, w.at())
 			}
 		}

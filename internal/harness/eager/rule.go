@@ -34,7 +34,7 @@ func (s *Store) groups(after int64, each bool, wanted func(*write) bool) (groups
 type marks set
 
 // builds reports whether a write builds on the earlier writes of its key.
-func (m marks) builds(w *write) bool { return w.Op != Add || m[w] }
+func (m marks) builds(w *write) bool { return w.Op != Add && w.found == nil || m[w] }
 
 // untilReplayed works a job out again and again. Each time, it marks the first add that cannot be replayed of every key.
 func (s *Store) untilReplayed(j *Job, work func(marks)) marks {
@@ -144,13 +144,17 @@ func (s *Store) planUndo(j *Job) {
 	// The other writes of a transaction that was brought back in part stay, whatever becomes of that part.
 	groups := append(s.groups(j.floor, true, func(w *write) bool { return keys[w.Key] && w.on() && !brought(w) }), s.groups(j.floor, each, brought)...)
 	slices.SortStableFunc(groups, func(a, b []*write) int { return cmp.Compare(a[0].at(), b[0].at()) })
-	held := s.untilReplayed(j, func(m marks) { j.off = keep(groups, brought, m) })
+	// A later rewind holds a write that it has the last word on, and unless told to cut, the rest of its transaction.
+	later := func(w *write) bool {
+		return !each && slices.ContainsFunc(w.unit.writes, func(x *write) bool { return j.overrules(x, w) || j.tears(x, w) }) || j.overrules(w, w)
+	}
+	held := s.untilReplayed(j, func(m marks) { j.off = keep(groups, func(w *write) bool { return brought(w) && !later(w) }, m) })
 
 	groups = s.groups(j.floor, each, taken)
 	m := s.untilReplayed(j, func(m marks) {
 		j.on = set{}
 		for _, writes := range groups {
-			if !slices.ContainsFunc(writes, func(w *write) bool { return s.barred(j, w, m) }) {
+			if !slices.ContainsFunc(writes, func(w *write) bool { return later(w) || s.barred(j, w, m) }) {
 				for _, w := range writes {
 					j.on[w] = true
 				}
@@ -161,13 +165,26 @@ func (s *Store) planUndo(j *Job) {
 	s.accountFor(j, taken, m)
 }
 
+// overrules reports whether x, which an undo would switch along with w, stands as it does by another rewind's doing.
+func (j *Job) overrules(x, w *write) bool {
+	victim := j.Undoes
+	return !x.passes() && x.on() == w.on() && (victim.on[x] && x.on() || victim.off[x] && !x.on()) &&
+		x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1]
+}
+
+// tears reports whether an undo that switched w would part it from x, which a later rewind has switched the same way.
+func (j *Job) tears(x, w *write) bool {
+	return j.Undoes != nil && !x.passes() && x.on() == w.on() && x.on() != x.onAt(j.Undoes.At)
+}
+
 // barred reports whether a write cannot return: a later one that is on builds on its key, or it would
 // itself build on other writes than it did when it was switched off.
 func (s *Store) barred(j *Job, w *write, m marks) bool {
+	builds := m.builds(w) || w.found != nil && j.Undoes.off[w.found] && !w.found.on()
 	return slices.ContainsFunc(s.chains[w.Key], func(x *write) bool {
 		if x.at() > w.at() {
 			return w.Op != pass && j.leavesOn(x) && m.builds(x)
 		}
-		return x.at() < w.at() && x.Op != pass && m.builds(w) && j.leavesOn(x) != x.onAt(j.Undoes.At-1)
+		return x.at() < w.at() && x.Op != pass && builds && j.leavesOn(x) != x.onAt(j.Undoes.At-1)
 	})
 }

@@ -45,7 +45,7 @@ const (
 	Delete
 	Add
 	// pass is a span delete going over a key, whether or not it finds one to Delete. It leaves no version and nothing
-	// builds on it, but it builds on what lies beneath, and is switched like any write.
+	// builds on it. It is switched like any write, and builds on what lies beneath unless a Delete does so in its place.
 	pass
 )
 
@@ -96,6 +96,7 @@ type Store struct {
 	units    []*unit // in commit order
 	chains   map[string][]*write
 	versions map[string][]Version
+	rewinds  []int64 // their commit timestamps
 }
 
 // unit is what the rule keeps whole: a transaction, or one write of a transaction that is Alone.
@@ -109,6 +110,10 @@ type write struct {
 	unit *unit
 	// flips holds the timestamps at which it came on, went off, came on again and so on.
 	flips []int64
+	// authors has, for each of flips, the commit or rewind whose doing that state is. An undo only restores an earlier one's.
+	authors []int64
+	// found is, for a pass, the Delete that it made of its key.
+	found *write
 }
 
 func (w *write) at() int64 { return w.unit.At }
@@ -116,8 +121,19 @@ func (w *write) on() bool  { return len(w.flips)%2 == 1 }
 
 func (w *write) passes() bool { return w.Op == pass }
 
-func (w *write) onAt(at int64) bool {
-	return sort.Search(len(w.flips), func(i int) bool { return w.flips[i] > at })%2 == 1
+func (w *write) flipsBy(at int64) int {
+	return sort.Search(len(w.flips), func(i int) bool { return w.flips[i] > at })
+}
+
+func (w *write) onAt(at int64) bool { return w.flipsBy(at)%2 == 1 }
+
+// flip switches a write, for a rewind to some time. One to just before another that switched it is an undo of that.
+func (w *write) flip(at, to int64) {
+	author := at
+	if i := slices.Index(w.flips, to+1); i > 0 {
+		author = w.authors[i-1]
+	}
+	w.flips, w.authors = append(w.flips, at), append(w.authors, author)
 }
 
 // New returns an empty store, in which spans hold only these keys. Spans must start and end at one, just after one,
@@ -166,7 +182,10 @@ func (s *Store) Commit(t *Txn) error {
 		if i == 0 || t.Alone {
 			s.units = append(s.units, &unit{Txn: t})
 		}
-		w := &write{Write: step, unit: s.units[len(s.units)-1], flips: []int64{t.At}}
+		w := &write{Write: step, unit: s.units[len(s.units)-1], flips: []int64{t.At}, authors: []int64{t.At}}
+		if w.Op == pass && i > 0 && steps[i-1].Op == Delete && steps[i-1].Key == w.Key {
+			w.found = s.chains[w.Key][len(s.chains[w.Key])-1]
+		}
 		w.unit.writes, s.chains[w.Key] = append(w.unit.writes, w), append(s.chains[w.Key], w)
 		if v := results[i]; w.Op != pass {
 			v.At, v.Tag, v.User, v.Added, v.Amount = t.At, t.Tag, t.User, w.Op == Add, w.Amount

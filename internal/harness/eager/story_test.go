@@ -85,6 +85,12 @@ func TestStories(t *testing.T) {
 			"a=90 b=0 n=10; undone 0, discarded 0, kept 1, cut 0, conflicts [a b]"},
 		{"a plain rewind brings writes back", tell("ok a=1", "bad a=2", repair("bad", Keep), Plan{Spans: all, To: 2}),
 			"a=2; undone 1, discarded 0, kept 0, cut 0, conflicts []"},
+		{"a repeated undo leaves a later repair", tell("ok a=1", "bad a+5", Plan{Spans: all, To: 1}, 3, repair("bad", Keep), 3),
+			"a=1; undone 0, discarded 0, kept 1, cut 0, conflicts [a]"},
+		{"a rewind that is redone can be undone", tell("ok a=1", "bad a+5", repair("bad", Keep), 3, 4, 3),
+			"a=6; undone 1, discarded 0, kept 0, cut 0, conflicts []"},
+		{"an undo brings back no half", tell("ok n=0", "bad a=1 n+1", Plan{Spans: narrow.Spans, To: 1}, repair("bad", Keep), 3),
+			"n=0; undone 0, discarded 0, kept 1, cut 0, conflicts [a]"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s:\n got %s\nwant %s", c.name, c.got, c.want)

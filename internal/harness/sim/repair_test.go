@@ -85,6 +85,26 @@ func TestTheRuleHoldsAtTheCommit(t *testing.T) {
 	})
 }
 
+// The rest of a transaction is taken back in keys that the undo does not fence, after the undo has been planned.
+func TestAnUndoBringsBackNoHalfAtItsCommit(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		to := c.write(keySpace...)
+		c.require("a bad write", &c.admin.put("bad", "b", "g", "l", "a").Call, check.OK)
+		first, rest := rewindOf([]check.Span{{Start: "b"}}, to, ""), rewindOf([]check.Span{{End: "b"}}, to, "")
+		c.admin.startRewind(first)
+		c.finishRepair(first)
+		undo := undoOf(first)
+		c.beforeFence(undo, func(string) {
+			c.network.Lag = nil
+			c.admin.startRewind(rest)
+			c.finishRepair(rest)
+		})
+		if job := c.finishRepair(undo); job.Account.Kept != 1 {
+			c.fail("scenario", "the undo did not keep the transaction off: %+v", job)
+		}
+	})
+}
+
 func TestDiscardsAreLimitedAtTheCommit(t *testing.T) {
 	play(t, longMemory(3), func(c *cluster) {
 		r := c.damage()

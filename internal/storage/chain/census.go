@@ -23,7 +23,7 @@ func Inert(base Value, writes []Write, to int64) bool {
 	for i := range writes {
 		w := &writes[i]
 		on := w.Role != StaysOff && w.Role != Goes
-		if w.Kind == Pass || on && moving && w.Kind != Add {
+		if w.Kind == Pass || w.Overruled() || on && moving && w.Kind != Add {
 			return false
 		}
 		if moving = moving || w.Moved || w.Role >= Goes; !on {

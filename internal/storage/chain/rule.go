@@ -86,7 +86,7 @@ func (c *Chain) assignUndo(to, undone int64) {
 	for i := range c.Writes {
 		c.Writes[i].Moved = c.Writes[i].On != c.Writes[i].was
 	}
-	at := slices.IndexFunc(c.Switches, func(s Switch) bool { return s.At == undone })
+	at := c.switchAt(undone)
 	if at < 0 {
 		return
 	}

@@ -31,6 +31,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if err := p.reader.Readable(q.To); err != nil {
 		return err
 	}
+	if q.Tally && q.Rule.GetUndoes() != 0 {
+		return p.switched(q.To, q.Skip)
+	}
 	c := &chainsPage{page: p, query: q, known: q.Known}
 	p.result.Census = new(pb.Census)
 	defer c.finish()
@@ -196,6 +199,7 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && c.hasSpanDeletes()) {
 		return chain.Stale, nil
 	}
+	writes.Overrule(q.Rule)
 	return form, writes
 }
 
@@ -212,6 +216,7 @@ func (c *chainsPage) hasSpanDeletes() bool {
 func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	q, countsOnly := c.query, c.countsOnly()
 	c.writes = writes.Writes[:0]
+	c.passes.enter(writes)
 	for _, w := range writes.Writes {
 		w.Counted = w.Counted && w.At > q.Since
 		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {

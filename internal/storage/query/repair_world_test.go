@@ -320,7 +320,9 @@ func (l *ledger) follow(plan *repair.Plan, p eager.Plan, attempt *pb.Stage, nest
 					fenced = append(fenced, repair.Reading{Spans: keys.Clip(plan.Spans, r.span), At: l.now})
 				}
 			}
-			err = plan.Finish(ctx, fenced)
+			if err = plan.Confirm(ctx, fenced, l.now+1); err == nil {
+				err = plan.Finish(ctx, fenced)
+			}
 		}
 		if err == nil {
 			err = plan.Solve(ctx)

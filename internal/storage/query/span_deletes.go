@@ -24,6 +24,8 @@ type spanDeletes struct {
 	ahead   []mvcc.SpanDelete
 	reached []*mvcc.SpanDelete
 	byKey   bool
+	// found has the present key's deletions, in order.
+	found []chain.Write
 	// returning says that the role of some is chain.Returns.
 	returning bool
 }
@@ -57,6 +59,26 @@ func (s *spanDeletes) reach(key []byte) bool {
 	return len(s.reached) > 0
 }
 
+// enter notes the deletions of the next key's whole chain. It may be called on nil.
+func (s *spanDeletes) enter(c *chain.Chain) {
+	if s == nil || !s.reach(c.Key) {
+		return
+	}
+	s.found = s.found[:0]
+	for _, w := range c.Writes {
+		if w.Kind == chain.Absent {
+			s.found = append(s.found, w)
+		}
+	}
+}
+
+// stoodFor reports whether a span delete found the present key, so that its deletion there decides what it builds on, however
+// the two are switched. A rewind that cuts decides them apart even if they have one role. It is then shown both.
+func (s *spanDeletes) stoodFor(pass *chain.Write) bool {
+	i, found := slices.BinarySearchFunc(s.found, pass.At, func(w chain.Write, at int64) int { return cmp.Compare(w.At, at) })
+	return found && (!s.byKey || s.found[i].Role != pass.Role)
+}
+
 func endsBy(d *mvcc.SpanDelete, key []byte) bool {
 	return !keys.Below(key, d.Spans[len(d.Spans)-1].End)
 }
@@ -64,8 +86,7 @@ func endsBy(d *mvcc.SpanDelete, key []byte) bool {
 // between visits in order the span deletes that passed over the present key after a timestamp, and before the first of
 // some writes, until visit returns false.
 //
-// If one found the key, its deletion there stands for it. Only a rewind that cuts can switch the two apart. The span delete
-// then comes first, so that it does not seem to build on its own deletion.
+// One that is shown beside its own deletion comes first, so that it does not seem to build on that.
 func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visit func(chain.Write) bool) {
 	next := chain.Write{At: math.MaxInt64}
 	if len(later) > 0 {
@@ -76,10 +97,9 @@ func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visi
 	for ; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
 		d := s.reached[end]
 		w := d.Writes[0]
-		stoodFor := w.At == next.At && w.Role == next.Role && !s.byKey
 		if w.Counted = false; !keys.Has(d.Spans, key) {
 			left = true
-		} else if !stoodFor && !visit(w) {
+		} else if !s.stoodFor(&w) && !visit(w) {
 			break
 		}
 	}
@@ -120,7 +140,7 @@ func (s *spanDeletes) buildingOn(key []byte, writes []chain.Write, since int64) 
 
 // covering merges into a decided chain's writes, above each, the first span delete that is on afterwards and does not return.
 func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
-	if !s.reach(c.Key) {
+	if s.enter(c); !s.reach(c.Key) {
 		return c.Writes
 	}
 	var merged []chain.Write

@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/harness/eager"
@@ -118,9 +119,9 @@ func (j *judge) doubts() (all []*doubt) {
 		case r.Outcome == NotFound:
 			add(&r.Call, r, (*eager.Job).Idle)
 		case r.Refused && r.Outcome == Unknown: // its job may have found nothing only once it was on record
-			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.Idle() })
+			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.Idle() || job.LacksHistory(math.MaxInt64) })
 		case r.Refused:
-			add(&r.Call, r, (*eager.Job).Refused)
+			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.LacksHistory(j.horizon(&r.Call)) })
 		}
 	}
 	for _, r := range j.Reads {

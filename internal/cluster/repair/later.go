@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// A rewind may switch only part of a transaction, and a later one the rest. Undoing the first would then tear apart a
+// transaction that is whole, so the undo leaves it as it is. The rest may be anywhere:
+//
+//	invoice/1   bad put (A)   off by rewind 1, of invoice/
+//	acct/1      bad add (A)   off by rewind 2, of the bad tag     so undoing 1 keeps A off
+//
+// If it has not seen all of some transaction, an undo therefore asks every range what has been switched since. Nearly all
+// know at once that nothing has.
+
+// straddles reports whether the plan is an undo's, and may switch only part of a transaction.
+func (p *Plan) straddles() bool {
+	all := p.census.totals()
+	return p.Rule.GetUndoes() != 0 && (all.short > 0 || all.uncounted.last != 0)
+}
+
+// readSwitched finds what other rewinds have switched, in some readings of the spans and in all other keys as of a timestamp.
+// Once it has done so, any news of the undo's transactions makes the plan stale.
+func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error {
+	if !p.straddles() {
+		return nil
+	}
+	since, take := p.switchedRead, p.noticeSwitched
+	if since == 0 {
+		since, take = p.Rule.Undoes, p.takeSwitched
+	}
+	read := func(ctx context.Context, r Reading, since int64) error {
+		if r.At <= since || len(r.Spans) == 0 {
+			return nil
+		}
+		return p.readChains(ctx, r, &pb.ChainsQuery{To: since, Tally: true}, take)
+	}
+	p.switchedRead = max(since, at)
+	return p.parallel(ctx, len(own)+1, readers, func(ctx context.Context, i int) error {
+		if i < len(own) {
+			return read(ctx, own[i], since)
+		}
+		others := keys.Subtract([]*pb.Span{keys.All()}, p.Spans)
+		err := read(ctx, Reading{others, at}, since)
+		// Only the spans need be pinned. History that is gone elsewhere matters only where a rewind has been.
+		if pb.Is(err, pb.Code_TOO_OLD) && p.Later != nil {
+			var later []*pb.Job
+			if later, err = p.Later(ctx, since, at); err == nil {
+				spans, before := p.reachOf(later, at)
+				err = read(ctx, Reading{keys.Common(others, spans), at}, max(since, before))
+			}
+		}
+		switch {
+		case !pb.Is(err, pb.Code_TOO_OLD):
+			return err
+		case p.cuts:
+			return nil
+		}
+		return pb.Errorf(pb.Code_REFUSED, "a later rewind may have switched other writes of this one's transactions, and its history is gone: "+
+			"let the undo cut them, or use a rewind without a filter (%v)", err)
+	})
+}
+
+// reachOf returns where some rewinds could have switched writes of the plan's transactions, and a timestamp before any did.
+func (p *Plan) reachOf(jobs []*pb.Job, at int64) (spans []*pb.Span, before int64) {
+	for _, job := range jobs {
+		// One that takes transactions whole has had all their keys in view.
+		whole := !job.Rule.GetFilter().Empty() && !job.Rule.ByKey()
+		if !whole || keys.Meet(job.Spans, p.Spans) || keys.Meet(job.Leave, p.Spans) {
+			spans, at = append(spans, keys.Subtract(job.Spans, job.Leave)...), min(at, cmp.Or(job.At, job.Requested)-1)
+		}
+	}
+	return keys.Normalize(spans), at
+}
+
+// takeSwitched makes an exception of each transaction of which a later rewind has switched a write the same way. If the undo
+// cuts, it only notes them.
+func (p *Plan) takeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+	next := 0
+	for _, head := range page.Chains {
+		for ; next < head.End; next++ {
+			if w := &page.Writes[next]; p.census.found(transaction{w.Txn, w.At}) && !p.cuts {
+				p.link(root, p.unit(w, head.Key), p.prefixes.of(head.Key))
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) noticeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+	if slices.ContainsFunc(page.Writes, func(w chain.Write) bool {
+		return p.census.found(transaction{w.Txn, w.At}) || p.census.found(transaction{w.Txn ^ chain.Returning, w.At})
+	}) {
+		return ErrStale
+	}
+	return nil
+}
+
+// countTorn adds to the cuts of an undo the transactions that takeSwitched has noted.
+func (p *Plan) countTorn() {
+	for t := range p.census.short() {
+		if _, listed := p.fates[t]; !listed && p.census.entry(t).flags&wasFound != 0 {
+			p.fates[t] = pb.Transaction_CUT
+			p.account.Cut++
+		}
+	}
+}
