@@ -24,9 +24,6 @@ const rightsHelp = `Rights are held over key prefixes:
   rewind   rewind, undo and cancel; ebb rewind shows a preview first, which needs history
   admin    all of those; with --all, also users, nodes, settings and status`
 
-// spreadNote warns that a change does not wait for every node.
-const spreadNote = "A node that is cut off takes this up when it returns."
-
 func usersCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "users",
@@ -120,7 +117,6 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 		return a.printJSON(map[string]string{"name": args[0]})
 	}
 	a.printf("Removed %s.", text.Value(args[0]))
-	a.notef(spreadNote)
 	return nil
 }
 
@@ -135,13 +131,17 @@ func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Comm
 		Example: "  ebb users " + verb + " support history,rewind --prefix invoice/\n  ebb users " + verb + " ops admin --all",
 		Args:    arguments(2, 2),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			if slices.Contains(prefixes, "") {
+			over, err := a.bytesOfAll(prefixes)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(over, func(prefix []byte) bool { return len(prefix) == 0 }) {
 				return usagef("--prefix is empty; for every key, type --all")
 			}
 			if all {
-				prefixes = append(prefixes, "")
+				over = append(over, nil)
 			}
-			return a.changeRights(ctx, args[0], args[1], prefixes, change)
+			return a.changeRights(ctx, args[0], args[1], over, change)
 		}),
 	}
 	cmd.Flags().StringArrayVar(&prefixes, "prefix", nil, "the keys that start with `P`; may be repeated")
@@ -150,7 +150,7 @@ func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Comm
 	return cmd
 }
 
-func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []string, change rightsChange) error {
+func (a *app) changeRights(ctx context.Context, name, rights string, prefixes [][]byte, change rightsChange) error {
 	var parsed []client.Right
 	for word := range strings.SplitSeq(rights, ",") {
 		right, err := client.ParseRight(word)
@@ -161,7 +161,7 @@ func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []
 	}
 	var grants []client.Grant
 	for _, prefix := range prefixes {
-		grants = append(grants, client.Grant{Prefix: []byte(prefix), Rights: parsed})
+		grants = append(grants, client.Grant{Prefix: prefix, Rights: parsed})
 	}
 	user, err := change(a.client, ctx, name, grants...)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
@@ -170,11 +170,7 @@ func (a *app) changeRights(ctx context.Context, name, rights string, prefixes []
 		return err
 	}
 	a.done()
-	if err := a.printUsers(user); err != nil || a.json {
-		return err
-	}
-	a.notef(spreadNote)
-	return nil
+	return a.printUsers(user)
 }
 
 func prefixName(prefix []byte) string {

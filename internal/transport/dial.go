@@ -52,6 +52,7 @@ func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.G
 	if err != nil {
 		return err
 	}
+	greeting.Cluster = cmp.Or(greeting.Cluster, p.cluster.Load())
 	var stream io.ReadWriter = d.TCPConn
 	if d.secure != nil {
 		stream, greeting.Token = d.secure, p.config.Token
@@ -74,8 +75,10 @@ func (p *Pool) refusal(address string, err error) *pb.Error {
 	if plain {
 		err = errors.New("it does not use TLS")
 	}
+	// Once a client has found its cluster, only a node with that cluster's certificate can tell it that its login is wrong.
+	refusedByOurs := p.config.TLS != nil && pb.Is(err, pb.Code_UNAUTHENTICATED)
 	switch {
-	case p.config.Node: // to a node, a stranger at a peer's address is only an absent peer
+	case p.config.Node, p.cluster.Load() != 0 && !refusedByOurs: // a stranger at a node's address is only an absent node
 	case untrusted || plain || pb.Is(err, pb.Code_UNAUTHENTICATED):
 		return pb.Errorf(pb.Code_UNAUTHENTICATED, "%s: %v", address, err)
 	case errors.Is(err, errOtherBuild):

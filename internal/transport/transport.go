@@ -65,7 +65,9 @@ type Pool struct {
 	narrow      sync.Map // the addresses that were last reached in lockstep
 	dialLimiter dialLimiter
 	home        atomic.Pointer[home]
-	permits     *Permits // nil in a node's pool, which carries many users' requests
+	// cluster is the one that a client's requests name, once they do.
+	cluster atomic.Uint64
+	permits *Permits // nil in a node's pool, which carries many users' requests
 }
 
 // NewPool returns a pool with no connections.
@@ -88,6 +90,9 @@ func (p *Pool) Close() { p.close(errClosed) }
 // it surely has not. A call fails within a tick of req.TimeoutMs, or about 400 ms after its peer
 // falls silent; new calls to that peer then fail at once until it is heard again.
 func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	if !p.config.Node && p.cluster.Load() == 0 {
+		p.cluster.CompareAndSwap(0, req.Cluster)
+	}
 	req = p.permits.Attach(req)
 	size := req.SizeVT()
 	if size > MaxRequest {

@@ -538,6 +538,7 @@ type Control struct {
 	//	*Control_Publish_
 	//	*Control_Reserve_
 	//	*Control_TestLink_
+	//	*Control_CompareUsers_
 	Op            isControl_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -634,6 +635,15 @@ func (x *Control) GetTestLink() *Control_TestLink {
 	return nil
 }
 
+func (x *Control) GetCompareUsers() *Control_CompareUsers {
+	if x != nil {
+		if x, ok := x.Op.(*Control_CompareUsers_); ok {
+			return x.CompareUsers
+		}
+	}
+	return nil
+}
+
 type isControl_Op interface {
 	isControl_Op()
 }
@@ -662,6 +672,10 @@ type Control_TestLink_ struct {
 	TestLink *Control_TestLink `protobuf:"bytes,6,opt,name=test_link,json=testLink,proto3,oneof"`
 }
 
+type Control_CompareUsers_ struct {
+	CompareUsers *Control_CompareUsers `protobuf:"bytes,7,opt,name=compare_users,json=compareUsers,proto3,oneof"`
+}
+
 func (*Control_Nudge_) isControl_Op() {}
 
 func (*Control_Meet_) isControl_Op() {}
@@ -674,12 +688,16 @@ func (*Control_Reserve_) isControl_Op() {}
 
 func (*Control_TestLink_) isControl_Op() {}
 
+func (*Control_CompareUsers_) isControl_Op() {}
+
 type ControlResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Meet          *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
-	Survey        *Report                `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
-	FirstRange    uint64                 `protobuf:"varint,3,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
-	TestLink      *Control_TestLink      `protobuf:"bytes,4,opt,name=test_link,json=testLink,proto3" json:"test_link,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Meet       *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
+	Survey     *Report                `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
+	FirstRange uint64                 `protobuf:"varint,3,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
+	TestLink   *Control_TestLink      `protobuf:"bytes,4,opt,name=test_link,json=testLink,proto3" json:"test_link,omitempty"`
+	// Only its edition and users are set.
+	LaterUsers    *Update `protobuf:"bytes,5,opt,name=later_users,json=laterUsers,proto3" json:"later_users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +756,13 @@ func (x *ControlResult) GetFirstRange() uint64 {
 func (x *ControlResult) GetTestLink() *Control_TestLink {
 	if x != nil {
 		return x.TestLink
+	}
+	return nil
+}
+
+func (x *ControlResult) GetLaterUsers() *Update {
+	if x != nil {
+		return x.LaterUsers
 	}
 	return nil
 }
@@ -1106,7 +1131,9 @@ func (*Control_Survey) Descriptor() ([]byte, []int) {
 
 // Publish asks the meta leader to put its records in force on the live nodes.
 type Control_Publish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A user has lost a right, so each node must confirm, or be known to refuse every user until it has heard.
+	Revokes       bool `protobuf:"varint,1,opt,name=revokes,proto3" json:"revokes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1168,58 @@ func (*Control_Publish) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7, 3}
 }
 
+func (x *Control_Publish) GetRevokes() bool {
+	if x != nil {
+		return x.Revokes
+	}
+	return false
+}
+
+// CompareUsers asks a node for its users, if it has heard of later ones than those of edition.
+type Control_CompareUsers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edition       *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_CompareUsers) Reset() {
+	*x = Control_CompareUsers{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_CompareUsers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_CompareUsers) ProtoMessage() {}
+
+func (x *Control_CompareUsers) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_CompareUsers.ProtoReflect.Descriptor instead.
+func (*Control_CompareUsers) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 4}
+}
+
+func (x *Control_CompareUsers) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
 // Reserve asks the meta leader for unused range ids.
 type Control_Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1151,7 +1230,7 @@ type Control_Reserve struct {
 
 func (x *Control_Reserve) Reset() {
 	*x = Control_Reserve{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1242,7 @@ func (x *Control_Reserve) String() string {
 func (*Control_Reserve) ProtoMessage() {}
 
 func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1255,7 @@ func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Reserve.ProtoReflect.Descriptor instead.
 func (*Control_Reserve) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 4}
+	return file_control_proto_rawDescGZIP(), []int{7, 5}
 }
 
 func (x *Control_Reserve) GetCount() uint64 {
@@ -1199,7 +1278,7 @@ type Control_TestLink struct {
 
 func (x *Control_TestLink) Reset() {
 	*x = Control_TestLink{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1290,7 @@ func (x *Control_TestLink) String() string {
 func (*Control_TestLink) ProtoMessage() {}
 
 func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1303,7 @@ func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_TestLink.ProtoReflect.Descriptor instead.
 func (*Control_TestLink) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 5}
+	return file_control_proto_rawDescGZIP(), []int{7, 6}
 }
 
 func (x *Control_TestLink) GetPadding() []byte {
@@ -1291,14 +1370,15 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\x8a\x05\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xa4\x06\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
 	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
 	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x127\n" +
-	"\ttest_link\x18\x06 \x01(\v2\x18.ebb.v1.Control.TestLinkH\x00R\btestLink\x1aR\n" +
+	"\ttest_link\x18\x06 \x01(\v2\x18.ebb.v1.Control.TestLinkH\x00R\btestLink\x12C\n" +
+	"\rcompare_users\x18\a \x01(\v2\x1c.ebb.v1.Control.CompareUsersH\x00R\fcompareUsers\x1aR\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
@@ -1307,21 +1387,26 @@ const file_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\rR\ahighest\x1a\b\n" +
-	"\x06Survey\x1a\t\n" +
-	"\aPublish\x1a\x1f\n" +
+	"\x06Survey\x1a#\n" +
+	"\aPublish\x12\x18\n" +
+	"\arevokes\x18\x01 \x01(\bR\arevokes\x1a9\n" +
+	"\fCompareUsers\x12)\n" +
+	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x1a\x1f\n" +
 	"\aReserve\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x1aV\n" +
 	"\bTestLink\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\x04R\x06passedB\x04\n" +
-	"\x02op\"\xb9\x01\n" +
+	"\x02op\"\xea\x01\n" +
 	"\rControlResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
 	"\x06survey\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06survey\x12\x1f\n" +
 	"\vfirst_range\x18\x03 \x01(\x04R\n" +
 	"firstRange\x125\n" +
-	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\"<\n" +
+	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\x12/\n" +
+	"\vlater_users\x18\x05 \x01(\v2\x0e.ebb.v1.UpdateR\n" +
+	"laterUsers\"<\n" +
 	"\tPinRecord\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\"N\n" +
@@ -1351,79 +1436,83 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_control_proto_goTypes = []any{
-	(*Bootstrap)(nil),        // 0: ebb.v1.Bootstrap
-	(*Join)(nil),             // 1: ebb.v1.Join
-	(*JoinResult)(nil),       // 2: ebb.v1.JoinResult
-	(*Edition)(nil),          // 3: ebb.v1.Edition
-	(*Update)(nil),           // 4: ebb.v1.Update
-	(*Report)(nil),           // 5: ebb.v1.Report
-	(*ReportResult)(nil),     // 6: ebb.v1.ReportResult
-	(*Control)(nil),          // 7: ebb.v1.Control
-	(*ControlResult)(nil),    // 8: ebb.v1.ControlResult
-	(*PinRecord)(nil),        // 9: ebb.v1.PinRecord
-	(*Identity)(nil),         // 10: ebb.v1.Identity
-	(*Known)(nil),            // 11: ebb.v1.Known
-	(*Control_Nudge)(nil),    // 12: ebb.v1.Control.Nudge
-	(*Control_Meet)(nil),     // 13: ebb.v1.Control.Meet
-	(*Control_Survey)(nil),   // 14: ebb.v1.Control.Survey
-	(*Control_Publish)(nil),  // 15: ebb.v1.Control.Publish
-	(*Control_Reserve)(nil),  // 16: ebb.v1.Control.Reserve
-	(*Control_TestLink)(nil), // 17: ebb.v1.Control.TestLink
-	(*Node)(nil),             // 18: ebb.v1.Node
-	(*Range)(nil),            // 19: ebb.v1.Range
-	(*Settings)(nil),         // 20: ebb.v1.Settings
-	(*Route)(nil),            // 21: ebb.v1.Route
-	(*Policy)(nil),           // 22: ebb.v1.Policy
-	(*UserList)(nil),         // 23: ebb.v1.UserList
-	(*NodeStatus)(nil),       // 24: ebb.v1.NodeStatus
-	(*RangeState)(nil),       // 25: ebb.v1.RangeState
-	(*Order)(nil),            // 26: ebb.v1.Order
-	(*Pin)(nil),              // 27: ebb.v1.Pin
-	(*User)(nil),             // 28: ebb.v1.User
+	(*Bootstrap)(nil),            // 0: ebb.v1.Bootstrap
+	(*Join)(nil),                 // 1: ebb.v1.Join
+	(*JoinResult)(nil),           // 2: ebb.v1.JoinResult
+	(*Edition)(nil),              // 3: ebb.v1.Edition
+	(*Update)(nil),               // 4: ebb.v1.Update
+	(*Report)(nil),               // 5: ebb.v1.Report
+	(*ReportResult)(nil),         // 6: ebb.v1.ReportResult
+	(*Control)(nil),              // 7: ebb.v1.Control
+	(*ControlResult)(nil),        // 8: ebb.v1.ControlResult
+	(*PinRecord)(nil),            // 9: ebb.v1.PinRecord
+	(*Identity)(nil),             // 10: ebb.v1.Identity
+	(*Known)(nil),                // 11: ebb.v1.Known
+	(*Control_Nudge)(nil),        // 12: ebb.v1.Control.Nudge
+	(*Control_Meet)(nil),         // 13: ebb.v1.Control.Meet
+	(*Control_Survey)(nil),       // 14: ebb.v1.Control.Survey
+	(*Control_Publish)(nil),      // 15: ebb.v1.Control.Publish
+	(*Control_CompareUsers)(nil), // 16: ebb.v1.Control.CompareUsers
+	(*Control_Reserve)(nil),      // 17: ebb.v1.Control.Reserve
+	(*Control_TestLink)(nil),     // 18: ebb.v1.Control.TestLink
+	(*Node)(nil),                 // 19: ebb.v1.Node
+	(*Range)(nil),                // 20: ebb.v1.Range
+	(*Settings)(nil),             // 21: ebb.v1.Settings
+	(*Route)(nil),                // 22: ebb.v1.Route
+	(*Policy)(nil),               // 23: ebb.v1.Policy
+	(*UserList)(nil),             // 24: ebb.v1.UserList
+	(*NodeStatus)(nil),           // 25: ebb.v1.NodeStatus
+	(*RangeState)(nil),           // 26: ebb.v1.RangeState
+	(*Order)(nil),                // 27: ebb.v1.Order
+	(*Pin)(nil),                  // 28: ebb.v1.Pin
+	(*User)(nil),                 // 29: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
-	18, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
-	19, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
-	19, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
-	20, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
-	18, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	21, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	19, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
+	20, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
+	20, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
+	21, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
+	19, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	22, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
 	4,  // 6: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
 	3,  // 7: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
-	22, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
-	18, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
-	23, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	24, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	25, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	23, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	19, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	24, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	25, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	26, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
 	3,  // 13: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
 	4,  // 14: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	26, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	21, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	27, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	22, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
 	12, // 17: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
 	13, // 18: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
 	14, // 19: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
 	15, // 20: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	16, // 21: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	17, // 22: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	13, // 23: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	5,  // 24: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	17, // 25: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	27, // 26: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	3,  // 27: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	22, // 28: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	18, // 29: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	28, // 30: ebb.v1.Known.users:type_name -> ebb.v1.User
-	21, // 31: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	21, // 32: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	18, // 33: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	21, // 34: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	17, // 21: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	18, // 22: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	16, // 23: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	13, // 24: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	5,  // 25: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	18, // 26: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	4,  // 27: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	28, // 28: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	3,  // 29: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	23, // 30: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	19, // 31: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	29, // 32: ebb.v1.Known.users:type_name -> ebb.v1.User
+	22, // 33: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	22, // 34: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	19, // 35: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	22, // 36: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	3,  // 37: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1441,6 +1530,7 @@ func file_control_proto_init() {
 		(*Control_Publish_)(nil),
 		(*Control_Reserve_)(nil),
 		(*Control_TestLink_)(nil),
+		(*Control_CompareUsers_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1448,7 +1538,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

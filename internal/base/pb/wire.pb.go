@@ -80,7 +80,7 @@ type Greeting struct {
 	// The cluster versions at which the sender's build can run.
 	Versions *Versions     `protobuf:"bytes,1,opt,name=versions,proto3" json:"versions,omitempty"`
 	Role     Greeting_Role `protobuf:"varint,2,opt,name=role,proto3,enum=ebb.v1.Greeting_Role" json:"role,omitempty"`
-	// The sender's cluster, or 0. A connection for requests names none, since each request does.
+	// The sender's cluster, or 0. Each request names it too, so a client's only tells a stranger that cannot log it in to say so.
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Token   string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// With NEIGHBOUR: the sender, and the address whose packets it would take on this connection.

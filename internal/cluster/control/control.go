@@ -83,12 +83,10 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 	case req.GetGetStatus() != nil:
 		status, err := l.status(ctx, records)
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
+	case req.GetControl().GetPublish().GetRevokes():
+		return &pb.Response{}, l.revoke(ctx)
 	case req.GetControl().GetPublish() != nil:
-		silent, err := l.announce(ctx)
-		if silent != nil { // a code that is not retried, since few callers care
-			err = pb.Errorf(pb.Code_CONFLICT, "node %d has not confirmed it", silent.Id)
-		}
-		return &pb.Response{}, err
+		return &pb.Response{}, l.confirm(ctx)
 	case req.GetControl().GetReserve() != nil:
 		first, err := l.reserve(ctx, req.GetControl().GetReserve().Count)
 		return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{FirstRange: first}}}, err

@@ -29,9 +29,10 @@ const (
 // leader is one term of one node as meta leader.
 type leader struct {
 	Config
-	term uint64
-	ctx  context.Context
-	end  context.CancelFunc
+	term  uint64
+	began time.Duration
+	ctx   context.Context
+	end   context.CancelFunc
 	// replan wakes the planner.
 	replan sched.Signal
 	// counters is held to change a counter, which a thousand nodes would otherwise fight over.
@@ -47,11 +48,12 @@ type leader struct {
 	warm   bool
 	orders map[uint32][]*pb.Order // waiting for each node's next report
 	stuck  []*pb.Problem
+	spread spread
 }
 
 func newLeader(ctx context.Context, cfg Config, term uint64) *leader {
 	l := &leader{
-		Config: cfg, term: term, replan: cfg.Runtime.NewSignal(), counters: sched.NewMutex(cfg.Runtime),
+		Config: cfg, term: term, began: cfg.Runtime.Mono(), replan: cfg.Runtime.NewSignal(), counters: sched.NewMutex(cfg.Runtime),
 		planner: placement.NewPlanner(), picture: newPicture(), orders: map[uint32][]*pb.Order{},
 		readError: pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's new leader has not read its records yet"),
 	}
@@ -78,6 +80,9 @@ func (l *leader) refresh(ctx context.Context) (*meta.Snapshot, error) {
 	if l.records == nil || records.Edition.At > l.records.Edition.At {
 		if l.records != nil && records.Edition.Nodes != l.records.Edition.Nodes {
 			l.replan.Notify()
+		}
+		if l.records != nil && records.Edition.Users != l.records.Edition.Users {
+			l.spread = spread{} // adding a user and removing it brings the old fingerprint back
 		}
 		l.records, l.readAt = records, max(l.readAt, asked)
 	}
@@ -199,29 +204,20 @@ func (l *leader) reserve(ctx context.Context, count uint64) (uint64, error) {
 
 // publish returns when the live nodes have the current records, or have had their time to get them.
 func (l *leader) publish(ctx context.Context) error {
-	_, err := l.announce(ctx)
+	_, _, err := l.announce(ctx)
 	return err
 }
 
-// announce is publish, and returns a node that has neither confirmed nor been silent for long, or nil.
-func (l *leader) announce(ctx context.Context) (silent *pb.Node, _ error) {
-	records, err := l.refresh(ctx)
-	if err != nil {
-		return nil, err
+// announce is publish, and returns the records and the members that have not confirmed them.
+func (l *leader) announce(ctx context.Context) (records *meta.Snapshot, silent []*pb.Node, err error) {
+	if records, err = l.refresh(ctx); err != nil {
+		return nil, nil, err
 	}
 	nodes, confirmed := l.likelyLive(records), map[uint32]bool{}
 	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true}) {
 		confirmed[nodes[i].Id] = answer.GetError() == nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, n := range records.Nodes {
-		// One that has yet to report to a new leader may well be up.
-		if now := l.Runtime.Mono(); !n.Gone() && !confirmed[n.Id] && now-l.picture.heardFrom(now, n.Id).at < liveFor {
-			return n, nil
-		}
-	}
-	return nil, nil
+	return records, slices.DeleteFunc(slices.Clone(records.Nodes), func(n *pb.Node) bool { return n.Gone() || confirmed[n.Id] }), nil
 }
 
 func (l *leader) likelyLive(records *meta.Snapshot) []*pb.Node {

@@ -31,17 +31,8 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 		return &pb.Response{}, m.dropPin(ctx, req, op.DropPin)
 	case *pb.Request_SetNode:
 		return &pb.Response{}, m.setNode(ctx, records, op.SetNode.GetNode(), op.SetNode.GetState())
-	case *pb.Request_PutUser:
-		return &pb.Response{}, m.enforce(ctx, records.PutUser(ctx, op.PutUser.GetUser()))
-	case *pb.Request_ChangeUser:
-		user, err := records.ChangeUser(ctx, op.ChangeUser)
-		follow := m.publish
-		if c := op.ChangeUser; len(c.GetRevoke()) > 0 || len(c.GetTokenHash()) > 0 && !c.Add {
-			follow = m.enforce
-		}
-		return &pb.Response{Result: &pb.Response_User{User: user}}, follow(ctx, err)
-	case *pb.Request_DropUser:
-		return &pb.Response{}, m.enforce(ctx, records.DropUser(ctx, op.DropUser.GetName()))
+	case *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser:
+		return m.changeUser(ctx, req)
 	case *pb.Request_ListUsers:
 		users, err := m.records.Users(ctx)
 		return &pb.Response{Result: &pb.Response_Users{Users: &pb.UserList{Users: users}}}, err
@@ -53,27 +44,15 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 // hear of it. Failing at that is no error: the change stands, and each node's next report brings it.
 func (m *member) publish(ctx context.Context, err error) error {
 	if err == nil {
-		_ = m.announce(ctx)
+		_ = m.announce(ctx, &pb.Control_Publish{})
 	}
 	return err
 }
 
-// enforce is publish for a change that may take a right away, which is not done until the live nodes have confirmed it.
-// The client's next try finds the change's receipt and asks them again, until each has answered or counts as down.
-func (m *member) enforce(ctx context.Context, err error) error {
-	if err != nil {
-		return err
-	}
-	if err := m.announce(ctx); err != nil {
-		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
-	}
-	return nil
-}
-
-func (m *member) announce(ctx context.Context) error {
+func (m *member) announce(ctx context.Context, how *pb.Control_Publish) error {
 	ctx, cancel := m.rt.WithTimeout(ctx, min(metaPatience, m.rt.Remaining(ctx)/2))
 	defer cancel()
-	_, err := m.router.Meta(ctx, controlRequest(&pb.Control{Op: &pb.Control_Publish_{Publish: &pb.Control_Publish{}}}))
+	_, err := m.router.Meta(ctx, controlRequest(&pb.Control{Op: &pb.Control_Publish_{Publish: how}}))
 	return err
 }
 

@@ -134,6 +134,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 func (m *member) run() {
 	beside := sched.NewGroup(m.rt)
 	beside.Go(m.keepTime)
+	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)
 	newReporter(m).run()
 	beside.Wait()

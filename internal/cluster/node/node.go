@@ -69,7 +69,8 @@ type Node struct {
 	founding, entering sched.Mutex
 	member             atomic.Pointer[member]
 	// stranded is set while nothing in --join leads anywhere.
-	stranded atomic.Pointer[pb.Error]
+	stranded   atomic.Pointer[pb.Error]
+	usersCheck usersCheck
 }
 
 // Start opens a node's folder and returns at once. An empty node waits for Init, or joins through cfg.Join.

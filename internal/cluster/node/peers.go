@@ -30,6 +30,8 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 	case *pb.Control_Meet_:
 		m.hear(op.Meet)
 		return &pb.ControlResult{Meet: m.news(op.Meet.GetHighest())}, nil
+	case *pb.Control_CompareUsers_:
+		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil
 	case *pb.Control_TestLink_:
 		return &pb.ControlResult{TestLink: m.store.AnswerLinkTest(op.TestLink)}, nil
 	case *pb.Control_Survey_:

@@ -183,6 +183,7 @@ func (r *reporter) report() (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	sent := r.rt.Mono()
 	result, err := r.submit(ctx, report)
 	if err != nil {
 		return false, err
@@ -201,6 +202,7 @@ func (r *reporter) report() (again bool, err error) {
 		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })
 		return next
 	})
+	r.node.usersCheck.passed(sent)
 	if len(result.Orders) > 0 {
 		r.store.Order(result.Orders)
 		r.busyUntil = r.rt.Mono() + busyFor

@@ -17,4 +17,6 @@ func (n *Node) Reverted(evidence string) {
 func (m *member) newLife() {
 	m.router.NewLife()
 	m.reverted.Store(true)
+	m.node.usersCheck.began.Store(nil)
+	m.wake.Notify()
 }

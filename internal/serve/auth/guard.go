@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -26,6 +27,8 @@ type tokenHash = [sha256.Size]byte
 type Guard struct {
 	certs  *Certs // nil without logins
 	source func() []*pb.User
+	// Standing, if set, says whether those users are recent enough to grant by, and to deny by.
+	Standing func() (grants, denies bool)
 
 	refreshing sync.Mutex
 	table      atomic.Pointer[table]
@@ -88,7 +91,7 @@ var (
 	ErrNoTLS        = pb.Errorf(pb.Code_UNAUTHENTICATED, "this cluster needs TLS: give its ca.crt (--ca or EBB_CA) and a token")
 	ErrNoToken      = pb.Errorf(pb.Code_UNAUTHENTICATED, "this cluster needs a token (--token-file or EBB_TOKEN)")
 	ErrBadToken     = pb.Errorf(pb.Code_UNAUTHENTICATED, "the token is not valid, or has been revoked")
-	ErrUsersUnknown = pb.Errorf(pb.Code_UNREACHABLE, "this node has not yet learned the cluster's users")
+	ErrUsersUnknown = pb.Errorf(pb.Code_UNREACHABLE, "this node has not heard from enough of the cluster lately to know its users")
 )
 
 // Login checks a connection, whose state is nil without TLS, and a token, which a node does not need.
@@ -139,7 +142,7 @@ func (g *Guard) LoginPassword(state *tls.ConnectionState, name, password string)
 		return s, err
 	}
 	if u, err := s.User(); err != nil || u.Name != name {
-		return Session{}, ErrBadToken
+		return Session{}, cmp.Or[error](err, ErrBadToken)
 	}
 	return s, nil
 }
@@ -163,14 +166,33 @@ func (s Session) User() (*User, error) {
 	if s.guard == nil {
 		return nil, ErrNoToken
 	}
+	// Whatever a check has brought is there by the time that it counts.
+	grants, _ := s.guard.standing()
 	t := s.guard.users()
 	switch u := t.byToken[s.token]; {
-	case u != nil:
+	case u != nil && (grants || s.token == t.root):
 		return u, nil
-	case t.records == nil:
+	case u != nil || t.records == nil:
 		return nil, ErrUsersUnknown
 	}
-	return nil, ErrBadToken
+	return nil, s.guard.Doubt(ErrBadToken)
+}
+
+func (g *Guard) standing() (grants, denies bool) {
+	if g.Standing == nil {
+		return true, true
+	}
+	return g.Standing()
+}
+
+// Doubt returns err, but for a denial that the node may be too far behind to make. The caller should then ask another.
+func (g *Guard) Doubt(err error) error {
+	if g.Secure() && err != ErrNotANode && (pb.Is(err, pb.Code_DENIED) || err == ErrBadToken) { //nolint:errorlint // both are returned bare
+		if _, denies := g.standing(); !denies {
+			return ErrUsersUnknown
+		}
+	}
+	return err
 }
 
 // Login returns what stands for the caller in a request that a node sends on its behalf, or nil if it may do anything.
@@ -204,7 +226,7 @@ func (s Session) Restrict(next Handler) Handler {
 		}
 		u, err := caller.User()
 		if err == nil {
-			err = u.serve(req, next, done)
+			err = s.guard.Doubt(u.serve(req, next, done))
 		}
 		if err != nil {
 			done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})

@@ -15,10 +15,12 @@ import (
 // been reset when the answer to a ping has been read, its caller wanted it after that ping was sent.
 // gRPC has no way to ask for a ping, so the connection puts its own between gRPC's frames.
 
-// Accepted prepares a connection for the server. It goes above TLS.
-func Accepted(conn net.Conn) net.Conn {
+// Accepted prepares a connection for the server. It goes above TLS. Once welcome ends, the client is told to make no more calls on it.
+func Accepted(welcome context.Context, conn net.Conn) net.Conn {
 	c := &acceptedConn{Conn: conn, in: frames{preface: clientPrefaceBytes}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	stop := context.AfterFunc(welcome, func() { c.insert(goAway) })
+	context.AfterFunc(c.ctx, func() { stop() })
 	return c
 }
 
@@ -36,7 +38,8 @@ type acceptedConn struct {
 
 	writing sync.Mutex
 	out     frames
-	pingDue atomic.Bool
+	// due has the frames that wait for a place between gRPC's. It needs writing.
+	due string
 
 	// heard is the cluster time of the latest ping that has been answered.
 	heard atomic.Int64
@@ -95,24 +98,30 @@ func (c *acceptedConn) ask(now int64) <-chan struct{} {
 	defer c.mu.Unlock()
 	if c.answered == nil {
 		c.answered, c.asked = make(chan struct{}), now
-		c.pingDue.Store(true)
-		go func() { _, _ = c.Write(nil) }() // gRPC meets any error too
+		go c.insert(ping)
 	}
 	return c.answered
 }
 
-// Write puts a ping that is due in the first place where one may go.
+// insert sends a frame in the first place where one may go.
+func (c *acceptedConn) insert(frame string) {
+	c.writing.Lock()
+	c.due += frame
+	c.writing.Unlock()
+	_, _ = c.Write(nil) // gRPC meets any error too
+}
+
 func (c *acceptedConn) Write(data []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	for sent, passed := 0, 0; ; {
-		if c.out.between() && c.pingDue.Load() {
-			c.pingDue.Store(false)
+		if due := c.due; due != "" && c.out.between() {
+			c.due = ""
 			if n, err := c.Conn.Write(data[sent:passed]); err != nil {
 				return sent + n, err
 			}
 			sent = passed
-			if _, err := io.WriteString(c.Conn, ping); err != nil {
+			if _, err := io.WriteString(c.Conn, due); err != nil {
 				return sent, err
 			}
 		}

@@ -2,7 +2,7 @@ package etcdapi
 
 import "encoding/binary"
 
-// The parts of HTTP/2 (RFC 9113) that it takes to follow a connection's frames, and to put a ping between them.
+// The parts of HTTP/2 (RFC 9113) that it takes to follow a connection's frames, and to put others between them.
 const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
@@ -17,6 +17,9 @@ const (
 	pingAck = "\x00\x00\x08\x06\x01\x00\x00\x00\x00" + "ebb-date"
 )
 
+// goAway names the highest stream there can be, so the calls that have begun go on.
+const goAway = "\x00\x00\x08\x07\x00\x00\x00\x00\x00" + "\x7f\xff\xff\xff\x00\x00\x00\x00"
+
 // frames follows one direction of a connection. It judges nothing, for gRPC reads the same bytes.
 type frames struct {
 	// preface is how many bytes have yet to pass before the first frame.
@@ -24,8 +27,8 @@ type frames struct {
 	// start has the first bytes of the present frame, of which passed have gone by.
 	start  [len(ping)]byte
 	passed int
-	// inHeaders is set while a block of headers goes on in further frames, between which nothing may come.
-	inHeaders bool
+	// mayFollow says that any frame may follow the last. The settings must come first, and nothing within a block of headers.
+	mayFollow bool
 }
 
 // next passes over data up to the end of a frame at most. If it gets there, it returns the frame's first bytes.
@@ -41,7 +44,7 @@ func (f *frames) next(data []byte) (n int, ended []byte) {
 		return n, nil
 	}
 	ended, f.passed = f.start[:min(f.passed, len(f.start))], 0
-	f.inHeaders = (ended[3] == frameHeaders || ended[3] == frameContinuation) && ended[4]&flagEndHeaders == 0
+	f.mayFollow = ended[3] != frameHeaders && ended[3] != frameContinuation || ended[4]&flagEndHeaders != 0
 	return n, ended
 }
 
@@ -54,4 +57,4 @@ func (f *frames) size() int {
 }
 
 // between reports whether another frame could be put in here.
-func (f *frames) between() bool { return f.passed == 0 && !f.inHeaders }
+func (f *frames) between() bool { return f.passed == 0 && f.mayFollow }

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"net"
 	"slices"
@@ -74,7 +75,7 @@ func FuzzFrames(f *testing.F) {
 		size := int(cut) + 1
 		due, acked := min(size*int(pieces), len(data)), false
 		var places []int
-		for at, open := 0, false; ; {
+		for at, open := 0, true; ; {
 			if !open && at >= due {
 				places = append(places, at)
 			}
@@ -91,10 +92,9 @@ func FuzzFrames(f *testing.F) {
 		}
 
 		wire := new(recordingConn)
-		c := Accepted(wire).(*acceptedConn)
+		c := Accepted(context.Background(), wire).(*acceptedConn)
 		_, _ = c.Write(data[:due])
-		c.pingDue.Store(true)
-		_, _ = c.Write(nil)
+		c.insert(ping)
 		for piece := range slices.Chunk(data[due:], size) {
 			if n, _ := c.Write(piece); n != len(piece) {
 				t.Fatalf("wrote %d of %d bytes", n, len(piece))

@@ -63,7 +63,7 @@ func (s droppingStream) SendMsg(any) error {
 
 func TestAnAnswerThatAResetOvertookHoldsNoMemory(t *testing.T) {
 	memory := transport.NewMemory(64 << 20)
-	l := &loan{memory: memory, conn: Accepted(nil).(*acceptedConn)}
+	l := &loan{memory: memory, conn: Accepted(context.Background(), nil).(*acceptedConn)}
 	ctx, reset := context.WithCancel(t.Context())
 	value := make([]byte, 1<<20)
 	if l.Grow(len(value)) != nil || l.Answer(droppingStream{ctx: ctx, reset: reset}, &etcd.PutRequest{Value: value}) != nil {

@@ -157,7 +157,7 @@ func method[T any, Req interface {
 		defer context.AfterFunc(s.serving, cancel)()
 		resp, err := serve(c, req)
 		if err != nil {
-			return report(ctx, err)
+			return report(ctx, s.guard.Doubt(err))
 		}
 		return c.loan.Answer(stream, resp)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
@@ -30,7 +31,9 @@ type backend interface {
 	Router() *route.Router
 	Ready() bool
 	Left() error
+	CutOff() bool
 	Users() []*pb.User
+	UsersStanding() (grants, denies bool)
 	Status(ctx context.Context) (*pb.NodeStatus, error)
 	Timings() ([]prometheus.Collector, *budget.Report)
 }
@@ -58,12 +61,15 @@ type front struct {
 	rpc      *grpc.Server
 	web      *http.Server
 	draining atomic.Bool
-	stop     context.CancelFunc
-	tasks    sync.WaitGroup
+	// contact closes once the node is cut off, and is replaced when it is back in touch.
+	contact atomic.Pointer[epoch]
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
 }
 
 func openFront(listener net.Listener, config frontConfig) *front {
 	f := &front{frontConfig: config, guard: auth.NewGuard(config.certs, config.node.Users)}
+	f.guard.Standing = f.node.UsersStanding
 	ctx, stop := context.WithCancel(context.Background())
 	f.stop = stop
 	var secure *tls.Config
@@ -78,9 +84,11 @@ func openFront(listener net.Listener, config frontConfig) *front {
 		f.native.Share(f.peers, f.address, f.asNeighbour())
 	}
 	f.port = newPort(listener, secure, f.native, f.stalls, f.memory, f.logger)
+	f.contact.Store(newEpoch(time.Now()))
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)
+	f.tasks.Go(func() { f.watchContact(ctx) })
 	f.tasks.Go(func() { _ = f.rpc.Serve(f.port.rpc) })
 	f.tasks.Go(func() { _ = f.web.Serve(f.port.web) })
 	return f
@@ -119,6 +127,18 @@ func (f *front) refresh(ctx context.Context) {
 	}
 }
 
+// watchContact sends etcd's clients away while the node is cut off. They take turns among the nodes that they can
+// connect to, whatever those answer, and send no write again.
+func (f *front) watchContact(ctx context.Context) {
+	for sched.Sleep(ctx, sched.Real, lookEvery) {
+		if contact := f.contact.Load(); f.node.CutOff() {
+			contact.close()
+		} else if contact.closing.Err() != nil {
+			f.contact.Store(newEpoch(time.Now()))
+		}
+	}
+}
+
 // clusterTime returns the node's clock, or 0 until it has joined a cluster.
 func (f *front) clusterTime() int64 {
 	if router := f.node.Router(); router != nil {
@@ -128,7 +148,7 @@ func (f *front) clusterTime() int64 {
 }
 
 // ready reports whether clients should be sent here.
-func (f *front) ready() bool { return f.node.Ready() && !f.draining.Load() }
+func (f *front) ready() bool { return f.node.Ready() && !f.draining.Load() && !f.node.CutOff() }
 
 // ask puts a request of the front's own to the node. A failure is a response with no result.
 func (f *front) ask(ctx context.Context, req *pb.Request) *pb.Response {

@@ -58,10 +58,12 @@ func (stubNode) Handle(req *pb.Request, done func(*pb.Response)) {
 
 func (stubNode) DeliverLarge(context.Context, *pb.Packet) {}
 
-func (stubNode) Deliver(*pb.Packet)    {}
-func (stubNode) Router() *route.Router { return nil }
-func (stubNode) Left() error           { return nil }
-func (stubNode) Ready() bool           { return true }
+func (stubNode) Deliver(*pb.Packet)                   {}
+func (stubNode) Router() *route.Router                { return nil }
+func (stubNode) Left() error                          { return nil }
+func (stubNode) CutOff() bool                         { return false }
+func (stubNode) UsersStanding() (grants, denies bool) { return true, true }
+func (stubNode) Ready() bool                          { return true }
 
 func (stubNode) Users() []*pb.User {
 	hash := sha256.Sum256([]byte("reader"))

@@ -15,11 +15,17 @@ func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (
 		audience = users
 	}
 	session, login := f.guard.Login(state, greeting.Token)
-	if err := audience.admit(session, login); err != nil {
-		return transport.Caller{}, err
-	}
+	refusal := audience.admit(session, login)
 	if router := f.node.Router(); router != nil && greeting.Cluster != 0 && greeting.Cluster != router.Directory().Cluster() {
-		return transport.Caller{}, pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", f.address, router.Directory().Cluster(), greeting.Cluster)
+		switch {
+		case refusal != nil: // clusters can share an authority, and this one's word on a login would be taken for the caller's own
+			refusal = pb.Errorf(pb.Code_WRONG_NODE, "the node belongs to another cluster")
+		case audience == nodes: // a client may ask who is here
+			refusal = pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", f.address, router.Directory().Cluster(), greeting.Cluster)
+		}
+	}
+	if refusal != nil {
+		return transport.Caller{}, refusal
 	}
 	handle := session.Restrict(f.node.Handle)
 	switch greeting.Role {

@@ -196,15 +196,24 @@ func (q *queue) Close() error {
 // sortedCredentials tells gRPC of the TLS that the port has already done.
 type sortedCredentials struct {
 	credentials.TransportCredentials
+	// welcome returns a context that ends when etcd's clients should go elsewhere.
+	welcome func() context.Context
 }
 
-func newSortedCredentials() sortedCredentials { return sortedCredentials{insecure.NewCredentials()} }
+func newSortedCredentials(welcome func() context.Context) sortedCredentials {
+	return sortedCredentials{insecure.NewCredentials(), welcome}
+}
 
 func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if state := conn.(*sortedConn).tls; state != nil {
-		return etcdapi.Accepted(conn), credentials.TLSInfo{State: *state}, nil
+	welcome := c.welcome()
+	if err := welcome.Err(); err != nil {
+		return nil, nil, err
 	}
-	return c.TransportCredentials.ServerHandshake(etcdapi.Accepted(conn))
+	accepted := etcdapi.Accepted(welcome, conn)
+	if state := conn.(*sortedConn).tls; state != nil {
+		return accepted, credentials.TLSInfo{State: *state}, nil
+	}
+	return c.TransportCredentials.ServerHandshake(accepted)
 }
 
 // seatOf returns the seat of the connection with a local address.

@@ -67,7 +67,8 @@ var rpcRules = map[string]audience{
 const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
-	server := etcdapi.NewServer(grpc.Creds(newSortedCredentials()), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
+	security := newSortedCredentials(func() context.Context { return f.contact.Load().closing })
+	server := etcdapi.NewServer(grpc.Creds(security), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
 	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{})
 	return server
 }

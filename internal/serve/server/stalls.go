@@ -28,7 +28,7 @@ const (
 
 var errStalled = pb.Errorf(pb.Code_UNAVAILABLE, "the node was paused and cannot tell how old the request is, so it changed nothing")
 
-// epoch is a stretch of time without a stall.
+// epoch is a stretch of time, such as one without a stall.
 type epoch struct {
 	began time.Time
 	// closing ends once the epoch's connections should close.
