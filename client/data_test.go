@@ -141,7 +141,7 @@ func TestTransactions(t *testing.T) {
 		client.Exists(s.key(0)), client.Absent(s.key(3)), client.ValueIs(s.key(1), []byte("b")), client.WrittenAt(s.key(2), at),
 		client.CompareValue(s.key(1), client.Less, []byte("c")), client.Unchanged(s.all()[0], at),
 	}
-	then := []client.Write{client.Put(s.key(1), []byte("B")), client.DeleteSpan(s.all()[0])}
+	then := []client.Write{client.DeleteSpan(s.all()[0]), client.Put(s.key(1), []byte("B"))}
 	for _, failing := range []client.Condition{
 		client.Exists(s.key(3)), client.Absent(s.key(2)), client.CompareWrittenAt(s.key(0), client.Greater, at),
 		client.CompareValue(s.key(3), client.NotEqual, nil), client.Unchanged(s.all()[0], at-1),

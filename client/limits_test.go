@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -60,4 +61,20 @@ func TestTransactionTooLargeToReplicate(t *testing.T) {
 	large.Then = slices.Delete(large.Then, 1, 2)
 	_, err = s.Txn(ctx, large)
 	s.ok(err)
+}
+
+func TestRewindOfFewLongKeys(t *testing.T) {
+	s := newSpace(t, c)
+	var spans []client.Span
+	for i := range 2000 {
+		spans = append(spans, client.Key(fmt.Appendf(s.key(i), "%4000d", 0)))
+	}
+	before := s.txn("", client.Put(spans[7].Start, []byte("good")))
+	s.txn("bad", client.Put(spans[7].Start, []byte("bad")))
+	_, err := s.Preview(ctx, client.RewindPlan{Spans: spans, To: before, OnlyTag: "bad"})
+	s.fails(err, client.ErrLimit)
+	s.rewind(client.RewindPlan{Spans: spans, To: before})
+	v, err := s.Get(ctx, spans[7].Start)
+	s.ok(err)
+	s.same(string(v.Value), "good")
 }

@@ -38,7 +38,7 @@ const (
 	spreadBy = 1237
 )
 
-// keyList is the keys of a plan that has too many spans for a request. They ascend, and share the plan's memory.
+// keyList is the keys of a plan that has too many spans for a request, or too long ones. They ascend, and share the plan's memory.
 type keyList struct {
 	listLimits
 	keys [][]byte
@@ -55,7 +55,7 @@ func (c *Client) outline(plan RewindPlan, most int) (RewindPlan, *keyList, error
 
 // listOf returns nil for a plan that needs no list, or cannot have one.
 func (c *Client) listOf(plan RewindPlan, most int) (*keyList, error) {
-	if len(plan.Spans) <= most || plan.Undo != 0 || !plan.filter().Empty() ||
+	if len(plan.Spans) <= most && fitRecord(plan.Spans) || plan.Undo != 0 || !plan.filter().Empty() ||
 		slices.ContainsFunc(plan.Spans, func(s Span) bool { return !keys.IsPoint(&pb.Span{Start: s.Start, End: s.End}) }) {
 		return nil, nil
 	}
@@ -72,6 +72,16 @@ func (c *Client) listOf(plan RewindPlan, most int) (*keyList, error) {
 	slices.SortFunc(l.keys, bytes.Compare)
 	l.keys = slices.CompactFunc(l.keys, bytes.Equal)
 	return l, nil
+}
+
+// fitRecord reports whether spans are surely short enough for a rewind's record.
+func fitRecord(spans []Span) bool {
+	const framing = 9
+	size := 0
+	for _, s := range spans {
+		size += framing + len(s.Start) + len(s.End)
+	}
+	return size <= keys.MaxSpanBytes
 }
 
 // without returns the list less the keys of a set, for reading what its rewind would change. It uses the list up.

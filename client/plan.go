@@ -99,22 +99,27 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		return plan, start, nil, failure(ctx, err)
 	}
 	var first Timestamp
-	err = c.fromEarliest(ctx, start.Spans, func(from Timestamp) (err error) {
+	switched := keys.Subtract(start.Spans, start.Leave)
+	err = c.fromEarliest(ctx, switched, func(from Timestamp, pinned bool) (err error) {
 		pin.Release()
-		// Without a pin for any other reason, the ranges decide.
-		if pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) {
+		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
+		if pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) && !pinned {
 			return failure(ctx, err)
 		}
-		upTo, err := c.instant(ctx, plan.Spans, AsOfNow, from)
+		spans := plan.Spans
+		if pinned && !pin.Held() {
+			spans = each(switched, spanOf)
+		}
+		upTo, err := c.instant(ctx, spans, AsOfNow, from)
 		if err == nil {
-			_, first, err = c.chosen(ctx, query{spans: plan.Spans, at: upTo, opts: route.ReadOptions{Pinned: pin.Held()}}, from, start.Filter)
+			_, first, err = c.chosen(ctx, query{spans: spans, at: upTo, opts: route.ReadOptions{Pinned: pin.Held()}}, from, start.Filter)
 		}
 		return err
 	})
 	if err == nil && first == 0 {
 		err = errorf(ErrNotFound, "the spans have had no write %s within the retention window", keys.FormatFilter(start.Filter))
 	}
-	plan.To, start.To = first-1, int64(first-1)
+	plan.To, start.To, start.FoundTo = first-1, int64(first-1), true
 	return plan, start, pin, err
 }
 
@@ -123,7 +128,8 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 const windowMargin = time.Millisecond
 
 // fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
-func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func(from Timestamp) error) error {
+// pinned says that the time is before the window.
+func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func(from Timestamp, pinned bool) error) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
 		return err
@@ -132,15 +138,16 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 	if from > policy.Began {
 		from = from.Add(windowMargin)
 	}
+	var lasting []*pb.Pin // someone's scan or preview may let go at any moment
 	for _, pin := range policy.Pins {
-		// Someone's scan or preview may let go at any moment.
-		lasting := pin.Expires == 0 || pin.Expires > Timestamp(c.router.Seen()).Add(time.Minute)
-		if pinned, _ := wireSpans(pin.Spans); lasting && len(keys.Subtract(spans, pinned)) == 0 {
-			from = min(from, pin.At)
+		if pinned, _ := wireSpans(pin.Spans); pin.Expires == 0 || pin.Expires > Timestamp(c.router.Seen()).Add(time.Minute) {
+			lasting = append(lasting, &pb.Pin{Spans: pinned, At: int64(pin.At)})
 		}
 	}
+	edge := from
+	from = Timestamp(keys.PinnedFrom(lasting, spans, int64(edge)))
 	for margin := windowMargin; ; margin *= 2 {
-		err := search(max(from, 1))
+		err := search(max(from, 1), from < edge)
 		tooOld, _ := errors.AsType[*Error](err)
 		if !errors.Is(err, ErrTooOld) || margin > time.Minute {
 			return err

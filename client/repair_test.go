@@ -207,3 +207,14 @@ func TestAFrozenDeployIsNotStillWriting(t *testing.T) {
 	s.ok(err)
 	s.same(writing(), false)
 }
+
+func TestRewindsTagDoesNotLetAFilterCut(t *testing.T) {
+	s := newSpace(t, c)
+	before := s.txn("", s.putOf(0, "a"))
+	s.txn("deploy/issue", s.putOf(1, "invoice"), s.putOf(2, "posting"))
+	for _, filter := range []client.Filter{{Tags: []string{"rewind:1"}, TagPrefixes: []string{"deploy/"}}, {Tags: []string{"rewind:1"}, Untagged: true}} {
+		_, err := s.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(1))}, To: before, Filter: filter})
+		s.fails(err, client.ErrInvalid)
+	}
+	s.same(s.rows(client.Current), "[0=a 1=invoice 2=posting]")
+}

@@ -57,7 +57,9 @@ type Rewind struct {
 	Dependents  Dependents
 	MaxDiscards *uint64
 	// Account is set once the rewind has committed or been refused.
+	// Counted says that there is one: a record of the first release has none, and nor has a Partial one.
 	Account Account
+	Counted bool
 	// Undoes is the rewind that this one undoes, or 0.
 	Undoes       uint64
 	User, Reason string
@@ -107,7 +109,7 @@ func rewindOf(j *pb.Job) Rewind {
 	r := Rewind{
 		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial,
 		Filter: filterOf(j.Rule.GetFilter()), Leave: each(j.Leave, spanOf), Dependents: Dependents(j.Rule.GetDependents()),
-		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), failure: j.Failure,
+		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
@@ -155,6 +157,13 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 	}
 	for search := 1; ; search++ {
 		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
+		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
+			start.To = 1
+			if r, err := c.start(ctx, start); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrTooOld) {
+				pin.Release()
+				return r, err
+			}
+		}
 		if err == nil && list != nil {
 			err = c.upload(ctx, list, start)
 		}
@@ -267,6 +276,7 @@ func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
 
 // RewindChanges lists exactly what a committed rewind changed, and the conflicts that it left. It
 // needs the history from the rewind's To onward, so it works while that is in the window or pinned.
+// If the rewind's record is Partial, so is the list.
 func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOptions) *Listing[Change] {
 	return listChanges(c.rewindPages(ctx, id, opts, false))
 }
@@ -282,7 +292,7 @@ func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions,
 		if err != nil {
 			return query{}, err
 		}
-		if !r.selective() && r.List == nil {
+		if !r.selective() && !r.Rule.GetListed() {
 			return r.query(Timestamp(r.At-1), opts, summary), nil
 		}
 		q := r.query(Timestamp(r.At), opts, summary)

@@ -136,7 +136,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	if !p.givenTo || !p.Filter.namesTags() {
 		return nil
 	}
-	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp) error {
+	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) error {
 		n, first, err := p.client.chosen(ctx, query{spans: each(p.meant.switched, spanOf), at: p.To}, from, p.meant.Rule.Filter)
 		if err == nil {
 			p.Earlier, p.FirstEarlier = n, first

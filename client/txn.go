@@ -109,7 +109,8 @@ func Add(key []byte, n int64) Write { return Write{kind: pb.Write_ADD, key: key,
 // Delete deletes a key.
 func Delete(key []byte) Write { return Write{kind: pb.Write_DELETE, key: key} }
 
-// DeleteSpan deletes every key in span that the same branch does not write.
+// DeleteSpan deletes every key in span. A later Put in the same branch may give one of them a value again.
+// An earlier Put to one of them, or an Add, is ErrInvalid.
 func DeleteSpan(span Span) Write {
 	s, err := span.wire()
 	return Write{kind: pb.Write_DELETE_SPAN, key: s.GetStart(), end: s.GetEnd(), err: err}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -143,7 +144,7 @@ type Version struct {
 
 func versionOf(v *pb.Version) Version {
 	return Version{
-		Value: v.GetValue(), At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
+		Value: slices.Clip(v.GetValue()), At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
 		Added: v.GetAdded(), Amount: v.GetAmount(), Exists: v.GetExists(), Pending: v.GetPending(),
 	}
 }

@@ -68,3 +68,16 @@ func TestEndpointsOfTwoClusters(t *testing.T) {
 	s.exits(5, "EBB_CLUSTER=%s ebb put k v --timeout 1s", id).says("belongs to cluster")
 	other.run("ebb scan --all --count").prints("0\n")
 }
+
+func TestRecordSaysWhetherARewindStands(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put k 1 --tag bad; ebb rewind --all --only-tag bad --yes; ebb undo 1 --yes; ebb undo 1 --yes; ebb undo 2 --yes")
+	if said := s.run("ebb rewinds 1").says("Rewind 2 has since undone rewind 1", "Rewind 4 has since undone rewind 2").stdout; strings.Contains(said, "Rewind 3") {
+		t.Errorf("an undo that changed nothing is named:\n%s", said)
+	}
+	s.run("ebb put k 2; ebb undo 4 --yes")
+	if said := s.run("ebb rewinds 4").stdout; strings.Contains(said, "has since undone") {
+		t.Errorf("an undo that put nothing back is named:\n%s", said)
+	}
+}

@@ -134,3 +134,18 @@ func checkExamples(t *testing.T, cmd *cobra.Command) {
 		checkExamples(t, sub)
 	}
 }
+
+func TestFailedReadIsNotAnAbsentKey(t *testing.T) {
+	closed, err := client.Open(client.Options{Endpoints: []string{"127.0.0.1:1"}})
+	if err != nil || closed.Close() != nil {
+		t.Fatal(err)
+	}
+	reads := closed.Scan(t.Context(), []client.Span{client.All()}, client.ScanOptions{At: 1})
+	out := printed(func(a *app) {
+		a.json = true
+		err = a.reportTxn(client.Txn{}, addedKeys{}, client.TxnResult{Reads: reads}, client.ErrConditionFailed)
+	})
+	if err == nil || errors.Is(err, client.ErrConditionFailed) || strings.Contains(out, "reads") {
+		t.Errorf("it printed %q, with the error %v", out, err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
@@ -25,6 +26,7 @@ func devCommand(a *app) *cobra.Command {
 		nodes, port = countFlag(3), countFlag(7100)
 		settings    settingsFlags
 		memory      sizeFlag
+		yes         bool
 	)
 	cmd := &cobra.Command{
 		Use:   "dev",
@@ -54,11 +56,14 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 				options.Port = devcluster.PortOf(saved[0])
 			}
 			s := settings.settings()
-			options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds()}
+			if len(saved) == 0 {
+				options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds()}
+				s = client.Settings{}
+			}
 			if memory > 0 {
 				options.NodeArgs = func(int) []string { return []string{"--memory", strconv.FormatUint(uint64(memory), 10)} }
 			}
-			return a.runDev(cmd.Context(), options)
+			return a.runDev(cmd.Context(), options, s, yes)
 		},
 	}
 	flags := cmd.Flags()
@@ -66,12 +71,27 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 	flags.Var((*nameFlag)(&options.Dir), "dir", "the `folder` for the nodes' data and logs")
 	flags.Var(&port, "port", "the first node's port")
 	settings.add(cmd)
+	addShorten(cmd, &yes)
 	flags.Var(&memory, "memory", "the most memory for each node (default 2GiB)")
 	_ = cmd.MarkFlagDirname("dir")
 	return cmd
 }
 
-func (a *app) runDev(ctx context.Context, options devcluster.Options) error {
+// changeDevSettings is `ebb settings` for a cluster that has been resumed.
+func (a *app) changeDevSettings(ctx context.Context, endpoints []string, changes client.Settings, yes bool) (err error) {
+	if a.client, err = client.Open(client.Options{Endpoints: endpoints}); err != nil {
+		return err
+	}
+	defer func() { _ = a.client.Close() }()
+	policy, err := a.client.Policy(ctx)
+	if err == nil {
+		_, err = a.changeSettings(ctx, changes, policy.Retention, yes)
+	}
+	a.changed = false // the exit code describes how the cluster ended
+	return err
+}
+
+func (a *app) runDev(ctx context.Context, options devcluster.Options, changes client.Settings, yes bool) error {
 	cluster, err := devcluster.Start(ctx, options)
 	if ctx.Err() != nil && err != nil {
 		return nil
@@ -82,6 +102,11 @@ func (a *app) runDev(ctx context.Context, options devcluster.Options) error {
 	}
 	defer cluster.Stop()
 	endpoints := cluster.Endpoints()
+	if changes != (client.Settings{}) {
+		if err := a.changeDevSettings(ctx, endpoints, changes, yes); err != nil {
+			return err
+		}
+	}
 	a.printf("ready: %s at %s, with data in %s", text.Count(len(endpoints), "node"), strings.Join(endpoints, ","), options.Dir)
 	a.printf("console: http://%s%s", endpoints[0], console.Path)
 	if endpoints[0] != defaultEndpoint {

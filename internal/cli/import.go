@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -58,7 +57,7 @@ code is 7. Importing the same rows again is safe, and the first try's rewind tak
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import: and a checksum of the first rows)")
+	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import: and a checksum of the file, or of a pipe's first rows)")
 	(*formatFlag)(&f.read.Format).add(cmd, "the format (default jsonl if the file starts with a brace, otherwise csv)")
 	flags.StringVar(&f.read.KeyColumn, "key-column", "key", "the `name` of the column or member that holds the key")
 	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the one that holds the value")
@@ -131,6 +130,7 @@ func rereader(r io.Reader) func() error {
 type contents struct {
 	rows int64
 	keys bulk.Extent
+	sum  bulk.Checksum
 }
 
 func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions) (file contents, _ error) {
@@ -144,6 +144,7 @@ func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions
 		}
 		file.rows = rows.Add(1)
 		file.keys.Add(row.Key)
+		file.sum.Add(row)
 	}
 	return file, nil
 }
@@ -155,9 +156,18 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 		return err
 	}
 	loader := bulk.NewLoader(a.client)
-	loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG"))
-	rewind := func(keys bulk.Extent) string {
-		return a.command(planArgs(client.RewindPlan{Spans: []client.Span{keys.Span()}, To: before, Filter: client.Filter{Tags: []string{loader.Tag}}})...)
+	if loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG")); file.rows > 0 {
+		loader.File = &file.sum
+	}
+	rewind := func(keys bulk.Extent, filter client.Filter) string {
+		return a.command(planArgs(client.RewindPlan{Spans: []client.Span{keys.Span()}, To: before, Filter: filter})...)
+	}
+	// rewindTries is for a second try too, which gets further. Of a pipe, that may be to any key.
+	rewindTries := func() string {
+		if loader.Tries != "" {
+			return rewind(file.keys, client.Filter{TagPrefixes: []string{loader.Tries}})
+		}
+		return rewind(file.keys, client.Filter{Tags: []string{loader.Tag}})
 	}
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		done := loader.Rows.Load()
@@ -167,7 +177,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 		return fmt.Sprintf("Imported %d%%: %s", 100*done/file.rows, showRate(done, elapsed))
 	})
 	// A process that is killed has no last word.
-	loader.Starting = func() { progress.note("Importing. If it is cut short, take it back with: " + rewind(file.keys)) }
+	loader.Starting = func() { progress.note("Importing. If it is cut short, take it back with: " + rewindTries()) }
 	if file.rows == 0 {
 		opts.Note = progress.note
 	}
@@ -175,11 +185,11 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	err = loader.Load(ctx, bulk.Read(in, opts))
 	progress.stop()
 	if err != nil {
-		keys := loader.Keys
-		if file.rows > 0 { // the rewind is for a second try too, which gets further
-			keys = file.keys
-		}
-		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewind(keys))
+		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewindTries())
+	}
+	written := client.Filter{Tags: []string{loader.Tag}}
+	if loader.File == nil && loader.Tries != "" { // a later pipe that begins alike gets the same tag
+		written.Until = loader.At
 	}
 	a.done()
 	switch rows := loader.Rows.Load(); {
@@ -188,17 +198,17 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	case rows == 0:
 		a.printf("The export has no rows. Nothing was written.")
 	case a.json:
-		return a.printJSON(object{"count": rows, "tag": loader.Tag, "before": before, "at": loader.At, "rewind": rewind(loader.Keys)})
+		return a.printJSON(object{"count": rows, "tag": loader.Tag, "before": before, "at": loader.At, "rewind": rewind(loader.Keys, written)})
 	default:
 		a.printf("Imported %s in %s, tagged %s", text.Count(rows, "row"), when.Rough(time.Since(start)), view.Tag(loader.Tag))
-		a.printf("To take them back: %s", rewind(loader.Keys))
+		a.printf("To take them back: %s", rewind(loader.Keys, written))
 	}
 	return nil
 }
 
 // importFailure says what a failed import has left behind.
 func importFailure(err error, l *bulk.Loader, rewind string) error {
-	if l.Tried == 0 || l.Rows.Load() == 0 && !errors.Is(err, client.ErrUnknownOutcome) {
+	if l.Tried == 0 || l.Rows.Load() == 0 && !l.InDoubt.Load() {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
 	var written string
@@ -210,9 +220,5 @@ func importFailure(err error, l *bulk.Loader, rewind string) error {
 	default:
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
 	}
-	err = fmt.Errorf("%w\n%s Importing again is safe. To take them back, now or after that:\n  %s", err, written, rewind)
-	if _, badRow := errors.AsType[*bulk.InputError](err); badRow {
-		return err
-	}
-	return unfinished("%w", err)
+	return unfinished("%w\n%s Importing again is safe. To take them back, now or after that:\n  %s", err, written, rewind)
 }

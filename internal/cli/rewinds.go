@@ -149,6 +149,12 @@ func (a *app) showPlan(r client.Rewind) string {
 	if !r.Filter.Empty() {
 		s += ", only " + view.Chosen(r.Filter, a.showTime)
 	}
+	if len(r.Leave) > 0 {
+		s += ", leaving " + view.Spans(r.Leave[:min(len(r.Leave), 2)], len(r.Leave))
+	}
+	if r.Dependents != client.KeepDependents {
+		s += ", " + view.Dependents(r.Dependents)
+	}
 	return s
 }
 
@@ -163,6 +169,9 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		return err
 	}
 	if f.wanted() {
+		if job.Partial && !f.transactions {
+			a.notef("WARNING: this is only part of the list, since rewind %d also covers keys that you may not see.", id)
+		}
 		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
 			return a.client.RewindChanges(ctx, id, opts)
 		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{}))
@@ -172,9 +181,12 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		_, _ = a.syncClock(ctx) // without it there are just no ages
 		a.printRewind(job)
 		if job.Committed() {
-			undos, _ := view.Undos(ctx, a.client, job) // `ebb rewinds` has them too
+			undos, err := view.Undos(ctx, a.client, job)
+			if err != nil {
+				a.notef("Could not see whether it has been undone: %v", err)
+			}
 			for _, undo := range undos {
-				a.printf("Rewind %d has since undone rewind %d.", undo.ID, undo.Undoes)
+				a.printf("Rewind %d %s.", undo.ID, undo.Effect())
 			}
 			a.printAccount(job, view.PlanOf(job))
 		}

@@ -66,9 +66,13 @@ func register(group string, build func(*app) *cobra.Command) {
 }
 
 // Run runs the command line args and returns the exit code.
-// The first SIGINT or SIGTERM cancels the command's context, and a second ends the process.
+// The first SIGINT, SIGTERM or SIGHUP cancels the command's context, and a second ends the process.
 func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ending := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		ending = append(ending, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), ending...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 

@@ -51,9 +51,9 @@ func changeSize(c client.Change) int {
 	return n
 }
 
-// appendKey appends a first column, which readKeys must not take for JSON.
+// appendKey appends a first column, which readKeys must not take for JSON or for a header.
 func appendKey(dst, key []byte) []byte {
-	if len(key) > 0 && key[0] == '{' {
+	if len(key) > 0 && key[0] == '{' || bulk.LooksLikeHeader(key) {
 		return strconv.AppendQuote(dst, string(key))
 	}
 	return text.AppendValue(dst, key)

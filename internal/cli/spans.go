@@ -94,15 +94,12 @@ func (a *app) parseSpans(flag, kind string, args []string) (spans []client.Span,
 
 var spanKinds = []string{"prefix", "range", "key"}
 
-// parseSpanLine reads what view.Span shows, and a bare START..END.
+// parseSpanLine reads what view.Span shows.
 func parseSpanLine(line string) (client.Span, error) {
 	if kind, arg, _ := strings.Cut(line, " "); slices.Contains(spanKinds, kind) {
 		return view.ParseSpan(kind, arg, true)
 	}
-	if !strings.Contains(line, "..") {
-		return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
-	}
-	return view.ParseSpan("range", line, true)
+	return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
 }
 
 // spanArgs returns the flags that name spans on a command line.

@@ -214,16 +214,25 @@ func (a *app) runTxn(ctx context.Context, txn client.Txn, adds addedKeys) error 
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		return err
 	}
+	return a.reportTxn(txn, adds, result, err)
+}
+
+// reportTxn prints what a transaction did and read. err is nil, or says that a condition failed.
+func (a *app) reportTxn(txn client.Txn, adds addedKeys, result client.TxnResult, err error) error {
 	if err == nil && (len(txn.Then) > 0 && result.Succeeded || len(txn.Else) > 0 && !result.Succeeded) {
 		a.done()
 	}
 	reads := []json.RawMessage{}
 	if result.Reads != nil {
 		rows, readErr := result.Reads.Collect()
-		if readErr != nil && err == nil {
-			if err = readErr; a.changed {
-				err = unfinished("the transaction committed, but its reads failed: %w", readErr)
-			}
+		switch {
+		case readErr == nil:
+		case a.changed:
+			err, reads = unfinished("the transaction committed, but its reads failed: %w", readErr), nil
+		case err != nil:
+			return fmt.Errorf("a condition failed at %s, so nothing was written, and then the reads failed: %w", a.describe(result.At), readErr)
+		default:
+			return readErr
 		}
 		for _, row := range rows {
 			reads = append(reads, a.appendRow(nil, row))
@@ -238,7 +247,11 @@ func (a *app) runTxn(ctx context.Context, txn client.Txn, adds addedKeys) error 
 		for i, sum := range result.Sums {
 			sums = append(sums, fmt.Appendf(text.AppendJSONField([]byte{'{'}, "key", added[i]), `,"value":"%d"}`, sum))
 		}
-		return errors.Join(err, a.printJSON(object{"succeeded": result.Succeeded, "at": result.At, "reads": reads, "sums": sums}))
+		o := object{"succeeded": result.Succeeded, "at": result.At, "sums": sums}
+		if reads != nil {
+			o["reads"] = reads
+		}
+		return errors.Join(err, a.printJSON(o))
 	}
 	for _, line := range reads {
 		_, _ = a.stdout.Write(append(line, '\n'))

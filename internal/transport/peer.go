@@ -241,7 +241,11 @@ func (p *peer) failAll(failure *pb.Error) {
 
 func (p *peer) receive(data []byte) error {
 	resp := new(pb.Response)
-	if err := unmarshal(resp, data); err != nil {
+	if !p.pool.config.Node { // a program may append to what it is given, which must not be part of one buffer
+		if err := resp.UnmarshalVT(data); err != nil {
+			return breach("%v", err)
+		}
+	} else if err := unmarshal(resp, data); err != nil {
 		return err
 	}
 	p.responses = append(p.responses, resp)

@@ -273,6 +273,43 @@ func checkBranch(writes []*pb.Write) error {
 			return invalid("the transaction writes the key %q twice", written[i])
 		}
 	}
+	if len(written) > 0 && len(written) < len(writes) {
+		return checkOrder(writes, written)
+	}
+	return nil
+}
+
+// checkOrder refuses a branch that would not do what its writes say when read in order. The deletion of a span passes
+// over the keys that the branch names, which are given sorted. So a put may follow it, and an add may not meet it.
+func checkOrder(writes []*pb.Write, named [][]byte) error {
+	find := func(key []byte) int {
+		i, _ := slices.BinarySearchFunc(named, key, bytes.Compare)
+		return i
+	}
+	// survives has, for each named key, the position from which the deletion of a span would wrongly spare it.
+	survives := make([]int, len(named))
+	for i, w := range writes {
+		switch w.Kind {
+		case pb.Write_PUT:
+			survives[find(w.Key)] = i
+		case pb.Write_DELETE:
+			survives[find(w.Key)] = len(writes)
+		default:
+		}
+	}
+	for i, w := range writes {
+		if !DeletesSpan(w) {
+			continue
+		}
+		first, end := find(w.Key), len(named)
+		if len(w.End) > 0 {
+			end = find(w.End)
+		}
+		if j := slices.IndexFunc(survives[first:end], func(from int) bool { return from <= i }); j >= 0 {
+			return invalid("the transaction writes the key %q twice, since it also deletes %s; only a put may follow such a deletion, and nothing may come before it",
+				named[first+j], Format(OfWrite(w)))
+		}
+	}
 	return nil
 }
 

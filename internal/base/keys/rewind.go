@@ -10,6 +10,9 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
+// MaxSpanBytes bounds the encoding of a rewind's spans. It leaves room for the job's pin in the one transaction that records both.
+const MaxSpanBytes = MaxTxnBytes * 3 / 4
+
 // maxLeaveBytes bounds the spans that a rewind leaves, since its record holds them all.
 const maxLeaveBytes = 64 << 10
 
@@ -27,7 +30,8 @@ func checkRewind(r *pb.StartRewind) error {
 	case r.GetUndoes() == 0 && !filtered && (r.GetDependents() != pb.Rule_KEEP || r.MaxDiscards != nil):
 		return invalid("a rewind without a filter takes back every write in its spans, so it has no dependents to keep, discard or cut")
 	case r.GetUndoes() == 0:
-		return cmp.Or(CheckSpans(r.Spans), checkPast(r.To, 0), checkText("the tag", r.OnlyTag, MaxTag), checkRule(rule), checkLeave(r.Spans, r.Leave))
+		return cmp.Or(CheckSpans(r.Spans), checkPast(r.To, 0), checkText("the tag", r.OnlyTag, MaxTag), checkNewRule(rule, r.OnlyTag), checkLeave(r.Spans, r.Leave),
+			within("the list of spans", (&pb.Job{Spans: r.Spans}).SizeVT(), "bytes", MaxSpanBytes))
 	case len(r.Spans)+len(r.Leave) > 0 || r.To != 0 || filtered:
 		return invalid("an undo takes its spans, time and tag from the rewind that it undoes")
 	case r.Dependents == pb.Rule_UNDO:
@@ -41,6 +45,20 @@ func checkRule(r *pb.Rule) error {
 		return invalid("unknown choice %d of what to do with dependents", r.GetDependents())
 	}
 	return cmp.Or(CheckFilter(r.GetFilter()), checkTime(r.GetUndoes()))
+}
+
+// checkNewRule refuses a rule that would pass for the undo of a rewind of disk format 1, which keeps no transaction whole,
+// and yet choose clients' writes.
+func checkNewRule(r *pb.Rule, onlyTag string) error {
+	f := r.GetFilter()
+	tags := f.GetTags()
+	if onlyTag != "" {
+		tags = append(slices.Clip(tags), onlyTag)
+	}
+	if (&pb.Rule{Filter: &pb.Filter{Tags: tags}}).UndoesFormat1() && (len(f.GetTagPrefixes()) > 0 || f.GetUntagged()) {
+		return invalid("%q is the tag of a rewind, which is not a write: leave it out of the filter, and undo that rewind by itself", tags[0])
+	}
+	return checkRule(r)
 }
 
 func checkLeave(spans, leave []*pb.Span) error {

@@ -1741,8 +1741,9 @@ func (x *RowsQuery) GetCountOnly() bool {
 // HistoryQuery lists the versions of the one key in spans, newest first, from Page.at back to
 // the one in force at the earliest readable time.
 type HistoryQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Earliest      int64                  `protobuf:"varint,1,opt,name=earliest,proto3" json:"earliest,omitempty"` // set by the node
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by the node, unless the request is pinned from this time.
+	Earliest      int64 `protobuf:"varint,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2414,8 +2415,10 @@ type PageResult struct {
 	// For a ChosenQuery, the timestamp of the first.
 	FirstWrite int64 `protobuf:"varint,22,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
 	// For a VacantQuery, a key in each span that is not vacant.
-	Occupied      [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
-	Census        *Census  `protobuf:"bytes,24,opt,name=census,proto3" json:"census,omitempty"`
+	Occupied [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
+	Census   *Census  `protobuf:"bytes,24,opt,name=census,proto3" json:"census,omitempty"`
+	// For a history: the time at which the range would have ended it.
+	Earliest      int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2546,6 +2549,13 @@ func (x *PageResult) GetCensus() *Census {
 		return x.Census
 	}
 	return nil
+}
+
+func (x *PageResult) GetEarliest() int64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
 }
 
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
@@ -3286,7 +3296,7 @@ const file_data_proto_rawDesc = "" +
 	"lastChosen\"9\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\x03R\x05width\"\xc8\x03\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\"\xe4\x03\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3303,7 +3313,8 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\x16 \x01(\x03R\n" +
 	"firstWrite\x12\x1a\n" +
 	"\boccupied\x18\x17 \x03(\fR\boccupied\x12&\n" +
-	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\"\xd1\x02\n" +
+	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\x12\x1a\n" +
+	"\bearliest\x182 \x01(\x03R\bearliest\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +

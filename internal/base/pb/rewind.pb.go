@@ -553,6 +553,8 @@ type StartRewind struct {
 	// The rewind covers only these keys of the spans. With piece, the request starts nothing, and only stores that part of them.
 	List  *KeyList   `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	Piece *ListPiece `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The sender was given no time, and found to from the tags. It is then no part of the plan that the token names.
+	FoundTo bool `protobuf:"varint,13,opt,name=found_to,json=foundTo,proto3" json:"found_to,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
 	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -671,6 +673,13 @@ func (x *StartRewind) GetPiece() *ListPiece {
 		return x.Piece
 	}
 	return nil
+}
+
+func (x *StartRewind) GetFoundTo() bool {
+	if x != nil {
+		return x.FoundTo
+	}
+	return false
 }
 
 func (x *StartRewind) GetTicket() uint64 {
@@ -942,7 +951,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xc6\x03\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xe1\x03\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -958,7 +967,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\fmax_discards\x18\n" +
 	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12#\n" +
 	"\x04list\x18\v \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12'\n" +
-	"\x05piece\x18\f \x01(\v2\x11.ebb.v1.ListPieceR\x05piece\x12\x16\n" +
+	"\x05piece\x18\f \x01(\v2\x11.ebb.v1.ListPieceR\x05piece\x12\x19\n" +
+	"\bfound_to\x18\r \x01(\bR\afoundTo\x12\x16\n" +
 	"\x06ticket\x18\x14 \x01(\x06R\x06ticketB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +

@@ -164,6 +164,7 @@ func (m *StartRewind) CloneVT() *StartRewind {
 	r.Dependents = m.Dependents
 	r.List = m.List.CloneVT()
 	r.Piece = m.Piece.CloneVT()
+	r.FoundTo = m.FoundTo
 	r.Ticket = m.Ticket
 	if rhs := m.Token; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -716,6 +717,16 @@ func (m *StartRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if m.FoundTo {
+		i--
+		if m.FoundTo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Piece != nil {
 		size, err := m.Piece.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1221,6 +1232,9 @@ func (m *StartRewind) SizeVT() (n int) {
 	if m.Piece != nil {
 		l = m.Piece.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FoundTo {
+		n += 2
 	}
 	if m.Ticket != 0 {
 		n += 10
@@ -2765,6 +2779,26 @@ func (m *StartRewind) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundTo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundTo = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
@@ -4642,6 +4676,26 @@ func (m *StartRewind) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundTo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundTo = bool(v != 0)
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)

@@ -52,11 +52,18 @@ type fakeRange struct {
 
 // simulate runs test in a cluster of n ranges, the i-th of which starts at key(i).
 func simulate(t *testing.T, seed uint64, n int, test func(c *cluster)) {
+	simulateAt(t, pb.Version2, seed, n, test)
+}
+
+// simulateAt is simulate at a cluster version.
+func simulateAt(t *testing.T, version uint32, seed uint64, n int, test func(c *cluster)) {
 	// The meta range's fake reads the wall clock, which stands still in a bubble.
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, world: world.New(seed), epoch: time.Now().UnixMicro(), fencedBy: map[[2]uint64]*node{}}
 		c.main = c.world.NewProcess(&world.Clock{})
-		c.meta.Seeded(t)
+		if _, err := c.meta.Seeded(t).RaiseVersion(t.Context(), version, []uint32{1, 2, 3}); err != nil {
+			t.Fatal(err)
+		}
 		c.ranges = []*fakeRange{{Range: &pb.Range{Id: 2, Span: keys.All()}}}
 		for i := 1; i < n; i++ {
 			c.split(key(i))

@@ -48,11 +48,12 @@ func TestRefusals(t *testing.T) {
 		for i := range 2000 {
 			huge = append(huge, keys.Point(fmt.Appendf(nil, "%04000d", i)))
 		}
+		tooLong := keys.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: &pb.StartRewind{Spans: huge, To: c.epoch}}})
+		c.check(pb.Is(tooLong, pb.Code_LIMIT), "spans that no record holds: %v", tooLong)
 		for code, req := range map[pb.Code]*pb.StartRewind{
 			pb.Code_FUTURE:    {Spans: span(0, 1), To: c.now() + 60e6},
 			pb.Code_TOO_OLD:   {Spans: span(0, 1), To: 1},
 			pb.Code_NOT_FOUND: {Undoes: 7},
-			pb.Code_LIMIT:     {Spans: huge, To: c.epoch},
 		} {
 			_, err := c.try(0, req)
 			c.check(pb.Is(err, code), "got %v, want %v", err, code)
@@ -320,5 +321,16 @@ func TestListAgesOnlyByTimeThatHasPassed(t *testing.T) {
 		c.check(stored(), "a step of the clock took the list")
 		c.main.Sleep(3 * time.Second)
 		c.check(!stored(), "the list has not expired")
+	})
+}
+
+func TestRewindThatNeedsAnUpgradeLeavesNoRecord(t *testing.T) {
+	simulateAt(t, 1, 1, 3, func(c *cluster) {
+		_, err := c.try(0, &pb.StartRewind{Spans: span(0, 1), To: c.epoch, OnlyTag: "bad"})
+		c.check(err != nil && strings.Contains(err.Error(), "version"), "a filtered rewind: %v", err)
+		c.check(c.start(0, span(0, 1)) == 1, "the refused rewind took an id")
+		c.wantEnd(1, pb.Job_DONE)
+		_, err = c.try(0, &pb.StartRewind{Undoes: 1})
+		c.check(err != nil && strings.Contains(err.Error(), "version"), "an undo: %v", err)
 	})
 }

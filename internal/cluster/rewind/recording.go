@@ -30,9 +30,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
-	if err := putSpans(tx, job, plan.Spans); err != nil {
-		return nil, err
-	}
+	putSpans(tx, job, plan.Spans)
 	if job.List != nil {
 		if err := claimList(tx, job); err != nil {
 			return nil, err

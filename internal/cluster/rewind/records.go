@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
@@ -25,8 +24,6 @@ const (
 	listedSpans = 4
 	// chunkSpans keeps a record within keys.MaxValue even if every key is of the greatest length.
 	chunkSpans = 256
-	// maxSpanBytes leaves room for the job's pin in the one transaction that records both.
-	maxSpanBytes = keys.MaxTxnBytes * 3 / 4
 	// These keep a record small however long its job struggles.
 	maxSetbacks = 12
 	maxWhy      = 300
@@ -98,21 +95,14 @@ func putJob(tx *meta.Tx, job *pb.Job) {
 func putBeat(tx *meta.Tx, id uint64) { tx.Put(keyOf(beatPrefix, id), encodeID(id)) }
 
 // putSpans gives a new job its spans.
-func putSpans(tx *meta.Tx, job *pb.Job, spans []*pb.Span) error {
+func putSpans(tx *meta.Tx, job *pb.Job, spans []*pb.Span) {
 	job.Spans, job.SpanCount = spans[:min(len(spans), listedSpans)], uint64(len(spans))
 	if len(spans) <= listedSpans {
-		return nil
+		return
 	}
-	var size, n int
-	for chunk := range slices.Chunk(spans, chunkSpans) {
-		value := encode(&pb.Job{Spans: chunk})
-		tx.Put(fmt.Sprintf("%s/%06d", keyOf(spansPrefix, job.Id), n), value)
-		size, n = size+len(value), n+1
+	for n, chunk := range slices.Collect(slices.Chunk(spans, chunkSpans)) {
+		tx.Put(fmt.Sprintf("%s/%06d", keyOf(spansPrefix, job.Id), n), encode(&pb.Job{Spans: chunk}))
 	}
-	if size > maxSpanBytes {
-		return pb.Errorf(pb.Code_LIMIT, "the rewind's spans have %d bytes; the limit is %d", size, maxSpanBytes)
-	}
-	return nil
 }
 
 // allSpans returns all of a job's spans, which never change.

@@ -71,7 +71,12 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if err != nil {
 		return nil, err
 	}
-	plan.User = user
+	if plan.User = user; plan.Rule.Selective() || plan.List != nil {
+		// The ranges would refuse it too, but by then it is on record, and would commit whenever the last node came back.
+		if err := j.cfg.Meta.Require(ctx, pb.Version2, "a filtered or listed rewind, or an undo,"); err != nil {
+			return nil, err
+		}
+	}
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool
@@ -109,6 +114,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return nil, err
 	}
 	if !isNew {
+		if req.FoundTo {
+			plan.To = job.To
+		}
 		return job, j.checkSamePlan(ctx, job, plan)
 	}
 	j.launch(&coordinator{job: job, asked: plan.Spans, matched: matched})

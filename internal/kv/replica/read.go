@@ -123,7 +123,11 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	}
 	page := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}
 	if p.GetHistory() != nil {
-		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, r.earliest(q.keys()))}}
+		earliest := p.GetHistory().Earliest
+		if earliest <= 0 || !q.Pinned {
+			earliest = r.earliest(q.keys())
+		}
+		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, earliest)}}
 	}
 	return r.offload(q, laneOf(p), func(reader *mvcc.Reader) (*pb.Response, error) {
 		result, err := query.Run(reader, page, r.env.PageLimits)

@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -63,29 +60,7 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 		return r.applied.Threshold
 	}
 	edge := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
-	return max(pinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.thresholds().Of(spans...))
-}
-
-// pinnedFrom returns the oldest time from which pins cover all of spans, if that is before edge, and otherwise edge.
-func pinnedFrom(pins []*pb.Pin, spans []*pb.Span, edge int64) int64 {
-	var old []*pb.Pin
-	for _, pin := range pins {
-		if pin.At < edge && keys.Meet(pin.Spans, spans) {
-			old = append(old, pin)
-		}
-	}
-	slices.SortFunc(old, func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) })
-	last := sort.Search(len(old), func(last int) bool {
-		var held []*pb.Span
-		for _, pin := range old[:last+1] {
-			held = append(held, pin.Spans...)
-		}
-		return len(keys.Subtract(spans, keys.Normalize(held))) == 0
-	})
-	if last == len(old) {
-		return edge
-	}
-	return old[last].At
+	return max(keys.PinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.thresholds().Of(spans...))
 }
 
 // checkHistory refuses a read that reaches back further than is promised. The threshold is what

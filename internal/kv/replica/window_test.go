@@ -22,7 +22,7 @@ func TestPinsCoverSpansTogether(t *testing.T) {
 		start, end string
 		want       int64
 	}{{"a", "b", 10}, {"a", "d", 20}, {"a", "e", 30}, {"d", "e", 30}, {"a", "f", 100}, {"x", "y", 5}, {"m", "n", 100}} {
-		if got := pinnedFrom(pins, between(c.start, c.end), 100); got != c.want {
+		if got := keys.PinnedFrom(pins, between(c.start, c.end), 100); got != c.want {
 			t.Errorf("%s..%s is readable from %d, want %d", c.start, c.end, got, c.want)
 		}
 	}
@@ -35,7 +35,7 @@ func BenchmarkThousandPinsInOneRange(b *testing.B) {
 		pins = append(pins, &pb.Pin{At: int64(1 + i), Spans: []*pb.Span{keys.Point(fmt.Appendf(nil, "%04d", i))}})
 	}
 	for b.Loop() {
-		pinnedFrom(pins, []*pb.Span{keys.All()}, 5000)
+		keys.PinnedFrom(pins, []*pb.Span{keys.All()}, 5000)
 	}
 }
 

@@ -143,32 +143,41 @@ func (s *scan) fetch(ctx context.Context, spans []*pb.Span, limit uint64) (page 
 	return page, rest, nil
 }
 
-// history pages through one key's versions, each page as of just before the last version seen.
+// history pages through one key's versions, each page as of just before the last version seen. It goes back to
+// where the first page found that history began, and pins that if it needs a second.
 func (s *scan) history(ctx context.Context) error {
 	if s.opts.Replica > 0 {
 		if err := s.pickInstant(ctx); err != nil {
 			return err
 		}
 	}
-	for at := s.at; ; {
+	for at, earliest := s.at, int64(0); ; {
 		page, err := s.ask(ctx, s.query.Spans, at, s.left)
-		if at != s.at && pb.Is(err, pb.Code_TOO_OLD) {
-			return nil // the window has moved on, and the last version is the one in force at its edge
-		}
 		if err != nil {
 			return err
 		}
-		if s.at == 0 {
-			s.at = page.At
+		if s.at = cmp.Or(s.at, page.At); s.pin == nil && page.More && (s.left == 0 || page.Count < s.left) {
+			// The window's edge moves meanwhile, so the pin is from whatever is still held. Without one, the ranges decide.
+			s.pin, _ = s.r.Hold(ctx, "scan", s.query.Spans, 0)
+			earliest = max(page.Earliest, s.pin.from.Load())
+			s.query = &pb.Page{Spans: s.query.Spans, Query: &pb.Page_History{History: &pb.HistoryQuery{Earliest: earliest}}}
 		}
-		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions}) || !page.More {
+		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions}) {
 			return nil
 		}
-		n := len(page.Versions)
-		if n == 0 || page.Versions[n-1].GetAt() > page.At {
+		if len(page.Versions) == 0 && !page.More {
+			return nil
+		}
+		if len(page.Versions) == 0 || page.Versions[len(page.Versions)-1].GetAt() > page.At {
 			return pb.Errorf(pb.Code_INTERNAL, "a page of history made no progress")
 		}
-		if at = page.Versions[n-1].GetAt() - 1; at <= 0 {
+		switch at = page.Versions[len(page.Versions)-1].At - 1; {
+		case at < earliest || at <= 0:
+			return nil
+		case page.More:
+		case earliest != 0 && at < page.Earliest:
+			return &pb.Error{Code: pb.Code_TOO_OLD, Earliest: page.Earliest, Message: "the key's oldest versions left the retention window while they were being listed"}
+		default:
 			return nil
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	pinTimeout = time.Second
 	// pinAfter is how long a scan runs before it pins.
 	pinAfter = time.Second
-	// pinSpans bounds a pin's size, since every node hears of it. A longer list is pinned by its hull.
+	// pinSpans bounds a pin's size, since every node hears of it. A longer list is pinned by its hull, if that is allowed.
 	pinSpans = 64
 	// edgeMargin is how near the window's edge a scan pins before it starts.
 	edgeMargin = 5 * time.Second
@@ -54,8 +54,12 @@ func (r *Router) nearEdge(ctx context.Context, at int64) bool {
 
 // Pin holds history for a reader, and is renewed until it is released.
 type Pin struct {
-	r      *Router
-	pin    *pb.Pin
+	r   *Router
+	pin *pb.Pin
+	// exact, if set, are the spans of which pin has the hull.
+	exact []*pb.Span
+	// from is the time that the pin was granted from.
+	from   atomic.Int64
 	cancel context.CancelFunc
 	keeper *sched.Group
 	// taken is set once the pin has been granted, and asked once it may have been.
@@ -86,11 +90,12 @@ func (r *Router) holdLater(kind string, spans []*pb.Span, at int64) *Pin {
 }
 
 func (r *Router) newPin(kind string, spans []*pb.Span, at int64) *Pin {
-	if len(spans) > pinSpans {
-		spans = []*pb.Span{keys.Hull(spans)}
-	}
 	name := fmt.Sprintf("%s/%016x", kind, r.rt.Uint64())
-	return &Pin{r: r, pin: &pb.Pin{Name: name, Spans: spans, At: at}, keeper: sched.NewGroup(r.rt)}
+	p := &Pin{r: r, pin: &pb.Pin{Name: name, Spans: spans, At: at}, keeper: sched.NewGroup(r.rt)}
+	if len(spans) > pinSpans {
+		p.pin.Spans, p.exact = []*pb.Span{keys.Hull(spans)}, spans
+	}
+	return p
 }
 
 // nextPut returns how long to wait after an attempt to put a pin.
@@ -117,8 +122,14 @@ func (p *Pin) keep(pause time.Duration) {
 }
 
 func (p *Pin) put(ctx context.Context) error {
-	_, err := p.r.Any(ctx, &pb.Request{Op: &pb.Request_PutPin{PutPin: &pb.PutPin{Pin: p.pin, Ttl: pinTTL.Microseconds(), NoWait: true}}})
+	resp, err := p.r.Any(ctx, &pb.Request{Op: &pb.Request_PutPin{PutPin: &pb.PutPin{Pin: p.pin, Ttl: pinTTL.Microseconds(), NoWait: true}}})
+	// The keys between the spans may be another user's, or have lost their history.
+	if p.exact != nil && (pb.Is(err, pb.Code_DENIED) || pb.Is(err, pb.Code_TOO_OLD)) {
+		p.pin, p.exact = &pb.Pin{Name: p.pin.Name, Spans: p.exact, At: p.pin.At}, nil
+		return p.put(ctx)
+	}
 	if err == nil {
+		p.from.Store(resp.GetPin().GetAt())
 		p.taken.Store(true)
 	}
 	if err == nil || pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {

@@ -98,7 +98,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job, visible := job.CloneVT(), u.seesJobsIn()
 	u.hideOutside(job.Account)
 	hidden := keys.Subtract(spans, visible)
-	if len(hidden) == 0 {
+	if len(hidden) == 0 && len(keys.Subtract(job.Leave, visible)) == 0 {
 		return job
 	}
 	job.Spans = keys.Subtract(spans, hidden)

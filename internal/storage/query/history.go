@@ -16,6 +16,7 @@ func (p *page) history(q *pb.HistoryQuery) error {
 		return pb.Errorf(pb.Code_INVALID, "a history is of one key")
 	}
 	earliest := max(q.GetEarliest(), p.reader.Threshold())
+	p.result.Earliest = earliest
 	return p.reader.Visit(p.request.Spans[0].GetStart(), func(h *mvcc.History) {
 		for v := h.AsOf(p.request.At); ; v = h.Before(v) {
 			version := h.Copy(v)

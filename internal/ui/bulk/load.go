@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -48,11 +49,19 @@ type Loader struct {
 	// again after a failure then gives the same tag, so that one rewind takes back both tries: with two
 	// tags, the second try would build on the first and hold it in place.
 	Tag string
+	// File, if not nil, is the checksum of all the rows. A default tag ends with it if it is not the first wave's,
+	// so that files that begin alike get different tags.
+	File *Checksum
+	// Tries is what the default tags of all tries start with, whether they read a file or a pipe. Load sets it with Tag.
+	Tries string
 	// Starting, if not nil, is called once Tag is known, before anything is written.
 	Starting func()
 
 	// Rows counts the rows done, with those that a later row replaced. It may be read during Load.
 	Rows atomic.Int64
+
+	// InDoubt says that the outcome of some batch is unknown, whichever error Load returns.
+	InDoubt atomic.Bool
 
 	// Set when Load returns.
 	Done, Tried int              // every row up to line Done is written, and none after line Tried
@@ -196,13 +205,22 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 	return batches, nil
 }
 
+// Checksum names an import by its rows.
+type Checksum struct{ rows seal }
+
+// Add takes in a row.
+func (c *Checksum) Add(row Row) { c.rows.add(row.Key, row.Value) }
+
 func (l *Loader) start(first wave) {
 	if l.Tag == "" {
-		var rows seal
+		var sum Checksum
 		for _, row := range first.rows {
-			rows.add(row.Key, row.Value)
+			sum.Add(row)
 		}
-		l.Tag = fmt.Sprintf("import:%016x", rows.sum)
+		l.Tries = fmt.Sprintf("import:%016x", sum.rows.sum)
+		if l.Tag = l.Tries; l.File != nil && l.File.rows.sum != sum.rows.sum {
+			l.Tag += fmt.Sprintf("/%016x", l.File.rows.sum)
+		}
 	}
 	if l.Starting != nil {
 		l.Starting()
@@ -234,6 +252,8 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 			if err == nil {
 				b.at = at
 				l.Rows.Add(int64(len(b.rows)))
+			} else if errors.Is(err, client.ErrUnknownOutcome) {
+				l.InDoubt.Store(true)
 			}
 			return err
 		})

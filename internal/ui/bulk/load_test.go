@@ -87,3 +87,27 @@ func TestFailureBoundsWhatWasWritten(t *testing.T) {
 		}
 	}
 }
+
+// doubtfulStore refuses the keys that start with a, and loses its answer about the others, which is learned later.
+type doubtfulStore struct {
+	slowStore
+	sent chan struct{}
+}
+
+func (s *doubtfulStore) put(_ context.Context, _ string, rows []Row) (client.Timestamp, error) {
+	if rows[0].Key[0] == 'a' {
+		<-s.sent
+		return 0, errRefused
+	}
+	close(s.sent)
+	time.Sleep(100 * time.Millisecond)
+	return 0, client.ErrUnknownOutcome
+}
+
+func TestFirstFailureHidesNoDoubt(t *testing.T) {
+	file, _ := numbered(2, func(line int) string { return string(rune('a' + line%2)) })
+	l := Loader{store: &doubtfulStore{sent: make(chan struct{})}, waveBytes: 5000}
+	if err := l.Load(t.Context(), Read(strings.NewReader(file), ReadOptions{})); err == nil || !l.InDoubt.Load() {
+		t.Errorf("the error is %v, and in doubt: %v", err, l.InDoubt.Load())
+	}
+}

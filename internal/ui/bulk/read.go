@@ -140,8 +140,10 @@ func peek(in *bufio.Reader) ([]byte, error) {
 	return head, err
 }
 
-// IsTable reports whether a file is an export, or CSV whose header names a column of keys. If not, it
-// may be a listing, whose columns are divided by tabs and whose rows can hold any text.
+var keyColumn = ReadOptions{KeyColumn: "key", ValueColumn: "value", KeysOnly: true}
+
+// IsTable reports whether a file is an export, or CSV whose first line names a column of keys. If not, it is a listing,
+// whose columns are divided by tabs and whose rows can hold any text. A file that could be either is an error.
 func IsTable(in *bufio.Reader) (bool, error) {
 	head, err := peek(in)
 	if err != nil {
@@ -150,8 +152,30 @@ func IsTable(in *bufio.Reader) (bool, error) {
 	if first := bytes.TrimSpace(head); bytes.HasPrefix(first, []byte("{")) {
 		return bytes.HasPrefix(first, []byte(`{"`+sealName+`"`)) || bytes.Contains(first, []byte("\n{\""+sealName+`"`)), nil
 	}
-	p, _, line := findHeader(head, ReadOptions{KeyColumn: "key", ValueColumn: "value", KeysOnly: true})
-	return p != nil && (p.seal >= 0 || !bytes.ContainsRune(line, '\t')), nil
+	p, above, line := findHeader(head, keyColumn)
+	first, tabs := p != nil && len(bytes.Trim(above, " \r\n"+string(p.delimiter))) == 0, bytes.ContainsRune(line, '\t')
+	switch {
+	case p == nil:
+		return false, nil
+	case p.seal >= 0 || first && !tabs:
+		return true, nil
+	case tabs && (!first || p.delimiter != '\t' || p.key.last() == 0 && bytes.HasPrefix(line, []byte(`"`))):
+		return false, nil // a value or a quoted key of a listing
+	}
+	return false, &InputError{bytes.Count(above, []byte("\n")) + 1, errors.New("this may be a table's header or a key: " +
+		"start a table with its header and divide it by commas, or put the key in double quotes")}
+}
+
+// LooksLikeHeader reports whether a key must be quoted in a listing, lest IsTable take its line for a header.
+func LooksLikeHeader(key []byte) bool {
+	if !bytes.ContainsAny(key, ",;|") {
+		return len(key) <= 2*len("key_base64") && findColumn([]string{headerName(string(key))}, "key").last() == 0
+	}
+	if !bytes.Contains(bytes.ToLower(key), []byte("key")) {
+		return false
+	}
+	p, _, _ := findHeader(key, keyColumn)
+	return p != nil
 }
 
 func check(row Row) error {

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -100,8 +101,10 @@ func headerName(cell string) string {
 	return strings.ToLower(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")))
 }
 
+var quotedText = regexp.MustCompile(`"[^"]*"`)
+
 func (p *csvSyntax) checkHeader(line []byte, opts ReadOptions) error {
-	if bytes.Contains(line, []byte(string(p.delimiter)+" ")) && len(p.header) > 1 {
+	if bytes.Contains(quotedText.ReplaceAll(line, []byte("x")), []byte(string(p.delimiter)+" ")) && len(p.header) > 1 {
 		return errors.New("the header has a space after a delimiter, so such spaces may or may not belong to the values; " +
 			"remove them from the header if they do, and from every line if they do not")
 	}

@@ -83,7 +83,7 @@ type jobHead struct {
 	// Allowed says that the user has the right to cancel or undo it.
 	Allowed bool
 	// Undos is its undo, that one's undo, and so on. Undone says that the last of them leaves it undone.
-	Undos  []record
+	Undos  []undoRow
 	Undone bool
 	// Undo is the preview that reverses the last of them, or the rewind itself. It works until Deadline.
 	Undo     link
@@ -130,6 +130,11 @@ func (v *visit) job() error {
 	return v.result(r, head)
 }
 
+type undoRow struct {
+	view.Undo
+	Link link
+}
+
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans)}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
@@ -141,8 +146,8 @@ func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 	}
 	undos, err := view.Undos(v.ctx, v.db, r)
 	last := r
-	for _, last = range undos {
-		h.Undos, h.Undone = append(h.Undos, v.record(last)), !h.Undone
+	for _, undo := range undos {
+		last, h.Undone, h.Undos = undo.Rewind, !undo.Redoes, append(h.Undos, undoRow{undo, v.jobLink(undo.ID)})
 	}
 	h.Undo = v.Carry("rewind", "dependents").With("undo", strconv.FormatUint(last.ID, 10))
 	if policy, err := v.db.Policy(v.ctx); err == nil {

@@ -31,11 +31,19 @@ type Chart struct {
 // Fetch counts the chart's writes. now is the cluster's time.
 func (c Chart) Fetch(ctx context.Context, db *client.Client, now client.Timestamp) (client.Activity, error) {
 	end := cmp.Or(c.To, now)
-	activity, err := c.fetch(ctx, db, cmp.Or(c.From, end.Add(-recent)), end)
-	if e, ok := errors.AsType[*client.Error](err); ok && (c.Clip || c.From == 0) && e.Earliest > 0 && e.Earliest < end {
-		return c.fetch(ctx, db, e.Earliest+min((end-e.Earliest)/10, 2e6), end) // the window's edge moves meanwhile
+	// Each range that refuses names its own earliest time, and those of pinned keys are the oldest.
+	for from, margin := cmp.Or(c.From, end.Add(-recent)), client.Timestamp(0); ; {
+		activity, err := c.fetch(ctx, db, from, end)
+		e, _ := errors.AsType[*client.Error](err)
+		if e == nil || !c.Clip && c.From != 0 || e.Earliest == 0 || e.Earliest >= end || ctx.Err() != nil {
+			return activity, err
+		}
+		// A pin's edge stands still. The window's moves meanwhile, and so is refused again.
+		if from = min(max(from+1, e.Earliest)+margin, end); from == end {
+			return activity, err
+		}
+		margin = max(min((end-e.Earliest)/10, 2e6), 1)
 	}
-	return activity, err
 }
 
 func (c Chart) fetch(ctx context.Context, db *client.Client, from, end client.Timestamp) (_ client.Activity, err error) {

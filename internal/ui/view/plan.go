@@ -2,7 +2,6 @@ package view
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -123,7 +122,7 @@ func (o Outcome) Exceptions() (sentences []string) {
 	}
 	switch {
 	case a.Kept > 0 && o.Plan.Undo != 0:
-		say("It %s %s as that rewind did, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
+		say("It %s %s as that rewind did, because of later writes%s, or because it builds on a transaction that stays as it is.", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
 	case a.Kept > 0:
 		say("It %s %s in force, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "chosen transaction"), where)
 	}
@@ -258,23 +257,3 @@ func FreezeState(f client.Freeze) string {
 
 // NamesTags reports whether a filter chooses only tags that it names, so that their first write can stand for a time.
 func NamesTags(f client.Filter) bool { return len(f.Tags)+len(f.TagPrefixes) > 0 && !f.Untagged }
-
-// Undos returns the committed undo of a rewind, the undo of that, and so on.
-func Undos(ctx context.Context, db *client.Client, r client.Rewind) (chain []client.Rewind, _ error) {
-	latest := map[uint64]client.Rewind{}
-	for later, err := range db.Rewinds(ctx) { // newest first
-		if err != nil {
-			return nil, err
-		}
-		if later.ID <= r.ID {
-			break
-		}
-		if later.Undoes != 0 && later.At > latest[later.Undoes].At {
-			latest[later.Undoes] = later
-		}
-	}
-	for undo, ok := latest[r.ID]; ok; undo, ok = latest[undo.ID] {
-		chain = append(chain, undo)
-	}
-	return chain, nil
-}

@@ -202,7 +202,7 @@ func (w *worker) someBranch(op *record.Op, succeeded bool, group record.Span) []
 		}
 	}
 	if span := w.within(group); w.oneIn(8) && !(w.Etcd && slices.ContainsFunc(writes, func(x record.Write) bool { return span.Has(x.Span.From) })) {
-		writes = append(writes, record.Write{Action: record.DeleteSpan, Span: span})
+		writes = slices.Insert(writes, 0, record.Write{Action: record.DeleteSpan, Span: span})
 	}
 	return writes
 }

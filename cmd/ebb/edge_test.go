@@ -1,0 +1,119 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
+
+// These are about history at the edge of the retention window.
+
+func (s *shell) awaitExpiry(at string) {
+	s.eventually(fmt.Sprintf("ebb get unpinned --as-of %s && exit 1 || test $? = 4", at))
+}
+
+func TestRewindByTagFindsPinnedDamage(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("seq 100 | sed 's,^,prefix many/,; s,$,/,' >spans; ebb pin add one --prefix a/; ebb pin add two --prefix b/; ebb pin add many --spans-from spans")
+	s.run("for k in a/1 b/1 many/7/1; do ebb put $k bad --tag bad; done")
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("for k in a/2 many/7/2; do ebb put $k bad --tag bad; done")
+	s.run("ebb rewind --prefix a/ --prefix b/ --only-tag bad --yes --json").has("transactions_undone", "3")
+	s.run("ebb rewind --spans-from spans --only-tag bad --yes --json").has("transactions_undone", "2")
+}
+
+func TestActivityBesideAPinCountsEarlierWrites(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "b", "c", "d", "e", "f", "g", "h", "i", "j")
+	s.run("ebb pin add old --range a..j")
+	pinned := s.now()
+	s.run("ebb retention 8s --yes")
+	s.awaitExpiry(pinned)
+	s.run("ebb put z 1 --tag deploy")
+	from := s.now()
+	s.run("ebb put z 2 --tag deploy")
+	s.run("ebb activity --all --from %s --json", from).has("tags.0.earlier", "1")
+}
+
+func openClient(t *testing.T, cluster *devcluster.Cluster) *client.Client {
+	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func TestHistoryIsWholeThoughTheWindowPasses(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	c, key := openClient(t, cluster), []byte("k")
+	const versions = 12
+	for range versions {
+		if _, err := c.Put(t.Context(), key, make([]byte, 500_000)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	listed, after := 0, s.now()
+	for _, err := range c.History(t.Context(), key, client.HistoryOptions{}).All() {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if listed++; listed == 1 {
+			s.run("ebb retention 1s --yes")
+			s.awaitExpiry(after)
+		}
+	}
+	if listed != versions {
+		t.Errorf("the history ended after %d of %d versions", listed, versions)
+	}
+}
+
+func TestTokenNamesAPlanWhoseTimeWasFound(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	c := openClient(t, cluster)
+	plan := client.RewindPlan{Spans: []client.Span{client.All()}, OnlyTag: "bad", Token: "once"}
+	again := func(when string) {
+		if r, err := c.Rewind(t.Context(), plan); err != nil || r.ID != 1 {
+			t.Fatalf("%s: rewind %d, %v", when, r.ID, err)
+		}
+	}
+	s.run("ebb put k 1 --tag bad")
+	again("at first")
+	first := s.now()
+	s.run("ebb retention 4s --yes")
+	s.awaitExpiry(first)
+	again("once the writes have expired")
+	s.run("ebb put k 2 --tag bad")
+	again("after a later write")
+	plan.OnlyTag = "other"
+	s.run("ebb put k 3 --tag other")
+	if _, err := c.Rewind(t.Context(), plan); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("another plan with the token: %v", err)
+	}
+}
+
+func TestDevAsksBeforeItShortensTheRetention(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.onTerminal("ebb dev --nodes 1 --port %d", freePort(t)).answer("ready:", "\x03").exits(0)
+	s.exits(2, "timeout 20 ebb dev --retention 1s </dev/null").says("for good", "--yes")
+	s.onTerminal("ebb dev --retention 1h").answer("Retention is 24h", "y\n").answer("ready:", "\x03").exits(0)
+}
+
+func freePort(t *testing.T) int {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	return l.Addr().(*net.TCPAddr).Port
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// startSecure starts one node with certificates. The shell is root's.
+func startSecure(t *testing.T) *shell {
+	t.Helper()
+	s := newShell(t)
+	s.run("ebb certs --dir certs")
+	certs := filepath.Join(s.dir, "certs")
+	trust, err := transport.ClientTLS(filepath.Join(certs, "ca.crt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	token, err := os.ReadFile(filepath.Join(certs, "root.token"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.use(devtest.Start(t, devcluster.Options{
+		Nodes: 1, Admin: transport.Config{TLS: trust, Token: strings.TrimSpace(string(token))},
+		NodeArgs: func(int) []string { return []string{"--certs", filepath.Join(certs, "node")} },
+	}).Endpoints()...)
+	s.env = append(s.env, "EBB_CA=certs/ca.crt", "EBB_TOKEN_FILE=certs/root.token")
+	return s
+}
+
+func TestRecordHidesKeysLeftOutsideTheRights(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history --prefix a/")
+	s.run("ebb put a/1 x --tag bad; ebb rewind --prefix a/ --only-tag bad --leave secret/ --yes")
+	s.run("ebb rewinds 1").says("secret/")
+	if said := s.run("ebb rewinds 1 --token-file token; ebb rewinds --json --token-file token").stdout; strings.Contains(said, "secret") {
+		t.Errorf("the user is shown:\n%s", said)
+	}
+}
+
+func TestPartOfAListedRewindIsShownAsPart(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history --prefix a/")
+	before := s.now()
+	s.run("ebb put a/100002 bad; ebb put a/100003 paid; seq -f a/%%.0f 100000 2 300002 >keys; echo b/1 >>keys")
+	s.run("ebb rewind --keys-from keys --to %s --yes --timeout 1m", before)
+	if said := s.run("ebb rewinds 1 --changes --token-file token").says("a/100002", "only part of the list").stdout; strings.Contains(said, "a/100003") {
+		t.Errorf("a key that was not rewound is listed:\n%s", said)
+	}
+}
+
+func TestScanOfManySpansIsPinnedWithinTheRights(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u read --prefix a/ --prefix c/")
+	s.run(`v=$(head -c 2000000 /dev/zero | tr '\0' x); for k in {a,c}/{10..49}; do echo key $k >>spans; echo $k,$v; done | sed '1i key,value' | ebb import --timeout 1m`)
+	s.run(`ebb export --spans-from spans --token-file token --timeout 1m |
+		{ until ebb pin --json | grep -q scan/; do test $SECONDS -lt 60 || exit 1; sleep 0.2; done; cat >/dev/null; }`)
+}

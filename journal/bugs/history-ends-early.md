@@ -1,0 +1,11 @@
+# A key's history ended early with no error
+
+**Found by** an independent model's test of repairs, and by a stress test.
+
+**How it showed.** A long history lost its oldest versions when the window moved during the listing.
+
+**Cause.** A later page that was too old was taken for the end.
+
+**Fix.** The first page says where history begins. A listing that needs a second page pins that, and fails as too old if versions go all the same.
+
+**Test.** `TestHistoryIsWholeThoughTheWindowPasses`.

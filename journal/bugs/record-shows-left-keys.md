@@ -1,0 +1,11 @@
+# A rewind's record showed the keys that it left to users with no right over them
+
+**Found by** an independent model's test of the clients.
+
+**How it showed.** `ebb rewinds` gave a tenant's user another tenant's prefix from `--leave`.
+
+**Cause.** The record was trimmed only if some of its spans were hidden.
+
+**Fix.** It is trimmed if any span or any key left is hidden.
+
+**Test.** `TestRecordHidesKeysLeftOutsideTheRights`.
