@@ -186,7 +186,7 @@ var faults = []fault{
 		{"kv/replica/read.go", "v.At <= r.thresholds().OfKey(key) {", "false {"},
 	}},
 	{name: "collecting under a pin", edits: []edit{
-		{"storage/mvcc/thresholds.go", "if pin.At < limit && ", "if pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
+		{"storage/mvcc/thresholds.go", "; pin.At < limit && ", "; pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
 		{"kv/replica/maintenance.go", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},

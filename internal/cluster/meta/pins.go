@@ -1,9 +1,9 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -14,8 +14,8 @@ import (
 // RewindPinPrefix starts the name of the pin that a rewind holds while it runs.
 const RewindPinPrefix = "rewind/"
 
-// Every node holds every pin, so a pin of more spans than this is widened to fewer.
-const maxPinSpans = 256
+// scanPinPrefix starts the name of the pin that a reader takes by itself.
+const scanPinPrefix = "scan/"
 
 // PutPin adds or replaces a pin. It fails with TOO_OLD if the timestamp has left the window and
 // other pins do not cover the spans.
@@ -51,7 +51,12 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		if err != nil {
 			return err
 		}
-		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: cmp.Or(pin.At, w.horizon), Owner: pin.Owner}
+		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner}
+		if pin.At == 0 {
+			if wanted.At, err = tx.readableFrom(w, slices.Concat(pin.Spans, old.GetPin().GetSpans()), pin.Name); err != nil {
+				return err
+			}
+		}
 		if ttl > 0 {
 			wanted.Expires = w.now + ttl.Microseconds()
 		}
@@ -63,6 +68,37 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		return err
 	})
 	return stored.Pin, err
+}
+
+// readableFrom returns the oldest time that a pin of some name could hold spans from: the window's edge, unless other pins cover them all.
+func (tx *Tx) readableFrom(w window, spans []*pb.Span, name string) (int64, error) {
+	entries, err := tx.peekPins()
+	if err != nil {
+		return 0, err
+	}
+	records, err := DecodeAll[pb.PinRecord](entries)
+	var pins []*pb.Pin
+	for _, r := range records {
+		pins = append(pins, r.Pin)
+	}
+	return keys.IndexPins(pins).From(spans, w.edgeFor(name)), err
+}
+
+// edgeFor returns the oldest time that a pin of some name may hold without the cover of others. The horizon trails
+// the window by up to a tick. A reader's pin must not reach into that, or a read outside the window would be answered.
+func (w window) edgeFor(name string) int64 {
+	if strings.HasPrefix(name, scanPinPrefix) {
+		return Earliest(&pb.Policy{Settings: w.settings, Horizon: w.horizon}, w.now)
+	}
+	return w.horizon
+}
+
+// peekPins returns the pins' records, without making the commit depend on them.
+func (tx *Tx) peekPins() (_ []Entry, err error) {
+	if tx.pins == nil {
+		tx.pins, err = tx.scan(newListing(pinPrefix, nil))
+	}
+	return tx.pins, err
 }
 
 func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
@@ -136,22 +172,21 @@ func (tx *Tx) peekWindow() (window, error) {
 
 // putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
 func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
-	stored := &pb.Pin{Name: pin.Name, Spans: widen(pin.Spans), At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
-	if earliest := w.horizon; pin.At >= earliest {
+	stored := &pb.Pin{Name: pin.Name, At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
+	var held []*pb.Span // widening must not claim keys whose history may be gone
+	var err error
+	if earliest := w.edgeFor(pin.Name); pin.At >= earliest {
 		tx.conditions = append(tx.conditions, &pb.Condition{
 			Target: pb.Condition_VALUE, Comparison: pb.Condition_LESS, Key: []byte(horizonKey), Value: intValue(pin.At + 1),
 		})
-	} else {
-		held, err := tx.heldAt(pin.At, pin.Spans)
-		if err != nil {
-			return nil, err
-		}
-		if len(keys.Subtract(pin.Spans, held)) > 0 {
-			return nil, &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
-				" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
-		}
-		// Widening must not claim keys whose history may be gone.
-		stored.Spans = keys.Common(stored.Spans, held)
+	} else if held, err = tx.heldAt(pin.At, pin.Spans); err != nil {
+		return nil, err
+	} else if len(keys.Subtract(pin.Spans, held)) > 0 {
+		return nil, &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
+			" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
+	}
+	if stored.Spans, err = tx.fit(pin, held); err != nil {
+		return nil, err
 	}
 	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
 	return stored, nil
@@ -159,7 +194,7 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 
 // heldAt returns the keys that pins which meet spans keep readable at a timestamp, and makes the commit depend on those pins.
 func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
-	entries, err := tx.scan(newListing(pinPrefix, nil))
+	entries, err := tx.peekPins()
 	if err != nil {
 		return nil, err
 	}
@@ -172,13 +207,4 @@ func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
 		}
 	}
 	return keys.Normalize(held), err
-}
-
-// widen returns a set of at most maxPinSpans that encloses set.
-func widen(set []*pb.Span) []*pb.Span {
-	var wide []*pb.Span
-	for run := range slices.Chunk(set, max(1, (len(set)+maxPinSpans-1)/maxPinSpans)) {
-		wide = append(wide, keys.Hull(run))
-	}
-	return wide
 }

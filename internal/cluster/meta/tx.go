@@ -18,6 +18,7 @@ type Tx struct {
 	at         int64
 	conditions []*pb.Condition
 	writes     map[string]*pb.Write
+	pins       []Entry // once peekPins has read them
 }
 
 func (db *DB) begin(ctx context.Context) *Tx {

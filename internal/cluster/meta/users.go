@@ -18,6 +18,9 @@ import (
 const (
 	maxUsers  = 10_000
 	maxGrants = 1_000
+	// A user whose record is over smallUser bytes can grow only while all of them take under roomForUsers.
+	smallUser    = 1 << 10
+	roomForUsers = 16 << 20
 )
 
 // Users returns the users by name, without their token hashes.
@@ -90,7 +93,22 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 		err = pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q, and a new one needs a token", name)
 	}
 	tx.PutMessage(userPrefix+name, stored)
-	return stored, cmp.Or(err, checkUser(stored))
+	if err = cmp.Or(err, checkUser(stored)); err == nil && stored.SizeVT() > max(smallUser, len(e.Value)) {
+		err = tx.checkRoomForUsers()
+	}
+	return stored, err
+}
+
+func (tx *Tx) checkRoomForUsers() error {
+	entries, err := tx.List(userPrefix)
+	size := 0
+	for _, e := range entries {
+		size += len(e.Value)
+	}
+	if size > roomForUsers {
+		return pb.Errorf(pb.Code_LIMIT, "the users' grants have reached their limit of %d MiB; revoke some, or grant fewer and shorter prefixes", roomForUsers>>20)
+	}
+	return err
 }
 
 func (tx *Tx) checkRoomForToken(name string, tokenHash []byte) error {

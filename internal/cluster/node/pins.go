@@ -57,8 +57,26 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	if put.NoWait {
 		return m.records.PutPin(ctx, pin, ttl, put.Rights)
 	}
-	stored, err := m.records.For(req.Call).PutPin(ctx, pin, ttl, put.Rights)
+	stored, err := m.putLastingPin(ctx, m.records.For(req.Call), pin, ttl, put.Rights)
 	return stored, m.publish(ctx, err)
+}
+
+// putLastingPin holds a rewind's commit from just before it, which is the time that an undo goes back to.
+func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
+	if pin.At == 0 {
+		return records.PutPin(ctx, pin, ttl, rights)
+	}
+	commit, err := m.jobs.CommittedAt(ctx, pin.At)
+	if err != nil {
+		return nil, err
+	}
+	if commit {
+		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At - 1, Owner: pin.Owner}, ttl, rights)
+		if !pb.Is(err, pb.Code_TOO_OLD) {
+			return stored, err
+		}
+	}
+	return records.PutPin(ctx, pin, ttl, rights)
 }
 
 func (m *member) dropPin(ctx context.Context, req *pb.Request, drop *pb.DropPin) error {

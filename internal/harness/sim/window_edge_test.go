@@ -37,3 +37,17 @@ func TestStartThatFindsItsTimeOutlastsTheWindow(t *testing.T) {
 		}
 	})
 }
+
+// A scan near the window's edge takes a pin, and the horizon, which pins go by, moves only once a second.
+func TestScanJustOutsideTheWindowIsRefused(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.write("a")
+		c.driver.Sleep(2 * c.settings.Retention)
+		for i := range 10 {
+			c.driver.Sleep(time.Duration(i) * 130 * time.Millisecond)
+			at := c.admin.now() - (c.settings.Retention + 200*time.Millisecond).Microseconds()
+			r := c.admin.read(&check.Read{Query: check.Scan, Spans: everything, AsOf: at}, 1+i%3)
+			c.require("the scan", &r.Call, check.TooOld)
+		}
+	})
+}

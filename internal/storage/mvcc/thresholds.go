@@ -93,20 +93,22 @@ func (t Thresholds) Clip(bounds *pb.Span) Thresholds {
 // Raise returns the thresholds of a range once each has risen as far towards limit as the pins over its key allow.
 func (t Thresholds) Raise(bounds *pb.Span, limit int64, pins []*pb.Pin) Thresholds {
 	var holding []*pb.Pin
+	spans := 0
 	for _, pin := range pins {
-		if pin.At < limit && len(keys.Overlapping(pin.Spans, bounds)) > 0 {
-			holding = append(holding, pin)
+		if n := len(keys.Overlapping(pin.Spans, bounds)); pin.At < limit && n > 0 {
+			holding, spans = append(holding, pin), spans+n
 		}
 	}
 	if len(holding) == 0 && len(t.Pinned) == 0 {
 		return Thresholds{Highest: max(t.Highest, limit)}
 	}
 	slices.SortFunc(holding, func(a, b *pb.Pin) int { return cmp.Compare(b.At, a.At) })
-	raised := t.raise(bounds, limit, holding)
-	if len(raised.Pinned) > mostPinned && len(holding) > 0 {
-		return t.raise(bounds, holding[len(holding)-1].At, nil)
+	if spans <= mostPinned {
+		if raised := t.raise(bounds, limit, holding); len(raised.Pinned) <= mostPinned || len(holding) == 0 {
+			return raised
+		}
 	}
-	return raised
+	return t.raise(bounds, holding[len(holding)-1].At, nil)
 }
 
 // raise takes the pins newest first. It cuts the range wherever a threshold may change, and works out each piece's.
