@@ -64,6 +64,8 @@ func TestGroupsUnderRepairs(t *testing.T) {
 		for range 3 {
 			to := c.witness.clock
 			c.driver.Sleep(300 * time.Millisecond)
+			// One slow wave can take all that time, and the repair must have something to take back.
+			c.succeed(5*time.Second, "a bad write", func() *check.Call { return &c.admin.put("bad", "d").Call })
 			f := c.admin.freeze(everything, c.admin.filter(), 200*time.Millisecond)
 			r := rewindOf(everything, to, "bad")
 			c.require("the repair", &c.admin.rewind(r).Call, check.OK)
