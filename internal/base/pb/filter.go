@@ -21,6 +21,9 @@ func (f *Filter) Matches(tag, user string, at int64) bool {
 	return (f.Until == 0 || at <= f.Until) && (len(f.Users) == 0 || slices.Contains(f.Users, user)) && f.matchesTag(tag)
 }
 
+// Names reports whether a transaction passes the one test that Matches leaves out.
+func (f *Filter) Names(txn uint64) bool { return f.GetTransaction() == 0 || f.Transaction == txn }
+
 func (f *Filter) matchesTag(tag string) bool {
 	if tag == "" {
 		return f.Untagged || !f.ByTag()

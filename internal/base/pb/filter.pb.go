@@ -34,7 +34,10 @@ type Filter struct {
 	// The writer was logged in as one of these.
 	Users []string `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	// The write committed at or before this timestamp.
-	Until         int64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
+	Until int64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, only the one transaction with this chain.Write.Txn, which committed at until. It needs cluster version 3.
+	// Only a chain can test it. Whatever tests less just reads more.
+	Transaction   uint64 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,17 +107,25 @@ func (x *Filter) GetUntil() int64 {
 	return 0
 }
 
+func (x *Filter) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
 var File_filter_proto protoreflect.FileDescriptor
 
 const file_filter_proto_rawDesc = "" +
 	"\n" +
-	"\ffilter.proto\x12\x06ebb.v1\"\x87\x01\n" +
+	"\ffilter.proto\x12\x06ebb.v1\"\xa9\x01\n" +
 	"\x06Filter\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\tR\x04tags\x12!\n" +
 	"\ftag_prefixes\x18\x02 \x03(\tR\vtagPrefixes\x12\x1a\n" +
 	"\buntagged\x18\x03 \x01(\bR\buntagged\x12\x14\n" +
 	"\x05users\x18\x04 \x03(\tR\x05users\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x03R\x05untilB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x05until\x18\x05 \x01(\x03R\x05until\x12 \n" +
+	"\vtransaction\x18\x06 \x01(\x06R\vtransactionB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_filter_proto_rawDescOnce sync.Once

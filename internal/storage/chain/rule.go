@@ -69,7 +69,7 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 	}
 	for i := c.After(to); i < len(c.Writes); i++ {
 		w, role := &c.Writes[i], chosenRole
-		if !Chooses(r.Filter, w.By, w.At) {
+		if !Chooses(r.Filter, w.By, w.At) || !r.Filter.Names(w.Txn) {
 			if !discards {
 				continue
 			}
