@@ -3,11 +3,15 @@ groups:
   - name: ebb
     rules:
       # Only the meta range's leader reports the cluster, and it can change, so these drop the instance.
+      # While it has no leader, the nodes that are left speak for their own replicas.
       - alert: EbbRangesUnavailable
-        expr: max by (job) (ebb_cluster_unavailable_ranges) > 0
+        expr: >
+          max by (job) (ebb_cluster_unavailable_ranges) > 0
+          or (max by (job) (ebb_range_down) > 0 unless count by (job) (ebb_cluster_ranges))
+          or max by (job) (up{job="ebb"}) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} ranges cannot serve"}
+        annotations: {summary: "Some ranges cannot serve; ebb status says which"}
 
       - alert: EbbMetaRangeDown
         expr: count by (job) (up{job="ebb"}) unless count by (job) (ebb_cluster_ranges)
@@ -26,6 +30,18 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} ranges have had too few replicas for 30 minutes"}
+
+      - alert: EbbNeedsAnOperator
+        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "ebb status has listed {{ $labels.kind }} for 10 minutes"}
+
+      - alert: EbbFragile
+        expr: max by (job) (ebb_cluster_problems{kind="fragile"}) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The failure of one node or zone would stop some ranges"}
 
       - alert: EbbOldPin
         expr: max by (job) (ebb_cluster_oldest_pin_seconds) > 4 * max by (job) (ebb_retention_seconds)
@@ -58,7 +74,8 @@ groups:
         annotations: {summary: "{{ $labels.instance }} can read back only {{ $value | humanizeDuration }}"}
 
       - alert: EbbCollectionBehind
-        expr: min_over_time(ebb_collection_backlog_replicas[1h]) > 0.5 * ebb_replicas
+        expr: ebb_collection_backlog_replicas > 0.5 * ebb_replicas
+        for: 1h
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has been behind in collecting old versions for an hour"}
 
@@ -73,6 +90,12 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left"}
+
+      - alert: EbbDiskFull
+        expr: ebb_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} takes no more data"}
 
       - alert: EbbOverloaded
         expr: rate(ebb_refused_total[5m]) + rate(ebb_busy_total[5m]) > 1

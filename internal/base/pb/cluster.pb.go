@@ -131,43 +131,55 @@ func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
 type Problem_Kind int32
 
 const (
-	Problem_RANGE_UNAVAILABLE Problem_Kind = 0
-	Problem_NODE_DOWN         Problem_Kind = 1
-	Problem_DISK_FULL         Problem_Kind = 2
-	Problem_UNDER_REPLICATED  Problem_Kind = 3
-	Problem_NODE_SLOW         Problem_Kind = 4
-	Problem_REWIND_STUCK      Problem_Kind = 5
-	Problem_CLOSED_LAG        Problem_Kind = 6
-	Problem_CLOCK_OFFSET      Problem_Kind = 7
-	Problem_COLLECTION_HELD   Problem_Kind = 8
-	Problem_VERSION_HELD      Problem_Kind = 9
+	Problem_RANGE_UNAVAILABLE  Problem_Kind = 0
+	Problem_NODE_DOWN          Problem_Kind = 1
+	Problem_DISK_FULL          Problem_Kind = 2
+	Problem_UNDER_REPLICATED   Problem_Kind = 3
+	Problem_NODE_SLOW          Problem_Kind = 4
+	Problem_REWIND_STUCK       Problem_Kind = 5
+	Problem_CLOSED_LAG         Problem_Kind = 6
+	Problem_CLOCK_OFFSET       Problem_Kind = 7
+	Problem_COLLECTION_HELD    Problem_Kind = 8
+	Problem_VERSION_HELD       Problem_Kind = 9
+	Problem_COPY_FAILING       Problem_Kind = 10
+	Problem_DECOMMISSION_STUCK Problem_Kind = 11
+	Problem_FREEZE_UNFINISHED  Problem_Kind = 12
+	Problem_FRAGILE            Problem_Kind = 13
 )
 
 // Enum value maps for Problem_Kind.
 var (
 	Problem_Kind_name = map[int32]string{
-		0: "RANGE_UNAVAILABLE",
-		1: "NODE_DOWN",
-		2: "DISK_FULL",
-		3: "UNDER_REPLICATED",
-		4: "NODE_SLOW",
-		5: "REWIND_STUCK",
-		6: "CLOSED_LAG",
-		7: "CLOCK_OFFSET",
-		8: "COLLECTION_HELD",
-		9: "VERSION_HELD",
+		0:  "RANGE_UNAVAILABLE",
+		1:  "NODE_DOWN",
+		2:  "DISK_FULL",
+		3:  "UNDER_REPLICATED",
+		4:  "NODE_SLOW",
+		5:  "REWIND_STUCK",
+		6:  "CLOSED_LAG",
+		7:  "CLOCK_OFFSET",
+		8:  "COLLECTION_HELD",
+		9:  "VERSION_HELD",
+		10: "COPY_FAILING",
+		11: "DECOMMISSION_STUCK",
+		12: "FREEZE_UNFINISHED",
+		13: "FRAGILE",
 	}
 	Problem_Kind_value = map[string]int32{
-		"RANGE_UNAVAILABLE": 0,
-		"NODE_DOWN":         1,
-		"DISK_FULL":         2,
-		"UNDER_REPLICATED":  3,
-		"NODE_SLOW":         4,
-		"REWIND_STUCK":      5,
-		"CLOSED_LAG":        6,
-		"CLOCK_OFFSET":      7,
-		"COLLECTION_HELD":   8,
-		"VERSION_HELD":      9,
+		"RANGE_UNAVAILABLE":  0,
+		"NODE_DOWN":          1,
+		"DISK_FULL":          2,
+		"UNDER_REPLICATED":   3,
+		"NODE_SLOW":          4,
+		"REWIND_STUCK":       5,
+		"CLOSED_LAG":         6,
+		"CLOCK_OFFSET":       7,
+		"COLLECTION_HELD":    8,
+		"VERSION_HELD":       9,
+		"COPY_FAILING":       10,
+		"DECOMMISSION_STUCK": 11,
+		"FREEZE_UNFINISHED":  12,
+		"FRAGILE":            13,
 	}
 )
 
@@ -2464,12 +2476,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xb5\x02\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\x83\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xbb\x01\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x89\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2481,7 +2493,12 @@ const file_cluster_proto_rawDesc = "" +
 	"CLOSED_LAG\x10\x06\x12\x10\n" +
 	"\fCLOCK_OFFSET\x10\a\x12\x13\n" +
 	"\x0fCOLLECTION_HELD\x10\b\x12\x10\n" +
-	"\fVERSION_HELD\x10\t\"\xb2\a\n" +
+	"\fVERSION_HELD\x10\t\x12\x10\n" +
+	"\fCOPY_FAILING\x10\n" +
+	"\x12\x16\n" +
+	"\x12DECOMMISSION_STUCK\x10\v\x12\x15\n" +
+	"\x11FREEZE_UNFINISHED\x10\f\x12\v\n" +
+	"\aFRAGILE\x10\r\"\xb2\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +

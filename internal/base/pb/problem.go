@@ -7,9 +7,14 @@ func (s *StoreState) Has(kind Problem_Kind) bool {
 	return slices.ContainsFunc(s.GetProblems(), func(p *Problem) bool { return p.Kind == kind })
 }
 
-// Harmless reports whether it is safe to stop or restore a node beside a problem of this kind.
+// Harmless reports whether stopping or restoring a node is as safe beside a problem of this kind as the cluster's layout allows.
 func (k Problem_Kind) Harmless() bool {
-	return k == Problem_CLOCK_OFFSET || k == Problem_COLLECTION_HELD || k == Problem_VERSION_HELD
+	switch k {
+	case Problem_CLOCK_OFFSET, Problem_COLLECTION_HELD, Problem_VERSION_HELD, Problem_DECOMMISSION_STUCK, Problem_FREEZE_UNFINISHED, Problem_FRAGILE:
+		return true
+	default:
+		return false
+	}
 }
 
 // NotLost is the refusal to give up a node that answers.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -22,10 +23,13 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 		defer l.mu.Unlock()
 		return l.warm
 	})
+	freezes, err := freeze.Unfinished(ctx, l.Meta)
+	if err != nil {
+		return nil, err
+	}
 	var d *diagnosis
-	var err error
 	look := func() (over bool) {
-		d, err = l.diagnose(ctx, records)
+		d, err = l.diagnose(ctx, records, freezes)
 		return err != nil || !d.changing || d.nodeInDoubt
 	}
 	if l.await(ctx, changePatience, look); err == nil && !slices.ContainsFunc(d.status.Problems, func(p *pb.Problem) bool { return !p.Kind.Harmless() }) {
@@ -37,7 +41,7 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 	return d.status, nil
 }
 
-func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot) (*diagnosis, error) {
+func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, freezes []*pb.Problem) (*diagnosis, error) {
 	failures := l.askForReports(ctx, l.likelyLive(records), false)
 	behind, err := l.MetaBehind()
 	if err != nil {
@@ -47,6 +51,7 @@ func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot) (*diagnos
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.picture.diagnose(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: l.stuck, failures: failures, metaBehind: behind,
+		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: slices.Concat(l.stuck, freezes),
+		failures: failures, metaBehind: behind,
 	}), nil
 }

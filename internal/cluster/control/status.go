@@ -58,13 +58,18 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	d.nodeInDoubt = len(d.status.Problems) > 0
 	d.metaRange(f)
 	d.superseded(f.Meta.GetRange())
+	zones := newZoneTally(f.Nodes)
+	zones.count(f.Meta.GetRange())
 	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
 		d.userRange(state, settled)
 		d.superseded(state.Route.Range)
+		zones.count(state.Route.Range)
 		return true
 	})
 	d.standIns(f.Nodes)
 	d.stores()
+	d.decommissions()
+	d.fragile(f.Nodes, zones)
 	d.history(f)
 	d.version(f)
 	for _, problem := range f.Problems {
@@ -249,6 +254,7 @@ func (d *diagnosis) stores() {
 				d.addf(p.Kind, 0, id, "node %d (%s): %s", id, s.Node.Address, p.Message)
 			case p.Kind == pb.Problem_NODE_SLOW, p.Kind == pb.Problem_NODE_DOWN:
 				d.addf(p.Kind, 0, id, "node %d (%s) %s", id, s.Node.Address, p.Message)
+			case p.Kind == pb.Problem_COPY_FAILING && !d.live[p.Node]: // which says it all
 			case p.Kind != pb.Problem_RANGE_UNAVAILABLE:
 				d.add(p)
 			case !d.told[subject{kind: p.Kind, rangeID: p.Range}]:

@@ -32,6 +32,7 @@ type lab struct {
 // machine is what a test may change between two lives of a node.
 type machine struct {
 	address string
+	zone    string
 	join    []string
 	disk    *vfs.MemFS
 	clock   world.Clock
@@ -149,7 +150,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.endpoint, m.fatal = l.network.Attach(m.address, p), nil
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: m.disk, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
-		Versions: m.versions,
+		Versions: m.versions, Zone: m.zone,
 		Network:  m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {

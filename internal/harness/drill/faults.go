@@ -147,8 +147,10 @@ func (d *drill) problem(ctx context.Context, id uint32) error {
 		return fmt.Errorf("%d of its replicas know no leader, and it lags by %v", node.Leaderless, node.ClosedLag)
 	}
 	status, err := d.Client.Status(ctx)
-	if err == nil && len(status.Problems) > 0 {
-		return errors.New(status.Problems[0].Message)
+	for _, p := range status.Problems {
+		if !p.Harmless() {
+			return errors.New(p.Message)
+		}
 	}
 	return err
 }

@@ -29,6 +29,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.Problems = append(state.Problems, p)
 		}
 		s.count(state)
+		state.Problems = append(state.Problems, s.failingCopies()...)
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}

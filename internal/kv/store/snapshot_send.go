@@ -32,6 +32,8 @@ type snapshots struct {
 	waiting []transfer
 	// sending has the size of each snapshot that is under way.
 	sending map[transfer]int64
+	// failing has the transfers that have failed since they last succeeded.
+	failing []*failingTransfer
 	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
 	paidUntil time.Duration
 	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
@@ -102,6 +104,7 @@ func (s *Store) runTransfer(t transfer) {
 	}
 	s.soon(func() {
 		delete(s.snapshots.sending, t)
+		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
 		s.startSnapshots()
 	})

@@ -5,6 +5,7 @@ package metrics
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,6 +110,10 @@ func (out sink) store(s *pb.StoreState) {
 	out.add("replicas", "Replicas on this node.", float64(s.Replicas))
 	out.add("leaders", "Ranges that this node leads.", float64(s.Leaders))
 	out.add("leaderless_replicas", "Replicas on this node that know of no leader.", float64(s.Leaderless))
+	out.add("range_down", "1 if a replica of users' keys on this node has been without a leader for a while.", oneIf(slices.ContainsFunc(s.Problems, func(p *pb.Problem) bool {
+		return p.Kind == pb.Problem_RANGE_UNAVAILABLE && p.Range != pb.MetaRange
+	})))
+	out.add("disk_full", "1 if the node takes no more data.", oneIf(s.Has(pb.Problem_DISK_FULL)))
 	out.add("slow", "1 if the node's disk or network is much slower than its neighbours', so that it gives up its leaderships.", oneIf(s.Has(pb.Problem_NODE_SLOW)))
 	out.add("neighbours", "Nodes that share a range with this one.", float64(s.Neighbours))
 	out.add("data_bytes", "Size of the versions on this node, before compression.", float64(s.Bytes))

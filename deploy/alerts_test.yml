@@ -1,0 +1,92 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: two nodes of three are dead, so nobody reports the cluster
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ebb",instance="a"}', values: 1x10}
+      - {series: 'up{job="ebb",instance="b"}', values: 0x10}
+      - {series: 'up{job="ebb",instance="c"}', values: 0x10}
+      - {series: 'ebb_range_down{job="ebb",instance="a"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: EbbRangesUnavailable
+        exp_alerts: &unavailable
+          - exp_labels: {job: ebb, severity: page}
+            exp_annotations: {summary: Some ranges cannot serve; ebb status says which}
+
+  - name: every node is dead
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ebb",instance="a"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: EbbRangesUnavailable, exp_alerts: *unavailable}
+
+  - name: the meta range's leader counts a range, and later one node is merely cut off
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ebb",instance="a"}', values: 1x10}
+      - {series: 'ebb_cluster_ranges{job="ebb",instance="a"}', values: 4x10}
+      - {series: 'ebb_cluster_unavailable_ranges{job="ebb",instance="a"}', values: 1x3 0x6}
+      - {series: 'ebb_range_down{job="ebb",instance="b"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: EbbRangesUnavailable, exp_alerts: *unavailable}
+      - {eval_time: 8m, alertname: EbbRangesUnavailable}
+      - {eval_time: 8m, alertname: EbbMetaRangeDown}
+
+  - name: only the meta range is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ebb",instance="a"}', values: 1x10}
+      - {series: 'ebb_range_down{job="ebb",instance="a"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: EbbRangesUnavailable}
+      - eval_time: 2m
+        alertname: EbbMetaRangeDown
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: page}
+            exp_annotations: {summary: "No node leads the meta range: rewinds, repairs and changes to users wait"}
+
+  - name: a small disk is full with a third of it free
+    interval: 1m
+    input_series:
+      - {series: 'ebb_disk_full{job="ebb",instance="a"}', values: 0 0 1x8}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EbbDiskFull}
+      - eval_time: 4m
+        alertname: EbbDiskFull
+        exp_alerts:
+          - exp_labels: {job: ebb, instance: a, severity: page}
+            exp_annotations: {summary: a takes no more data}
+
+  - name: collection is behind from the first sample
+    interval: 1m
+    input_series:
+      - {series: 'ebb_collection_backlog_replicas{job="ebb",instance="a"}', values: 9x70}
+      - {series: 'ebb_replicas{job="ebb",instance="a"}', values: 10x70}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: EbbCollectionBehind}
+      - eval_time: 65m
+        alertname: EbbCollectionBehind
+        exp_alerts:
+          - exp_labels: {job: ebb, instance: a, severity: ticket}
+            exp_annotations: {summary: a has been behind in collecting old versions for an hour}
+
+  - name: problems that do not end by themselves
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="decommission_stuck"}', values: 1x70}
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="freeze_unfinished"}', values: 1 0x70}
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="fragile"}', values: 1x70}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EbbNeedsAnOperator
+        exp_alerts:
+          - exp_labels: {job: ebb, kind: decommission_stuck, severity: ticket}
+            exp_annotations: {summary: ebb status has listed decommission_stuck for 10 minutes}
+      - eval_time: 65m
+        alertname: EbbFragile
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: ticket}
+            exp_annotations: {summary: The failure of one node or zone would stop some ranges}

@@ -1,0 +1,96 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// names waits until status has a problem of a kind that says something.
+func (l *lab) names(c *client.Client, kind, words string) {
+	l.t.Helper()
+	l.within(30*time.Second, func() error {
+		problems := l.status(c).Problems
+		if !slices.ContainsFunc(problems, func(p client.Problem) bool { return p.Kind == kind && strings.Contains(p.Message, words) }) {
+			return fmt.Errorf("no %s with %q is among %v", kind, words, problems)
+		}
+		return nil
+	})
+}
+
+func TestStatusNamesADecommissionWithNowhereToGo(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(4, client.Settings{}, alphabet()...)
+		l.stop(machines[2])
+		l.driver.Sleep(4 * time.Second)
+		l.must(c.SetNodeState(ctx, 4, client.Decommissioning))
+		l.must(c.SetNodeState(ctx, 3, client.Lost))
+		l.names(c, "decommission_stuck", "`ebb nodes resume 4`")
+		l.add(1, machines[0].address)
+		l.healthy(c, client.Active, client.Active, client.Lost, client.Removed, client.Active)
+	})
+}
+
+func TestStatusNamesAFreezeThatIsHalfDone(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(3, client.Settings{}, alphabet()...)
+		cutShort := func(words string, change func() error) {
+			l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+				req, _ := message.(*pb.Request)
+				return 0, req.GetFreeze() != nil
+			}
+			l.refused(change(), client.ErrUnknownOutcome)
+			l.names(c, "freeze_unfinished", words)
+			l.network.Divert = nil
+			l.must(change())
+			l.healthy(c, active(3)...)
+		}
+		cutShort("add it again", func() error {
+			_, err := c.Freeze(ctx, "f", []client.Span{client.All()}, client.Filter{}, time.Hour)
+			return err
+		})
+		cutShort("release it again", func() error { return c.Unfreeze(ctx, "f") })
+	})
+}
+
+func TestStatusNamesARangeThatCannotBeCopied(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "k")
+		l.stop(machines[2])
+		l.must(c.SetNodeState(ctx, 3, client.Lost))
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetSnapshotChunk().GetSequence() > 0
+		}
+		l.add(1, machines[0].address)
+		l.driver.Sleep(30 * time.Second)
+		l.names(c, "copy_failing", "to node 4")
+		l.network.Divert = nil
+		l.healthy(c, client.Active, client.Active, client.Lost, client.Active)
+	})
+}
+
+func TestStatusNamesWhatOneFailureWouldStop(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(1, client.Settings{}, "k")
+		l.names(c, "fragile", "has 1 node")
+		machines = append(machines, l.add(2, machines[0].address)...)
+		l.healthy(c, active(3)...)
+		rezone := func(zones ...string) {
+			l.stop(machines...)
+			for i, m := range machines {
+				m.zone = zones[i]
+			}
+			l.start(machines...)
+		}
+		rezone("a", "a", "b")
+		l.names(c, "fragile", `zone "a" has most replicas of 3 ranges`)
+		rezone("a", "c", "b")
+		l.healthy(c, active(3)...)
+	})
+}
