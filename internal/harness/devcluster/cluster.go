@@ -47,6 +47,8 @@ type Options struct {
 	Wrap func(i int) []string
 	// Admin is how to reach nodes that NodeArgs has given certificates.
 	Admin transport.Config
+	// Waiting, if set, is told each thing that is wrong with the cluster while its start takes long.
+	Waiting func(problem string)
 }
 
 // Cluster is a set of node processes, numbered from 0. It is safe for concurrent use.
@@ -59,9 +61,11 @@ type Cluster struct {
 	claims    []io.Closer // see reserve
 	processes []*process
 	stopped   bool
+	// left has the addresses of the nodes that were found to be decommissioned or lost at the start.
+	left []string
 }
 
-// Start starts or resumes a cluster, and returns when every node serves. ctx bounds only the start.
+// Start starts or resumes a cluster, and returns when every node serves that has not left it. ctx bounds only the start.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{options: options, crashes: make(chan error, 64)}
 	if err := c.start(ctx); err != nil {
@@ -100,63 +104,23 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	return c.form(ctx)
 }
 
-// form makes the nodes a cluster unless they are one, and waits until they serve.
-func (c *Cluster) form(ctx context.Context) error {
-	err := c.ask(ctx, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
-		Addresses: c.addresses, SplitKeys: c.options.SplitKeys, Settings: c.options.Settings,
-	}}})
-	resumed := pb.Is(err, pb.Code_CONFLICT)
-	if err != nil && !resumed {
-		return fmt.Errorf("starting the cluster: %w", err)
-	}
-	for i := range c.addresses {
-		if err := c.await(ctx, i, "/readyz"); err != nil {
-			return err
-		}
-	}
-	if resumed && c.options.Settings.SizeVT() > 0 {
-		return c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{Settings: c.options.Settings}}})
-	}
-	return nil
-}
-
-// ask sends a request to node 0 until it arrives.
-func (c *Cluster) ask(ctx context.Context, req *pb.Request) error {
-	pool := transport.NewPool(c.options.Admin)
-	defer pool.Close()
-	req.TimeoutMs = uint32(startTimeout.Milliseconds())
-	var failure *pb.Error
-	answer := make(chan *pb.Error, 1)
-	err := c.poll(ctx, 0, func(ctx context.Context) bool {
-		pool.Send(c.addresses[0], req, func(resp *pb.Response) { answer <- resp.Error })
-		select {
-		case failure = <-answer:
-		case <-ctx.Done():
-			return false
-		}
-		return !slices.Contains([]pb.Code{pb.Code_UNREACHABLE, pb.Code_INTERRUPTED, pb.Code_UNAVAILABLE}, failure.GetCode())
-	})
-	if failure != nil {
-		return errors.Join(err, failure)
-	}
-	return err
-}
-
 // await waits until a page of node i answers 200.
 func (c *Cluster) await(ctx context.Context, i int, path string) error {
+	return c.poll(ctx, i, func(ctx context.Context) bool { return c.answers(ctx, i, path) })
+}
+
+func (c *Cluster) answers(ctx context.Context, i int, path string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Endpoints()[i]+path, nil)
+	if err != nil {
+		return false
+	}
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	return c.poll(ctx, i, func(ctx context.Context) bool {
-		req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Endpoints()[i]+path, nil)
-		if err != nil {
-			return false
-		}
-		resp, err := client.Do(req)
-		if err != nil {
-			return false
-		}
-		defer resp.Body.Close()
-		return resp.StatusCode == http.StatusOK
-	})
+	resp, err := client.Do(req)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	return resp.StatusCode == http.StatusOK
 }
 
 // poll calls done until it is true, node i exits, or time runs out.
@@ -222,6 +186,11 @@ func (c *Cluster) Endpoints() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.addresses)
+}
+
+// Members is Endpoints without the nodes that had left the cluster when it was started.
+func (c *Cluster) Members() []string {
+	return slices.DeleteFunc(c.Endpoints(), func(address string) bool { return slices.Contains(c.left, address) })
 }
 
 // DataDir returns node i's data folder.
