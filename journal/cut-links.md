@@ -35,7 +35,7 @@ A replica that is cut off from its leader falls behind, and its range is one fai
 
 We first left repairs to wait too. With one node dead and the only spare out of the leader's reach, a range stayed on two replicas for as long as the link was cut (8 seeds of 8).
 Relaying the snapshot would not help, since the log must follow it. So a repair whose new member has not even become a learner in 10 s is tried again under another leader.
-We do not do that after every timeout, which would abort a copy that is only slow. A link that is cut in the middle of a copy therefore still holds that repair up, unless there is another spare.
+We do not do that after every timeout, which would abort a copy that is only slow. A link that is cut in the middle of a copy [needed the leader's word](bugs/link-cut-in-a-copy-holds-up-repair.md).
 
 ## One cluster for each client
 

@@ -1442,7 +1442,9 @@ type RangeState struct {
 	Markers   uint32                 `protobuf:"varint,6,opt,name=markers,proto3" json:"markers,omitempty"`
 	Locks     uint32                 `protobuf:"varint,7,opt,name=locks,proto3" json:"locks,omitempty"`
 	// The voters that have yet to show the leader that they have caught up since they started.
-	Behind        []uint32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Behind []uint32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// The leader is out of touch with a learner.
+	LearnerSilent bool `protobuf:"varint,9,opt,name=learner_silent,json=learnerSilent,proto3" json:"learner_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1533,13 @@ func (x *RangeState) GetBehind() []uint32 {
 		return x.Behind
 	}
 	return nil
+}
+
+func (x *RangeState) GetLearnerSilent() bool {
+	if x != nil {
+		return x.LearnerSilent
+	}
+	return false
 }
 
 // ListRanges pages through the ranges that overlap span. Keys that no node has spoken for appear as range 0.
@@ -2460,7 +2469,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\"\v\n" +
-	"\tGetStatus\"\xd9\x01\n" +
+	"\tGetStatus\"\x80\x02\n" +
 	"\n" +
 	"RangeState\x12#\n" +
 	"\x05route\x18\x01 \x01(\v2\r.ebb.v1.RouteR\x05route\x12\x14\n" +
@@ -2470,7 +2479,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\tthreshold\x18\x05 \x01(\x03R\tthreshold\x12\x18\n" +
 	"\amarkers\x18\x06 \x01(\rR\amarkers\x12\x14\n" +
 	"\x05locks\x18\a \x01(\rR\x05locks\x12\x16\n" +
-	"\x06behind\x18\b \x03(\rR\x06behind\"D\n" +
+	"\x06behind\x18\b \x03(\rR\x06behind\x12%\n" +
+	"\x0elearner_silent\x18\t \x01(\bR\rlearnerSilent\"D\n" +
 	"\n" +
 	"ListRanges\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +

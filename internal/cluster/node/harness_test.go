@@ -151,7 +151,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: m.disk, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
 		Versions: m.versions, Zone: m.zone,
-		Network:  m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
+		Network: m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {
 		m.endpoint.Close()

@@ -80,7 +80,7 @@ func (p *Planner) pursue(s *shard) {
 	case m.add != nil && (!m.add.Live || !m.add.stays()), m.add == nil && !s.canSpare(m.remove):
 		s.move = nil
 	case p.now > m.deadline:
-		s.move, s.unmet = nil, m.add != nil && desc.Member(m.add.Id) == nil
+		s.move, s.unmet = nil, m.add != nil && (desc.Member(m.add.Id) == nil || s.LearnerSilent)
 		s.failures++
 		for _, n := range []*node{m.add, m.leader} {
 			if n != nil {

@@ -31,7 +31,7 @@ type shard struct {
 	size      amounts
 	refreshed time.Duration
 	failures  int // moves in a row that timed out
-	// unmet says that the last move timed out before its new member was even a learner. The leader may be cut off from that node.
+	// unmet says that the last move timed out with its new member not even a learner, or silent. The leader may be cut off from that node.
 	unmet bool
 }
 

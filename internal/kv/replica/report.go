@@ -22,6 +22,7 @@ func (r *Replica) State() *pb.RangeState {
 	return &pb.RangeState{
 		Route: r.Route(), Bytes: r.applied.Bytes, Load: r.load.rate, Closed: closed,
 		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks)), Behind: r.group.Behind(),
+		LearnerSilent: r.group.LearnerSilent(),
 	}
 }
 

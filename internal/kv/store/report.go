@@ -89,6 +89,7 @@ func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err e
 			case !r.Leading() || id == pb.MetaRange:
 				delete(u.reported, id)
 			case last == nil || last.Route.Range != r.Range() || last.Route.Term != r.Group().Term() || !slices.Equal(last.Behind, r.Group().Behind()) ||
+				last.LearnerSilent != r.Group().LearnerSilent() ||
 				differs(last.Bytes, r.Bytes(), 1<<10) || differs(uint64(last.Load), uint64(r.Rate()), 50):
 				u.reported[id] = r.State()
 				states = append(states, u.reported[id])

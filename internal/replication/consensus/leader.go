@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -183,6 +184,11 @@ func (g *Group) Behind() (nodes []uint32) {
 		}
 	}
 	return nodes
+}
+
+// LearnerSilent reports whether the leader is out of touch with a learner.
+func (g *Group) LearnerSilent() bool {
+	return slices.ContainsFunc(g.others, func(f *follower) bool { return !f.voter && !f.peer.InTouch(g.now()) })
 }
 
 // CaughtUp reports whether the member on a node has the whole log.

@@ -1,0 +1,12 @@
+# A new client can take another cluster for its own (open)
+
+**Found by** an independent model's reading of [cut links](../cut-links.md), and then shown in the simulator.
+
+**How it shows.** A client has neither TLS nor `Options.Cluster`. Two of its three endpoints are down and the third has passed to another cluster, where its write lands.
+
+**Why it cannot be closed.** All that the client knows is three addresses. It sees exactly what it would see if the third were the only one of its own that is up, and it must then work.
+Refusing when the silent endpoints are not in the answering cluster's registry would catch this run, but also every list with a name, a proxy or a moved node in it. `Options.Cluster` or TLS rules it out.
+
+**Test.** `TestNewClientUsesTheOnlyClusterThatAnswers` is expected to fail.
+
+**A related suspicion.** The Go client finds no keys at a time before the cluster began, where the commands refuse. That is true of the cluster that was asked, the released manual promises it, and `Policy.Began` gives the time. I left it.
