@@ -92,6 +92,7 @@ func (a *app) changeDevSettings(ctx context.Context, endpoints []string, changes
 }
 
 func (a *app) runDev(ctx context.Context, options devcluster.Options, changes client.Settings, yes bool) error {
+	options.Waiting = func(problem string) { a.notef("Still starting: %s", problem) }
 	cluster, err := devcluster.Start(ctx, options)
 	if ctx.Err() != nil && err != nil {
 		return nil
@@ -101,7 +102,7 @@ func (a *app) runDev(ctx context.Context, options devcluster.Options, changes cl
 		return err
 	}
 	defer cluster.Stop()
-	endpoints := cluster.Endpoints()
+	endpoints := cluster.Members()
 	if changes != (client.Settings{}) {
 		if err := a.changeDevSettings(ctx, endpoints, changes, yes); err != nil {
 			return err
@@ -115,7 +116,7 @@ func (a *app) runDev(ctx context.Context, options devcluster.Options, changes cl
 	a.notef("Try: ebb put greeting hello. Ctrl-C stops the cluster.")
 
 	// A node that dies is left dead, since killing one is a thing to try.
-	for running := len(endpoints); running > 0; running-- {
+	for running := len(cluster.Endpoints()); running > 0; running-- {
 		select {
 		case <-ctx.Done():
 			return nil

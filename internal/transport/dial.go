@@ -129,6 +129,9 @@ func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
 	}
 	d, _, err := firstOf(ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (dialled, error) {
 		conn, err := dialer.DialContext(ctx, "tcp", address)
+		if _, mismatch := errors.AsType[*net.AddrError](err); mismatch { // one end is IPv4 and the other IPv6, so the kernel picks the source
+			conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+		}
 		tcp, _ := conn.(*net.TCPConn)
 		return dialled{TCPConn: tcp}, err
 	})
