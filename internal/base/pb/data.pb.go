@@ -308,6 +308,62 @@ func (Write_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_data_proto_rawDescGZIP(), []int{11, 0}
 }
 
+// What a planner asks about writes of disk format 1. The answer is in PageResult.writes.
+type PlanQuery_Format1 int32
+
+const (
+	PlanQuery_NONE PlanQuery_Format1 = 0
+	// The deletions that the rewind takes back, in keys that then exist. It fails with REFUSED if a key's result is in doubt.
+	PlanQuery_REVIVALS PlanQuery_Format1 = 1
+	// The clients' deletions after to, from the first key up or the last key down. It needs no rule. It stops at
+	// a key that no span delete can have passed, and names that in PageResult.occupied.
+	PlanQuery_DELETIONS_ABOVE PlanQuery_Format1 = 2
+	PlanQuery_DELETIONS_BELOW PlanQuery_Format1 = 3
+)
+
+// Enum value maps for PlanQuery_Format1.
+var (
+	PlanQuery_Format1_name = map[int32]string{
+		0: "NONE",
+		1: "REVIVALS",
+		2: "DELETIONS_ABOVE",
+		3: "DELETIONS_BELOW",
+	}
+	PlanQuery_Format1_value = map[string]int32{
+		"NONE":            0,
+		"REVIVALS":        1,
+		"DELETIONS_ABOVE": 2,
+		"DELETIONS_BELOW": 3,
+	}
+)
+
+func (x PlanQuery_Format1) Enum() *PlanQuery_Format1 {
+	p := new(PlanQuery_Format1)
+	*p = x
+	return p
+}
+
+func (x PlanQuery_Format1) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlanQuery_Format1) Descriptor() protoreflect.EnumDescriptor {
+	return file_data_proto_enumTypes[4].Descriptor()
+}
+
+func (PlanQuery_Format1) Type() protoreflect.EnumType {
+	return &file_data_proto_enumTypes[4]
+}
+
+func (x PlanQuery_Format1) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlanQuery_Format1.Descriptor instead.
+func (PlanQuery_Format1) EnumDescriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{19, 0}
+}
+
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
 // Every list of spans on the wire is sorted and disjoint.
 type Span struct {
@@ -645,7 +701,9 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Routes  []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// With TOO_OLD, the earliest readable timestamp.
-	Earliest      int64 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Earliest int64 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// For a retry of a Txn: its anchor has found that no earlier try applied, and has barred them.
+	Settled       bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +764,13 @@ func (x *Error) GetEarliest() int64 {
 		return x.Earliest
 	}
 	return 0
+}
+
+func (x *Error) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 // Version is what a key held from one timestamp on.
@@ -1859,7 +1924,8 @@ type PlanQuery struct {
 	// If set, only the keys that were written at these timestamps matter. They are sorted.
 	Times []int64 `protobuf:"varint,11,rep,packed,name=times,proto3" json:"times,omitempty"`
 	// The summary is what the exceptions add to that of a ChainsQuery. Its counts wrap around below zero.
-	Correction    bool `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
+	Correction    bool              `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
+	Format1       PlanQuery_Format1 `protobuf:"varint,13,opt,name=format1,proto3,enum=ebb.v1.PlanQuery_Format1" json:"format1,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +2042,13 @@ func (x *PlanQuery) GetCorrection() bool {
 		return x.Correction
 	}
 	return false
+}
+
+func (x *PlanQuery) GetFormat1() PlanQuery_Format1 {
+	if x != nil {
+		return x.Format1
+	}
+	return PlanQuery_NONE
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -2417,6 +2490,8 @@ type PageResult struct {
 	// For a VacantQuery, a key in each span that is not vacant.
 	Occupied [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
 	Census   *Census  `protobuf:"bytes,24,opt,name=census,proto3" json:"census,omitempty"`
+	// With a preview's summary, how many keys come back from a deletion of disk format 1.
+	Format1Revivals uint64 `protobuf:"varint,30,opt,name=format1_revivals,json=format1Revivals,proto3" json:"format1_revivals,omitempty"`
 	// For a history: the time at which the range would have ended it.
 	Earliest      int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2549,6 +2624,13 @@ func (x *PageResult) GetCensus() *Census {
 		return x.Census
 	}
 	return nil
+}
+
+func (x *PageResult) GetFormat1Revivals() uint64 {
+	if x != nil {
+		return x.Format1Revivals
+	}
+	return 0
 }
 
 func (x *PageResult) GetEarliest() int64 {
@@ -3134,12 +3216,13 @@ const file_data_proto_rawDesc = "" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x86\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa0\x01\n" +
 	"\x05Error\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bearliest\x18\x04 \x01(\x03R\bearliest\"\xcd\x01\n" +
+	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12\x18\n" +
+	"\asettled\x18\t \x01(\bR\asettled\"\xcd\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -3248,7 +3331,7 @@ const file_data_proto_rawDesc = "" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\"9\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\bR\asummary\"\x91\x03\n" +
+	"\asummary\x18\x02 \x01(\bR\asummary\"\x93\x04\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -3266,7 +3349,13 @@ const file_data_proto_rawDesc = "" +
 	"\x05times\x18\v \x03(\x03R\x05times\x12\x1e\n" +
 	"\n" +
 	"correction\x18\f \x01(\bR\n" +
-	"correction\"\x87\x01\n" +
+	"correction\x123\n" +
+	"\aformat1\x18\r \x01(\x0e2\x19.ebb.v1.PlanQuery.Format1R\aformat1\"K\n" +
+	"\aFormat1\x12\b\n" +
+	"\x04NONE\x10\x00\x12\f\n" +
+	"\bREVIVALS\x10\x01\x12\x13\n" +
+	"\x0fDELETIONS_ABOVE\x10\x02\x12\x13\n" +
+	"\x0fDELETIONS_BELOW\x10\x03\"\x87\x01\n" +
 	"\vWritesQuery\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
@@ -3296,7 +3385,7 @@ const file_data_proto_rawDesc = "" +
 	"lastChosen\"9\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\x03R\x05width\"\xe4\x03\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\"\x8f\x04\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3313,7 +3402,8 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\x16 \x01(\x03R\n" +
 	"firstWrite\x12\x1a\n" +
 	"\boccupied\x18\x17 \x03(\fR\boccupied\x12&\n" +
-	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\x12\x1a\n" +
+	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\x12)\n" +
+	"\x10format1_revivals\x18\x1e \x01(\x04R\x0fformat1Revivals\x12\x1a\n" +
 	"\bearliest\x182 \x01(\x03R\bearliest\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
@@ -3408,102 +3498,104 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
 	(Condition_Comparison)(0), // 2: ebb.v1.Condition.Comparison
 	(Write_Kind)(0),           // 3: ebb.v1.Write.Kind
-	(*Span)(nil),              // 4: ebb.v1.Span
-	(*Member)(nil),            // 5: ebb.v1.Member
-	(*Range)(nil),             // 6: ebb.v1.Range
-	(*Swap)(nil),              // 7: ebb.v1.Swap
-	(*Route)(nil),             // 8: ebb.v1.Route
-	(*Error)(nil),             // 9: ebb.v1.Error
-	(*Version)(nil),           // 10: ebb.v1.Version
-	(*Get)(nil),               // 11: ebb.v1.Get
-	(*Claim)(nil),             // 12: ebb.v1.Claim
-	(*GetResult)(nil),         // 13: ebb.v1.GetResult
-	(*Condition)(nil),         // 14: ebb.v1.Condition
-	(*Write)(nil),             // 15: ebb.v1.Write
-	(*Txn)(nil),               // 16: ebb.v1.Txn
-	(*TxnResult)(nil),         // 17: ebb.v1.TxnResult
-	(*Instant)(nil),           // 18: ebb.v1.Instant
-	(*Page)(nil),              // 19: ebb.v1.Page
-	(*RowsQuery)(nil),         // 20: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 21: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 22: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 23: ebb.v1.PlanQuery
-	(*WritesQuery)(nil),       // 24: ebb.v1.WritesQuery
-	(*ChosenQuery)(nil),       // 25: ebb.v1.ChosenQuery
-	(*VacantQuery)(nil),       // 26: ebb.v1.VacantQuery
-	(*ChainsQuery)(nil),       // 27: ebb.v1.ChainsQuery
-	(*Census)(nil),            // 28: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 29: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 30: ebb.v1.PageResult
-	(*Change)(nil),            // 31: ebb.v1.Change
-	(*ListedWrite)(nil),       // 32: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 33: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 34: ebb.v1.Summary
-	(*TagSummary)(nil),        // 35: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 36: ebb.v1.Bucket
-	(*Rule)(nil),              // 37: ebb.v1.Rule
-	(*Exceptions)(nil),        // 38: ebb.v1.Exceptions
-	(*Filter)(nil),            // 39: ebb.v1.Filter
+	(PlanQuery_Format1)(0),    // 4: ebb.v1.PlanQuery.Format1
+	(*Span)(nil),              // 5: ebb.v1.Span
+	(*Member)(nil),            // 6: ebb.v1.Member
+	(*Range)(nil),             // 7: ebb.v1.Range
+	(*Swap)(nil),              // 8: ebb.v1.Swap
+	(*Route)(nil),             // 9: ebb.v1.Route
+	(*Error)(nil),             // 10: ebb.v1.Error
+	(*Version)(nil),           // 11: ebb.v1.Version
+	(*Get)(nil),               // 12: ebb.v1.Get
+	(*Claim)(nil),             // 13: ebb.v1.Claim
+	(*GetResult)(nil),         // 14: ebb.v1.GetResult
+	(*Condition)(nil),         // 15: ebb.v1.Condition
+	(*Write)(nil),             // 16: ebb.v1.Write
+	(*Txn)(nil),               // 17: ebb.v1.Txn
+	(*TxnResult)(nil),         // 18: ebb.v1.TxnResult
+	(*Instant)(nil),           // 19: ebb.v1.Instant
+	(*Page)(nil),              // 20: ebb.v1.Page
+	(*RowsQuery)(nil),         // 21: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 22: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 23: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 24: ebb.v1.PlanQuery
+	(*WritesQuery)(nil),       // 25: ebb.v1.WritesQuery
+	(*ChosenQuery)(nil),       // 26: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 27: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 28: ebb.v1.ChainsQuery
+	(*Census)(nil),            // 29: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 30: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 31: ebb.v1.PageResult
+	(*Change)(nil),            // 32: ebb.v1.Change
+	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 34: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 35: ebb.v1.Summary
+	(*TagSummary)(nil),        // 36: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 37: ebb.v1.Bucket
+	(*Rule)(nil),              // 38: ebb.v1.Rule
+	(*Exceptions)(nil),        // 39: ebb.v1.Exceptions
+	(*Filter)(nil),            // 40: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
-	4,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
-	5,  // 1: ebb.v1.Range.members:type_name -> ebb.v1.Member
-	7,  // 2: ebb.v1.Range.swap:type_name -> ebb.v1.Swap
-	6,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
+	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
+	6,  // 1: ebb.v1.Range.members:type_name -> ebb.v1.Member
+	8,  // 2: ebb.v1.Range.swap:type_name -> ebb.v1.Swap
+	7,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
 	0,  // 4: ebb.v1.Error.code:type_name -> ebb.v1.Code
-	8,  // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
-	12, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
-	10, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
+	9,  // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
+	13, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
+	11, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
 	1,  // 8: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
 	2,  // 9: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
 	3,  // 10: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
-	14, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
-	15, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
-	15, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
-	4,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	4,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	4,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	20, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	21, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	22, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	23, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	29, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	25, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	26, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	27, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	37, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	38, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	24, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	39, // 28: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	37, // 29: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	10, // 30: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	31, // 31: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	34, // 32: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	36, // 33: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	32, // 34: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	28, // 35: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	10, // 36: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	10, // 37: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	10, // 38: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	10, // 39: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	10, // 40: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	10, // 41: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	35, // 42: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	31, // 43: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	33, // 44: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	33, // 45: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	15, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
+	16, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
+	16, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
+	5,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
+	5,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	5,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	21, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	22, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	23, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	24, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	30, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	26, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	27, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	28, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	38, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	39, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	25, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 28: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	40, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	38, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	11, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	32, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	35, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	37, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	33, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	29, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	11, // 37: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 38: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 39: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 40: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 41: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 42: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	36, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	32, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	34, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	34, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3528,7 +3620,7 @@ func file_data_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,

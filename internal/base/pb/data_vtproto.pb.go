@@ -140,6 +140,7 @@ func (m *Error) CloneVT() *Error {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.Earliest = m.Earliest
+	r.Settled = m.Settled
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -602,6 +603,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.DoubtfulOnly = m.DoubtfulOnly
 	r.Writes = m.Writes.CloneVT()
 	r.Correction = m.Correction
+	r.Format1 = m.Format1
 	if rhs := m.Exceptions; rhs != nil {
 		tmpContainer := make([]*Exceptions, len(rhs))
 		for k, v := range rhs {
@@ -779,6 +781,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.Summary = m.Summary.CloneVT()
 	r.FirstWrite = m.FirstWrite
 	r.Census = m.Census.CloneVT()
+	r.Format1Revivals = m.Format1Revivals
 	r.Earliest = m.Earliest
 	if rhs := m.Resume; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1336,6 +1339,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Settled {
+		i--
+		if m.Settled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Earliest != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earliest))
@@ -2461,6 +2474,11 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Format1 != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format1))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Correction {
 		i--
 		if m.Correction {
@@ -2982,6 +3000,13 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Format1Revivals != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format1Revivals))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Census != nil {
 		size, err := m.Census.MarshalToSizedBufferVT(dAtA[:i])
@@ -3748,6 +3773,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Earliest != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earliest))
 	}
+	if m.Settled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4254,6 +4282,9 @@ func (m *PlanQuery) SizeVT() (n int) {
 	if m.Correction {
 		n += 2
 	}
+	if m.Format1 != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format1))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4462,6 +4493,9 @@ func (m *PageResult) SizeVT() (n int) {
 	if m.Census != nil {
 		l = m.Census.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Format1Revivals != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format1Revivals))
 	}
 	if m.Earliest != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Earliest))
@@ -5464,6 +5498,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Settled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8357,6 +8411,25 @@ func (m *PlanQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Correction = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1", wireType)
+			}
+			m.Format1 = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format1 |= PlanQuery_Format1(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9699,6 +9772,25 @@ func (m *PageResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1Revivals", wireType)
+			}
+			m.Format1Revivals = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format1Revivals |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earliest", wireType)
@@ -11831,6 +11923,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Settled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14719,6 +14831,25 @@ func (m *PlanQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Correction = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1", wireType)
+			}
+			m.Format1 = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format1 |= PlanQuery_Format1(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16041,6 +16172,25 @@ func (m *PageResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format1Revivals", wireType)
+			}
+			m.Format1Revivals = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format1Revivals |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earliest", wireType)

@@ -90,7 +90,7 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 		sum.AddSummary(page.Summary)
 		return nil
 	})
-	result := &pb.PageResult{At: p.At(), Summary: sum.Summary()}
+	result := &pb.PageResult{At: p.At(), Summary: sum.Summary(), Format1Revivals: p.revived}
 	for rest, samples := p.Spans, &result.Summary.Samples; err == nil && len(rest) > 0 && len(*samples) < rows.MaxSamples; {
 		var page *pb.PageResult
 		if page, err = p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(*samples))}); err == nil {

@@ -111,6 +111,7 @@ type Plan struct {
 	// held is the bytes counted in Env.used, and located those of the parts and the summary.
 	held, located int64
 	outside
+	format1
 
 	// exceptions, account and fates are as of the last Solve. If the rewind cuts, fates has the transactions that stay, whole or in part.
 	exceptions bitset

@@ -31,7 +31,10 @@ func (p *Plan) Solve(ctx context.Context) error {
 	p.account.Holding = p.prefixes.top(holding)
 	p.replayAll()
 	p.countTransactions()
-	return p.countOutside(ctx)
+	if err := p.countOutside(ctx); err != nil {
+		return err
+	}
+	return p.checkFormat1(ctx)
 }
 
 // Account returns the account as of the last Solve. It is not changed afterwards, except by Locate.
@@ -187,6 +190,8 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	case a.Outside > 0:
 		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans: widen the spans, leave those keys, or let the rewind cut them",
 			text.Count(a.Outside, "transaction"))
+	case p.doubt != nil:
+		return p.doubt
 	case maxDiscards != nil && a.Discarded > *maxDiscards:
 		return pb.Errorf(pb.Code_REFUSED, "%s would be discarded, and the limit is %d", text.Count(a.Discarded, "good transaction"), *maxDiscards)
 	}

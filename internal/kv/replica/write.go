@@ -50,6 +50,9 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	if err := cmp.Or(here.err, elsewhere.GetError()); err != nil {
 		// The other ranges may have changed since they were read, unless their locks still stand.
 		failure := pb.Failure(cmp.Or[error](r.checkUndecided(c, r.env.Clock.Now()), err))
+		if c.Id == nil {
+			failure = settled(t, failure)
+		}
 		return r.conclude(q, safe, func(int64) *pb.Response { return failure })
 	}
 	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {

@@ -21,6 +21,8 @@ func (p *page) plan(q *pb.PlanQuery) error {
 	switch {
 	case q.GetWrites() != nil:
 		return p.writes(q)
+	case q.GetFormat1() != pb.PlanQuery_NONE:
+		return p.format1(q)
 	case q.GetRule().Selective():
 		return p.repair(q)
 	}

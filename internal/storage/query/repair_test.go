@@ -198,7 +198,7 @@ func (l *ledger) checkPreview(plan *repair.Plan, p eager.Plan) error {
 	if a := plan.Account(); a.Outside > 0 && len(a.OutsidePrefixes) == 0 {
 		return errors.New("it does not say where transactions wrote outside")
 	}
-	report := eager.Report{Preview: true, Refused: plan.Refusal(nil) != nil, Counts: countsOf(plan.Account())}
+	report := eager.Report{Preview: true, Refused: l.refused(plan), Counts: countsOf(plan.Account())}
 	if plan.Rule.Selective() {
 		if err := errors.Join(l.listKeys(plan, &report), l.listTransactions(plan, &report)); err != nil {
 			return err

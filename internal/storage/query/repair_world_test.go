@@ -282,7 +282,7 @@ func (l *ledger) rewind(nested bool) error {
 	}
 	job, refusal := l.eager.Preview(p)
 	if err == nil && !errors.Is(refusal, eager.ErrNothing) && spec.Rule.Selective() {
-		err = job.Verify(eager.Report{Refused: plan.Refusal(nil) != nil, Counts: countsOf(plan.Account())}, l.same)
+		err = job.Verify(eager.Report{Refused: l.refused(plan), Counts: countsOf(plan.Account())}, l.same)
 	}
 	if err != nil || refusal != nil {
 		l.seen[fmt.Sprint(refusal)]++
@@ -297,6 +297,12 @@ func (l *ledger) rewind(nested bool) error {
 		l.seen[name] += n
 	}
 	return describe(p, l.checkCommitted(l.jobs[len(l.jobs)-1]))
+}
+
+// refused leaves out a doubt about format 1, and the rewind then goes ahead: earlier builds have stored such markers.
+func (l *ledger) refused(plan *repair.Plan) bool {
+	refusal := plan.Refusal(nil)
+	return refusal != nil && (!l.upgraded || refusal != plan.Format1Doubt())
 }
 
 func describe(p eager.Plan, err error) error {

@@ -1,0 +1,52 @@
+package chain
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Disk format 1 left out three things that the rule needs: what a rewind switched, that an import's rows stand
+// alone, and the spans of span deletes. The methods here find where a decided chain depends on one of them.
+
+// importTagPrefix starts the tag that an import has by default.
+const importTagPrefix = "import:"
+
+// Format1Doubt returns why a filtered rewind that keeps transactions whole cannot be sure of the key, or nil.
+func (c *Chain) Format1Doubt() *pb.Error {
+	// concerned says that the rewind switches a write so far, or sets out to.
+	concerned, covered := false, -1
+	for i := range c.Writes {
+		if w := &c.Writes[i]; w.On != w.Flips && w.Kind != Add {
+			covered = i
+		}
+	}
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		if w.Count == Unknown && w.On {
+			if id, ok := strings.CutPrefix(w.By.Tag, pb.RewindTagPrefix); ok && concerned {
+				return pb.Errorf(pb.Code_REFUSED, "rewind %s was made before Ebb recorded which writes a rewind takes back, and may have taken back some that this one "+
+					"concerns: go back no further than its commit, %d, or let the rewind cut transactions, which leaves the keys of rewind %[1]s as they are", id, w.At)
+			}
+			// Nothing in its own key is why the row stays, or goes.
+			dragged := w.Role == Leaves && !w.Flips && i >= covered || w.Role == Returns && w.Flips && !concerned
+			if dragged && strings.HasPrefix(w.By.Tag, importTagPrefix) {
+				return pb.Errorf(pb.Code_REFUSED, "the import of %d was made before Ebb recorded that rows stand alone, so some of its rows would "+
+					"share the fate of others: let the rewind cut transactions, which decides each row by itself", w.At)
+			}
+		}
+		concerned = concerned || w.Role == Leaves || w.Flips
+	}
+	return nil
+}
+
+// Format1Revival returns the first deletion of format 1 that a rewind takes back, if the key exists afterwards, or else nil.
+// A span delete may have passed over the key since then, and left no trace in it.
+func (c *Chain) Format1Revival() *Write {
+	i := slices.IndexFunc(c.Writes, func(w Write) bool { return w.Count == Unknown && w.Kind == Absent && w.On && w.Flips })
+	if i < 0 || c.Replay(0).Kind == Absent {
+		return nil
+	}
+	return &c.Writes[i]
+}
