@@ -45,7 +45,7 @@ func init() {
 		inRule("collection takes what an undo needs", "storage/mvcc/collect.go", "if h.view.Rewound > upTo {", "if false {"),
 		inRule("settling forgets what was switched", "storage/mvcc/settle.go", "version.Switched = switched", "_ = switched"),
 		fault{name: "repair: settling leaves a span delete on", unit: "TestManySpanDeletesHoldUpNoStep", unitIn: "cluster/repair", edits: []edit{
-			{spanDeletes, "if !r.applyMarker(d, m) {", "if true {"},
+			{spanDeletes, "if !r.applyMarker(d, &parts, m) {", "if true {"},
 		}},
 		inRule("a split leaves span deletes with the left half", spanDeletes, "b.SetRecord(right.Id, name, value)", "_ = value"),
 

@@ -161,7 +161,9 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 		t.since, t.upTo, t.reached = r.applied.Collected, r.applied.Threshold, r.applied.Threshold
 	}
 	step.at = *t
-	step.reader, err = r.Reader()
+	if step.reader, err = r.Reader(); err == nil && r.env.Window.Policy.ClusterVersion() >= pb.Version3 {
+		step.reader.ShareSpans(mvcc.SharedSpans)
+	}
 	return step, err
 }
 

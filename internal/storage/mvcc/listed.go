@@ -24,6 +24,18 @@ func lists(pieces chain.Exceptions, key []byte) bool {
 	return found
 }
 
+// piecesOf returns about how many spans a marker covers within bounds.
+func (v *View) piecesOf(m *pb.Marker, bounds *pb.Span) (n int) {
+	if !m.Rule.GetListed() {
+		return len(keys.Overlapping(m.Spans, bounds))
+	}
+	for _, piece := range v.exceptions(m) {
+		first, end := keys.List(piece.Keys).Within(bounds)
+		n += end - first
+	}
+	return n
+}
+
 // coveredBy returns the part of a set that a marker covers.
 func (v *View) coveredBy(m *pb.Marker, set []*pb.Span) []*pb.Span {
 	if set = keys.Common(set, m.Spans); !m.Rule.GetListed() || len(set) == 0 {

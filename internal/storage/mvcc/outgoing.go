@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"strings"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -14,6 +16,8 @@ type Outgoing struct {
 	it *pebble.Iterator
 	// parts are the bounds that the iterator has yet to be given.
 	parts [][2][]byte
+	// pieces are what is left of an entry that has been divided.
+	pieces [][]byte
 }
 
 // NewOutgoing captures a range's records and the versions in span. The result must be closed.
@@ -35,6 +39,12 @@ func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
 		return nil, false, errSnapshotEnded
 	}
 	for {
+		for ; len(o.pieces) > 0; o.pieces = o.pieces[1:] {
+			if len(data) > 0 && len(data)+len(o.pieces[0]) > maxBytes {
+				return data, false, nil
+			}
+			data = append(data, o.pieces[0]...)
+		}
 		for !o.it.Valid() {
 			if err := o.it.Error(); err != nil {
 				return nil, false, err
@@ -54,9 +64,25 @@ func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
 		if err != nil {
 			return nil, false, err
 		}
-		data = rows.AppendField(rows.AppendField(data, o.it.Key()), value)
+		if len(value) <= 2*maxRecordBytes || !o.divide(value) {
+			data = rows.AppendField(rows.AppendField(data, o.it.Key()), value)
+		}
 		o.it.Next()
 	}
+}
+
+// divide queues the present entry in pieces, if it is the record of a span delete. Disk format 2 allows those any size.
+func (o *Outgoing) divide(value []byte) bool {
+	rangeID, name, ok := splitRecordKey(o.it.Key())
+	d := new(pb.SpanDelete)
+	if !ok || !strings.HasPrefix(name, SpanDeleteRecord) || pb.DecodeStored(d, value) != nil {
+		return false
+	}
+	changed, _ := timesOf(name)
+	return encodeSpanDelete(rangeID, changed, d, func(key, value []byte) error {
+		o.pieces = append(o.pieces, rows.AppendField(rows.AppendField(nil, key), value))
+		return nil
+	}) == nil
 }
 
 // Close releases the copy.

@@ -51,6 +51,7 @@ type Reader struct {
 	yield func()
 	// longestChain is set by BoundChains.
 	longestChain int
+	sets         spanSets
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.

@@ -22,7 +22,7 @@ import (
 //	SpanDeleteRecord | when it was made or last switched | when it was made | the span's first key
 //
 // There may be very many, so they are read only when needed. In this order a rewind reads a suffix of them,
-// and collection drops a prefix.
+// and collection drops a prefix. span_parts.go has how a record stays small when rewinds cut it.
 
 // SpanDeleteRecord starts the key of a record that this package looks after, and that a replica need not decode.
 const SpanDeleteRecord = "x"
@@ -31,31 +31,39 @@ func spanDeletesFrom(rangeID uint64, changed int64) []byte {
 	return appendRecordKey(nil, rangeID, string(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed))))
 }
 
-// lastChanged returns when a span delete was made or last switched.
-func lastChanged(d *pb.SpanDelete) int64 {
-	changed := d.At
-	for _, part := range d.Parts {
-		changed = slices.Max(append(slices.Clip(part.Switched), changed))
-	}
-	return changed
+// spanDeleteHead is the length of a record's name before the first key.
+const spanDeleteHead = len(SpanDeleteRecord) + 16
+
+func spanDeleteKey(rangeID uint64, changed, made int64, first []byte) []byte {
+	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed)), uint64(made))
+	return appendRecordKey(nil, rangeID, string(append(name, first...)))
 }
 
-func setSpanDelete(batch *pebble.Batch, rangeID uint64, d *pb.SpanDelete) error {
-	changed, first := lastChanged(d), d.Parts[0].Spans[0].Start
-	for _, part := range d.Parts {
-		if start := part.Spans[0].Start; bytes.Compare(start, first) < 0 {
-			first = start
+// timesOf returns the timestamps in a record's name.
+func timesOf(name string) (changed, made int64) {
+	times := []byte(name[len(SpanDeleteRecord):spanDeleteHead])
+	return int64(binary.BigEndian.Uint64(times)), int64(binary.BigEndian.Uint64(times[8:]))
+}
+
+func setSpanDelete(batch *pebble.Batch, rangeID uint64, changed int64, d *pb.SpanDelete) error {
+	return encodeSpanDelete(rangeID, changed, d, func(key, value []byte) error { return batch.Set(key, value, nil) })
+}
+
+// encodeSpanDelete passes on, in order, the entries that hold a record.
+func encodeSpanDelete(rangeID uint64, changed int64, d *pb.SpanDelete, add func(key, value []byte) error) error {
+	for _, piece := range divided(d) {
+		value, _ := piece.MarshalVT() // generated marshalling has no failing path
+		if err := add(spanDeleteKey(rangeID, changed, d.At, firstKey(piece)), value); err != nil {
+			return err
 		}
 	}
-	name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(SpanDeleteRecord), uint64(changed)), uint64(d.At))
-	value, err := d.MarshalVT()
-	return errors.Join(err, batch.Set(appendRecordKey(nil, rangeID, string(append(name, first...))), value, nil))
+	return nil
 }
 
 // NoteSpanDelete records the deletion of a span of a range, even if it found no key. The keys that it did
 // find are written as deletions at the same timestamp. by has the fields that the transaction's versions share.
 func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Stored) {
-	b.check(setSpanDelete(b.batch, rangeID, &pb.SpanDelete{
+	b.check(setSpanDelete(b.batch, rangeID, at, &pb.SpanDelete{
 		At: at, Tag: by.Tag, User: by.User, Client: by.Client, Sequence: by.Sequence, Count: by.Count,
 		Parts: []*pb.SpanDelete_Part{{Spans: []*pb.Span{span}}},
 	}))
@@ -66,7 +74,7 @@ func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Store
 func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
 	b.check(b.eachPending(spanDeletesFrom(left.Id, 0), spanDeletesFrom(left.Id, math.MaxInt64), func(key, value []byte) error {
 		_, name, _ := splitRecordKey(key)
-		if name[len(SpanDeleteRecord)+16:] >= string(right.Span.Start) {
+		if name[spanDeleteHead:] >= string(right.Span.Start) {
 			b.SetRecord(right.Id, name, value)
 			return b.batch.Delete(key, nil)
 		}
@@ -75,18 +83,10 @@ func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
 		if err != nil || !slices.ContainsFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return keys.Overlap(keys.Hull(p.Spans), right.Span) }) {
 			return err
 		}
-		return errors.Join(b.batch.Delete(key, nil), setSpanDelete(b.batch, left.Id, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, clipped(d, right.Span)))
+		changed, _ := timesOf(name)
+		return errors.Join(b.batch.Delete(key, nil),
+			setSpanDelete(b.batch, left.Id, changed, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, changed, clipped(d, right.Span)))
 	}))
-}
-
-// clipped returns the part of a span delete within bounds, which it must reach into.
-func clipped(d *pb.SpanDelete, bounds *pb.Span) *pb.SpanDelete {
-	d = d.CloneVT()
-	for _, part := range d.Parts {
-		part.Spans = keys.Clip(part.Spans, bounds)
-	}
-	d.Parts = slices.DeleteFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return len(p.Spans) == 0 })
-	return d
 }
 
 // eachPending visits what would lie between two keys if the batch were committed. It cannot be yet: it holds part
@@ -127,18 +127,27 @@ func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) e
 	return errors.Join(err, it.Close())
 }
 
-// eachSpanDelete visits the records that were made or last switched between two timestamps.
-func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, d *pb.SpanDelete) error) error {
-	it, err := r.clone(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, before))
+// eachSpanDelete visits the records that were made or last switched between two timestamps, but for those of shared sets.
+func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
+	return r.eachRecord(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, before), false, visit)
+}
+
+func (r *Reader) eachRecord(lower, upper []byte, setsToo bool, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
+	it, err := r.clone(lower, upper)
 	if err != nil {
 		return err
 	}
 	for it.First(); it.Valid() && err == nil; it.Next() {
+		_, name, _ := splitRecordKey(it.Key())
+		changed, made := timesOf(name)
+		if made < 0 && !setsToo {
+			continue
+		}
 		d := new(pb.SpanDelete)
 		if err = pb.DecodeStored(d, it.Value()); err != nil {
 			err = fmt.Errorf("storage holds a malformed span delete: %w", err)
 		} else {
-			err = visit(it.Key(), d)
+			err = visit(it.Key(), changed, d)
 		}
 	}
 	return errors.Join(err, it.Close())
@@ -146,16 +155,39 @@ func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, d *p
 
 // SpanDelete is the part of a span delete that rewinds have treated alike. Its chain has one write, a chain.Pass.
 type SpanDelete struct {
-	Spans []*pb.Span
+	// Hull is the smallest span that encloses its keys. Those are the keys of bounds that are in within, which others share.
+	Hull           *pb.Span
+	bounds, within []*pb.Span
 	*chain.Chain
 }
 
-func chainOfPart(d *pb.SpanDelete, part *pb.SpanDelete_Part, upTo int64) *chain.Chain {
+// Has reports whether it passed over a key.
+func (d *SpanDelete) Has(key []byte) bool { return keys.Has(d.bounds, key) && keys.Has(d.within, key) }
+
+// Spans returns its keys within some bounds.
+func (d *SpanDelete) Spans(bounds *pb.Span) []*pb.Span {
+	return keys.Common(keys.Clip(d.bounds, bounds), d.within)
+}
+
+// commonHull returns the hull of the keys that are in both sets, or nil.
+func commonHull(a, b []*pb.Span) (hull *pb.Span) {
+	for _, s := range a {
+		if common := keys.Overlapping(b, s); len(common) > 0 {
+			if s = keys.Intersect(s, keys.Hull(common)); hull != nil {
+				s = &pb.Span{Start: hull.Start, End: s.End}
+			}
+			hull = s
+		}
+	}
+	return hull
+}
+
+func chainOfPart(d *pb.SpanDelete, p part, upTo int64) *chain.Chain {
 	c := &chain.Chain{Writes: []chain.Write{{
 		At: d.At, Txn: chain.TxnOf(d.At, d.Client, d.Sequence), By: &chain.Writer{Tag: d.Tag, User: d.User},
 		Count: countOf(&Stored{Count: d.Count}), Kind: chain.Pass, On: true,
 	}}}
-	for _, at := range part.Switched {
+	for _, at := range p.switched {
 		if at <= upTo {
 			c.Writes[0].Flips = true
 			c.Commit(at, 0)
@@ -166,43 +198,55 @@ func chainOfPart(d *pb.SpanDelete, part *pb.SpanDelete_Part, upTo int64) *chain.
 
 // applyMarker switches the parts of a span delete that a marker does, and reports whether there are any.
 // Applying a marker again changes nothing.
-func (r *Reader) applyMarker(d *pb.SpanDelete, m *pb.Marker) (changed bool) {
+func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (changed bool) {
 	if m.Rule == nil || d.At >= m.At {
 		return false
 	}
-	for _, part := range d.Parts {
-		if slices.Contains(part.Switched, m.At) || !keys.Meet(part.Spans, m.Spans) {
+	for i, p := range *parts {
+		if slices.Contains(p.switched, m.At) || !keys.Meet(p.bounds, m.Spans) {
 			continue
 		}
-		c := chainOfPart(d, part, m.At)
+		c := chainOfPart(d, p, m.At)
 		if c.Assign(m.To, m.Rule); !c.Decide(m.Rule, r.view.exceptions(m)) {
 			continue
 		}
-		inside := r.view.coveredBy(m, part.Spans)
-		if len(inside) == 0 {
+		inside, outside := r.cut(p, m)
+		if len(inside.bounds) == 0 {
 			continue
 		}
-		outside := keys.Subtract(part.Spans, inside)
-		if len(outside) > 0 {
-			d.Parts = append(d.Parts, &pb.SpanDelete_Part{Spans: outside, Switched: slices.Clone(part.Switched)})
+		inside.switched = append(slices.Clip(p.switched), m.At)
+		if (*parts)[i], changed = inside, true; len(outside.bounds) > 0 {
+			*parts = append(*parts, outside)
 		}
-		part.Spans, part.Switched, changed = inside, append(part.Switched, m.At), true
 	}
 	return changed
 }
 
 // SpanDeletes returns, as of upTo, the span deletes within spans that were made or switched after a timestamp.
 func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanDelete, err error) {
-	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, d *pb.SpanDelete) error {
+	within, held := map[*spanSet][]*pb.Span{nil: spans}, 0
+	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {
+		parts, err := r.partsOf(d, changed)
 		for _, m := range r.view.Markers {
-			r.applyMarker(d, m)
+			r.applyMarker(d, &parts, m)
 		}
-		for _, part := range d.Parts {
-			if c := chainOfPart(d, part, upTo); d.At <= upTo && max(d.At, c.LastSwitch()) > after && keys.Meet(part.Spans, spans) {
-				found = append(found, SpanDelete{keys.Common(part.Spans, spans), c})
+		for _, p := range parts {
+			c := chainOfPart(d, p, upTo)
+			if d.At > upTo || max(d.At, c.LastSwitch()) <= after {
+				continue
+			}
+			if _, known := within[p.set]; !known {
+				within[p.set] = keys.Common(p.set.spans, spans)
+			}
+			if hull := commonHull(p.bounds, within[p.set]); hull != nil {
+				found, held = append(found, SpanDelete{hull, p.bounds, within[p.set], c}), held+len(p.bounds)-1
 			}
 		}
-		return nil
+		if r.longestChain > 0 && held > r.longestChain {
+			return pb.Errorf(pb.Code_LIMIT, "earlier rewinds have cut one range's span deletes into more than %d pieces, which is the most that "+
+				"a node of this size can hold: go back less far, or give the nodes more memory", r.longestChain)
+		}
+		return err
 	})
 	return found, err
 }
@@ -212,15 +256,16 @@ var errEditsFull = errors.New("the step has enough edits")
 // settleSpanDeletes switches the records that the oldest marker does, and reports whether it has got through them all.
 // Each then has the marker's timestamp, so the next step need not be told where to go on.
 func (r *Reader) settleSpanDeletes(edits *Edits, budget int) (done bool, err error) {
-	m := r.view.Markers[0]
-	settle := func(key []byte, d *pb.SpanDelete) error {
-		if !r.applyMarker(d, m) {
-			return nil
+	m, w := r.view.Markers[0], &spanWriter{Reader: r, edits: edits, whole: map[storedSet]bool{}}
+	settle := func(key []byte, changed int64, d *pb.SpanDelete) error {
+		parts, err := r.partsOf(d, changed)
+		if !r.applyMarker(d, &parts, m) {
+			return err
 		}
-		if budget--; budget < 0 {
+		if budget--; budget < 0 || w.full() {
 			return errEditsFull
 		}
-		return errors.Join(edits.batch.Delete(key, nil), setSpanDelete(&edits.batch, r.view.Range, d))
+		return w.replace(key, max(changed, m.At), d, parts)
 	}
 	if err = r.eachSpanDelete(m.To, m.At, settle); err == nil {
 		// A later rewind of other keys may have been settled first, and have moved a record past this marker.
@@ -247,8 +292,8 @@ func (r *Reader) collectSpanDeletes(edits *Edits, since, held, upTo int64, budge
 	if err = errors.Join(err, it.Close()); err != nil || max(since, held) >= upTo {
 		return 0, err
 	}
-	err = r.eachSpanDelete(max(since, held), upTo+1, func(key []byte, d *pb.SpanDelete) error {
-		changed := lastChanged(d)
+	lower, upper = spanDeletesFrom(r.view.Range, max(since, held)+1), spanDeletesFrom(r.view.Range, upTo+1)
+	err = r.eachRecord(lower, upper, true, func(key []byte, changed int64, d *pb.SpanDelete) error {
 		if budget--; budget < 0 && next != 0 && changed > next {
 			return errEditsFull
 		}

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -30,6 +32,107 @@ func TestRewindsSettledOutOfOrderBothSwitchASpanDelete(t *testing.T) {
 			})
 		}
 	}
+}
+
+// trims is a queue that was trimmed from its start, up to each hundredth key in turn, at timestamps from 10.
+func trims(t *testing.T, length int) *fixture {
+	f := newFixture(t)
+	f.view.Span = keys.All()
+	f.commit(func(b *Batch) {
+		for n := range length / 100 {
+			b.NoteSpanDelete(0, &pb.Span{Start: item(0), End: item(100 * (n + 1))}, int64(10+n), Stored{})
+		}
+	})
+	return f
+}
+
+// everyNth returns the set of every nth key of such a queue.
+func everyNth(n, length int) (set []*pb.Span) {
+	for i := 0; i < length; i += n {
+		set = append(set, keys.Point(item(i)))
+	}
+	return set
+}
+
+// checkTrims demands that just the trims which reach a key pass over it, and that they are off if it is an nth for one of some n.
+func (f *fixture) checkTrims(length int, nths ...int) {
+	f.t.Helper()
+	f.read(func(r *Reader) {
+		found, err := r.SpanDeletes(everything, 0, latest)
+		f.must(err)
+		for i := 0; i < length; i += 499 {
+			passed, off := 0, slices.ContainsFunc(nths, func(n int) bool { return i%n == 0 })
+			for _, d := range found {
+				if d.Has(item(i)) && d.Writes[0].On == off {
+					f.t.Fatalf("over key %d, whether a trim is on is %t", i, off)
+				} else if d.Has(item(i)) {
+					passed++
+				}
+			}
+			if want := length/100 - i/100; passed != want {
+				f.t.Fatalf("%d trims pass over key %d, and %d should", passed, i, want)
+			}
+		}
+	})
+}
+
+func TestRewindsOfManyKeysUnderOverlappingSpanDeletesCostTheirSum(t *testing.T) {
+	const length = 100_000
+	f := trims(t, length)
+	list := keys.PackList(length/3+1, func(i int) []byte { return item(3 * i) })
+	f.view.Staged = []*pb.Stage{{Job: 2, Exceptions: &pb.Exceptions{Keys: list}}}
+	f.view.Markers = []*pb.Marker{
+		{Spans: everyNth(2, length), At: 5000, To: 5, Job: 1, Rule: &pb.Rule{}},
+		{Spans: everything, At: 6000, To: 5, Job: 2, Rule: &pb.Rule{Listed: true}},
+	}
+	written := 0
+	for f.checkTrims(length, 2, 3); len(f.view.Markers) > 0; f.checkTrims(length, 2, 3) {
+		f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) {
+			r.ShareSpans(SharedSpans)
+			edits, resume, err := r.Settle(from, 2000)
+			if f.must(err); edits.batch.Len() > 2*maxSpanEditBytes || written > 20<<20 {
+				t.Fatalf("a step of settling wrote %d bytes, after %d", edits.batch.Len(), written)
+			}
+			written += edits.batch.Len()
+			return edits, resume, nil
+		}, func() {})
+		f.view.Markers = f.view.Markers[1:]
+	}
+}
+
+// The release with disk format 2 stored one record for a span delete, however many pieces it had.
+func TestAVeryLargeSpanDeleteIsSentInPieces(t *testing.T) {
+	const length = 200_000
+	from, to := newFixture(t), newFixture(t)
+	off := everyNth(2, length)
+	value, err := (&pb.SpanDelete{At: 10, Parts: []*pb.SpanDelete_Part{{Spans: off, Switched: []int64{20}}, {Spans: keys.Subtract(everything, off)}}}).MarshalVT()
+	from.must(err)
+	from.commit(func(b *Batch) { from.must(b.batch.Set(spanDeleteKey(2, 20, 10, nil), value, nil)) })
+	out, err := from.engine.NewOutgoing(2, User, keys.All())
+	from.must(err)
+	in, err := to.engine.NewIncoming(2, User, keys.All())
+	for last := false; !last && err == nil; {
+		var data []byte
+		if data, last, err = out.Next(1 << 20); len(data) > 1<<20 {
+			t.Errorf("a piece has %d bytes", len(data))
+		}
+		err = errors.Join(err, in.Add(data))
+	}
+	to.must(err)
+	_, err = in.Commit(keys.All())
+	to.must(err)
+	to.view.Range = 2
+	to.read(func(r *Reader) {
+		found, err := r.SpanDeletes(everything, 0, latest)
+		to.must(err)
+		arrived := map[bool][]*pb.Span{}
+		for _, d := range found {
+			arrived[d.Writes[0].On] = append(arrived[d.Writes[0].On], d.Spans(keys.All())...)
+		}
+		if len(arrived[false]) != len(off) || len(keys.Subtract(off, arrived[false])) > 0 || !keys.Covers(keys.Normalize(slices.Concat(off, arrived[true])), keys.All()) {
+			t.Errorf("%d spans are off and %d on", len(arrived[false]), len(arrived[true]))
+		}
+	})
 }
 
 func TestASnapshotsSpanDeletesAreNotHeldInMemory(t *testing.T) {

@@ -57,7 +57,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 			c.pack(chain.Stale, &chain.Chain{})
 			return nil
 		case w.At > q.Since && w.Role != chain.StaysOff:
-			if erased = append(erased, d.Spans...); w.Role != chain.StaysOn {
+			if erased = append(erased, d.Hull); w.Role != chain.StaysOn {
 				open = append(open, d)
 			}
 		}
@@ -65,7 +65,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	err = c.walk(erased)
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range open {
-		if p.covered(d.Spans[0].Start) {
+		if p.covered(d.Hull.Start) {
 			c.count(d.Writes)
 		}
 	}

@@ -39,7 +39,7 @@ func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error)
 		s.returning = s.returning || d.Writes[0].Role == chain.Returns
 	}
 	slices.SortFunc(all, func(a, b mvcc.SpanDelete) int {
-		return cmp.Or(bytes.Compare(a.Spans[0].Start, b.Spans[0].Start), cmp.Compare(a.Writes[0].At, b.Writes[0].At))
+		return cmp.Or(bytes.Compare(a.Hull.Start, b.Hull.Start), cmp.Compare(a.Writes[0].At, b.Writes[0].At))
 	})
 	return s, err
 }
@@ -51,12 +51,18 @@ func (s *spanDeletes) firstAfter(ts int64) int {
 
 // reach moves on to a key, and reports whether any span delete may have passed over it. Keys must come in order.
 func (s *spanDeletes) reach(key []byte) bool {
-	for ; len(s.ahead) > 0 && bytes.Compare(s.ahead[0].Spans[0].Start, key) <= 0; s.ahead = s.ahead[1:] {
-		if d := &s.ahead[0]; !endsBy(d, key) {
+	for ; len(s.ahead) > 0 && bytes.Compare(s.ahead[0].Hull.Start, key) <= 0; s.ahead = s.ahead[1:] {
+		if d := &s.ahead[0]; !endsBy(d, key) && s.mayStay(d.Writes[0].Role) {
 			s.reached = slices.Insert(s.reached, s.firstAfter(d.Writes[0].At), d)
 		}
 	}
 	return len(s.reached) > 0
+}
+
+// mayStay reports whether a span delete with a role can be on after the rewind. Nothing builds on one, so only its
+// transaction can keep it, and not if the rewind cuts.
+func (s *spanDeletes) mayStay(role chain.Role) bool {
+	return role.Ends(false) || role.Ends(!s.byKey)
 }
 
 // enter notes the deletions of the next key's whole chain. It may be called on nil.
@@ -80,7 +86,7 @@ func (s *spanDeletes) stoodFor(pass *chain.Write) bool {
 }
 
 func endsBy(d *mvcc.SpanDelete, key []byte) bool {
-	return !keys.Below(key, d.Spans[len(d.Spans)-1].End)
+	return !keys.Below(key, d.Hull.End)
 }
 
 // between visits in order the span deletes that passed over the present key after a timestamp, and before the first of
@@ -97,7 +103,7 @@ func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visi
 	for ; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
 		d := s.reached[end]
 		w := d.Writes[0]
-		if w.Counted = false; !keys.Has(d.Spans, key) {
+		if w.Counted = false; !d.Has(key) {
 			left = true
 		} else if !s.stoodFor(&w) && !visit(w) {
 			break

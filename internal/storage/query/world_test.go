@@ -332,6 +332,9 @@ func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Rea
 		view.Threshold, view.Pinned = w.highest, []*pb.Pinned_Part{{Span: r.span, Threshold: w.model.threshold}}
 	}
 	reader, err := n.engine.NewReader(view)
+	if err == nil && n == w.nodes[0] { // the other is sent its shared sets, and spells them out
+		reader.ShareSpans(1)
+	}
 	w.must(err)
 	f(reader)
 	w.must(reader.Close())

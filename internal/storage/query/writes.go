@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -76,17 +77,25 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		return true
 	})
 	p.result.More = p.result.Resume != nil
-	for _, d := range passes.all {
-		for _, span := range d.Spans {
-			if w := d.Writes[0]; isWanted(w) && p.covered(span.Start) {
-				listed := p.list(w, span.Start, versionOf(w))
-				if listed.Span, listed.End = true, span.End; p.result.More && (len(span.End) == 0 || !p.covered(span.End)) {
-					listed.End = p.result.Resume
-				}
-			}
+	p.listSpans(slices.DeleteFunc(passes.all, func(d mvcc.SpanDelete) bool { return !isWanted(d.Writes[0]) }))
+	return err
+}
+
+// listSpans lists some span deletes, as far as the page's pass went. If they have too many pieces, it lists the oldest.
+func (p *page) listSpans(all []mvcc.SpanDelete) {
+	slices.SortStableFunc(all, func(a, b mvcc.SpanDelete) int { return cmp.Compare(a.Writes[0].At, b.Writes[0].At) })
+	began := p.size
+	for _, d := range all {
+		w := d.Writes[0]
+		if p.size-began >= keyPages*p.Bytes && w.At > all[0].Writes[0].At {
+			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
+			return
+		}
+		for _, span := range d.Spans(&pb.Span{End: p.result.Resume}) {
+			listed := p.list(w, span.Start, versionOf(w))
+			listed.Span, listed.End = true, span.End
 		}
 	}
-	return err
 }
 
 func (p *page) list(w chain.Write, key []byte, v *pb.Version) *pb.ListedWrite {
