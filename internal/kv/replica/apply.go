@@ -65,7 +65,7 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	r.write(writeSetOf(c))
 	switch {
 	case c.Decision != nil:
-		r.addDecision(b, c.Decision)
+		r.addDecision(b, c.Decision.CloneVT())
 	case c.Lock != nil:
 		r.addLock(b, c.Lock)
 	case c.Resolve != nil:

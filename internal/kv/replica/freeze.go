@@ -134,7 +134,16 @@ func (s *state) findFreeze(like *pb.Freeze) *pb.Freeze {
 	return nil
 }
 
+// kept returns what a range keeps of a freeze. A released one is there only to win over late copies, whatever their keys.
+func kept(f *pb.Freeze) *pb.Freeze {
+	if !f.Released {
+		return f
+	}
+	return &pb.Freeze{Name: f.Name, Added: f.Added, Expires: f.Expires, Released: true, Spans: []*pb.Span{keys.All()}}
+}
+
 func (s *state) addFreeze(b *mvcc.Batch, f *pb.Freeze) {
+	f = kept(f)
 	s.freezes = append(s.freezes, f)
 	b.SetRecord(s.desc.Id, keyOfFreeze(f), encode(f))
 }

@@ -96,7 +96,7 @@ func (l *lock) replay(outcome *pb.Outcome) []writeSet {
 func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 	for i, t := range l.Members[:min(len(outcome.Members), len(l.Members))] {
 		if own := outcome.Members[i]; own.At != 0 && keys.WritesKey(t.Then, t.Anchor) {
-			r.addDecision(r.env.Batch, receiptOf(t, t.Anchor, own))
+			r.addDecision(r.env.Batch, receiptOf(t, t.Anchor, own).CloneVT())
 		}
 	}
 }

@@ -121,8 +121,8 @@ func (r *Replica) searchEarlier(q *Request, t *pb.Txn) *lookup {
 	complete := r.applied.Threshold <= t.Start
 	if byReceipt {
 		complete = r.env.Clock.Now() <= t.Start+receiptLife
-		if i := slices.IndexFunc(r.decisions, func(d *decision) bool { return d.Client == t.Client && d.Sequence == t.Sequence }); i >= 0 {
-			receipt = r.decisions[i].Outcome
+		if d := r.receipts[requestID{t.Client, t.Sequence}]; d != nil {
+			receipt = d.Outcome
 		}
 	}
 	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {

@@ -33,7 +33,9 @@ type state struct {
 	staged    []*pb.Stage
 	decisions []*decision
 	decided   map[lockID]*decision
-	freezes   []*pb.Freeze
+	// receipts has the decisions by which retries find their earlier tries. There may be a million.
+	receipts map[requestID]*decision
+	freezes  []*pb.Freeze
 	// pinned has the spans whose thresholds are below the one in applied. Readers share it too.
 	pinned []*pb.Pinned_Part
 }
@@ -47,6 +49,7 @@ type decision struct {
 	// resolved says that no lock can still need the decision. It is a leader's knowledge, not logged.
 	resolved  bool
 	finishing bool
+	dropped   bool
 	// sweptBy is the leadership that has logged its removal, if any.
 	sweptBy *leadership
 }
@@ -129,7 +132,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 		case freezeKey:
 			f := &pb.Freeze{}
 			err = pb.DecodeStored(f, rec.Value)
-			s.freezes = append(s.freezes, f)
+			s.freezes = append(s.freezes, kept(f))
 		case markerKey:
 			m := &pb.Marker{}
 			err = pb.DecodeStored(m, rec.Value)
@@ -182,32 +185,41 @@ func (s *state) dropLock(b *mvcc.Batch, l *lock) {
 
 func (s *state) remember(d *pb.Decision) {
 	if s.decided == nil {
-		s.decided = map[lockID]*decision{}
+		s.decided, s.receipts = map[lockID]*decision{}, map[requestID]*decision{}
 	}
-	kept := &decision{Decision: d, resolved: len(d.Prepared) == 0}
-	s.decisions = append(s.decisions, kept)
-	s.decided[idOf(d.Id)] = kept
+	known := &decision{Decision: d, resolved: len(d.Prepared) == 0}
+	if old := s.decided[idOf(d.Id)]; old != nil {
+		old.dropped = true
+	}
+	s.decisions = append(s.decisions, known)
+	if s.decided[idOf(d.Id)] = known; d.Client != 0 {
+		s.receipts[requestID{d.Client, d.Sequence}] = known
+	}
 }
 
+// addDecision takes d over, so d must not point into a log entry, all of which it would keep in memory.
 func (s *state) addDecision(b *mvcc.Batch, d *pb.Decision) {
-	s.remember(d.CloneVT()) // d points into its entry, and would keep all of that in memory
+	s.remember(d)
 	b.SetRecord(s.desc.Id, keyOfDecision(d), encode(d))
 }
 
 func (s *state) dropDecisions(b *mvcc.Batch, ids []*pb.LockID) {
 	for _, id := range ids {
 		if d := s.decided[idOf(id)]; d != nil {
+			d.dropped = true
 			delete(s.decided, idOf(id))
+			if request := (requestID{d.Client, d.Sequence}); s.receipts[request] == d {
+				delete(s.receipts, request)
+			}
 			b.DeleteRecord(s.desc.Id, keyOfDecision(d.Decision))
 		}
 	}
-	gone := func(d *decision) bool { return s.decided[idOf(d.Id)] != d }
 	// Usually just the oldest of very many have gone.
-	for len(s.decisions) > 0 && gone(s.decisions[0]) {
+	for len(s.decisions) > 0 && s.decisions[0].dropped {
 		s.decisions[0], s.decisions = nil, s.decisions[1:]
 	}
 	if len(s.decisions) > len(s.decided) {
-		s.decisions = slices.DeleteFunc(s.decisions, gone)
+		s.decisions = slices.DeleteFunc(s.decisions, func(d *decision) bool { return d.dropped })
 	}
 }
 

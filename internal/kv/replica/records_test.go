@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// After a failover every caller retries at once, and the loop must go on renewing its leases.
+func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
+	const receipts, retries = 1_000_000, 3000
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r, now := h.replicas[0], h.env.Clock.Now()
+	txn := func(i int) *pb.Txn {
+		return &pb.Txn{Client: 7, Sequence: uint64(i), Attempt: 1, Start: now, Sent: now, Anchor: []byte("k"), Otherwise: []*pb.Write{{Key: []byte("k")}}}
+	}
+	for i := 1; i <= receipts; i++ {
+		r.remember(receiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
+	}
+	began, found := time.Now(), 0
+	for i := receipts; i > receipts-retries; i-- {
+		r.Submit(&Request{Request: &pb.Request{Op: &pb.Request_Txn{Txn: txn(i)}}, Deadline: 2 * h.mono, Done: func(resp *pb.Response) {
+			if found++; resp.GetTxn().GetAt() != int64(i) {
+				t.Fatalf("retry %d was answered %v", i, resp)
+			}
+		}})
+		if i%1000 == 0 { // only so many may wait
+			h.turn()
+		}
+	}
+	if h.turn(); found != retries || time.Since(began) > 3*time.Second {
+		t.Errorf("%d retries were answered in %v", found, time.Since(began))
+	}
+}
+
+func TestReleasedFreezeKeepsNoKeysAndStillWins(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r, f := h.replicas[0], &pb.Freeze{Name: "f", Added: 1, Expires: 1 << 60}
+	for i := range 9000 {
+		f.Spans = append(f.Spans, keys.Point(fmt.Appendf(nil, "%05d", i)))
+	}
+	released := f.CloneVT()
+	released.Released = true
+	for _, arrived := range []*pb.Freeze{f, released, f} {
+		r.applyFreeze(arrived)
+	}
+	h.splitAt("04000")
+	for _, half := range h.replicas {
+		if len(half.freezes) != 1 || !half.freezes[0].Released || half.freezes[0].SizeVT() > 100 {
+			t.Errorf("range %d keeps %.200v", half.desc.Id, fmt.Sprint(half.freezes))
+		}
+	}
+}
