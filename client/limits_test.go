@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Writers of its keys wait while a transaction is checked, so the checks together must be bounded.
@@ -77,4 +78,15 @@ func TestRewindOfFewLongKeys(t *testing.T) {
 	v, err := s.Get(ctx, spans[7].Start)
 	s.ok(err)
 	s.same(string(v.Value), "good")
+}
+
+// A lock in another range than the write's lists each key four times.
+func TestConditionsOnLongKeysAreRefusedWithinTheLimits(t *testing.T) {
+	s := newSpace(t, c, 1)
+	txn := client.Txn{Then: []client.Write{client.Put(s.key(0), nil)}}
+	for i := range 3500 {
+		txn.If = append(txn.If, client.Absent(fmt.Appendf(s.key(1), "%4000d", i)))
+	}
+	_, err := s.Txn(ctx, txn)
+	knownbug.Shows(t, "too many bytes for one range", err)
 }

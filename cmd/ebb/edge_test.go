@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // These are about history at the edge of the retention window.
@@ -32,14 +35,17 @@ func TestRewindByTagFindsPinnedDamage(t *testing.T) {
 func TestActivityBesideAPinCountsEarlierWrites(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "b", "c", "d", "e", "f", "g", "h", "i", "j")
-	s.run("ebb pin add old --range a..j")
+	s.run("ebb pin add old --range b..j")
 	pinned := s.now()
 	s.run("ebb retention 8s --yes")
 	s.awaitExpiry(pinned)
+	time.Sleep(3 * time.Second) // so that the pin is well before the window
 	s.run("ebb put z 1 --tag deploy")
 	from := s.now()
 	s.run("ebb put z 2 --tag deploy")
-	s.run("ebb activity --all --from %s --json", from).has("tags.0.earlier", "1")
+	for range 10 { // it depends on which range refuses first
+		s.run("ebb activity --range b..j --key z --from %s --json", from).has("tags.0.earlier", "1")
+	}
 }
 
 func openClient(t *testing.T, cluster *devcluster.Cluster) *client.Client {
@@ -116,4 +122,21 @@ func freePort(t *testing.T) int {
 	}
 	defer l.Close()
 	return l.Addr().(*net.TCPAddr).Port
+}
+
+// The damage cannot be repaired any more, but the version in force at the window's edge shows that it is there.
+func TestDamageBeforeTheWindowGoesUnmentioned(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a/old bad --tag bad")
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
+	var verdict error
+	if said := s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").has("transactions_undone", "1").stdout; !strings.Contains(said, "earlier_writes") {
+		verdict = fmt.Errorf("no warning of earlier writes in %s", said)
+	}
+	s.run("ebb get a/old").prints("bad\n")
+	knownbug.Shows(t, "^no warning", verdict)
 }

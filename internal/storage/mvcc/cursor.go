@@ -30,7 +30,7 @@ type Walk struct {
 	Budget int
 	// storedOnly leaves out the versions that markers make.
 	storedOnly bool
-	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out.
+	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
 	onlyLiveCount bool
 }
 

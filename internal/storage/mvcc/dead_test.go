@@ -342,3 +342,14 @@ func TestASievedWalkFindsNoDeadSpan(t *testing.T) {
 	q.view.Span = &pb.Span{Start: item(100)}
 	q.expect("the key in the gap", false, latest, 250, 100)
 }
+
+func TestValuesDoNotCountAgainstASpanDelete(t *testing.T) {
+	f := newFixture(t)
+	f.fill("k", 100, 1, 64<<10)
+	f.read(func(r *Reader) {
+		r.Ration(500)
+		if live, err := r.LiveKeys(keys.All(), 100); len(live) != 100 || err != nil {
+			t.Errorf("found %d keys: %v", len(live), err)
+		}
+	})
+}

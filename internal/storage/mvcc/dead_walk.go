@@ -92,7 +92,11 @@ func (c *Cursor) endFinding() {
 
 // live reports whether the present key exists as of UpTo. It shows the key to the finder.
 func (c *Cursor) live() bool {
+	before := c.work
 	exists := c.newest.At != 0 && c.Load(c.newest).Exists
+	if exists && c.walk.onlyLiveCount {
+		c.spared += c.work - before
+	}
 	if !exists && c.newest.At != 0 && c.newest.marker == 0 && c.newest.At == c.newestStored() {
 		c.finder.deleted(c.Key(), c.newest.At)
 	} else {
