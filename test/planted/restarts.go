@@ -116,6 +116,10 @@ func init() {
 			{"replication/consensus/leader.go", "if f.voter && (f.peer.Backs", "if false && (f.peer.Backs"},
 		}},
 
+		{name: "restart: any replica's word ends a decommission", scenario: "TestAncientReplicaEndsNoDecommission", edits: []edit{
+			{"cluster/control/duties.go", "l.picture.vouched[state.Route.Range.Id]", "state.Route.Range.Id != 0"},
+		}},
+
 		// Trust.
 		{name: "restart: trust ends every floor", unit: "TestTrustExcusesOnlyTheNodesThatItNames", edits: []edit{
 			{recallFile, "latest := g.vouched()", "$0 || g.env.Trust != nil"},
