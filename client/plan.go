@@ -145,7 +145,7 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 		}
 	}
 	edge := from
-	from = Timestamp(keys.PinnedFrom(lasting, spans, int64(edge)))
+	from = Timestamp(keys.IndexPins(lasting).From(spans, int64(edge)))
 	for margin := windowMargin; ; margin *= 2 {
 		err := search(max(from, 1), from < edge)
 		tooOld, _ := errors.AsType[*Error](err)

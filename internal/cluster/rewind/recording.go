@@ -41,7 +41,12 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
 		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
 	}
-	return job, tx.PutPin(&pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User})
+	pin := &pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User}
+	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 { // it can do without the history of those
+		pin.Spans = keys.Subtract(plan.Spans, job.Leave)
+		err = tx.PutPin(pin)
+	}
+	return job, err
 }
 
 // countRunning counts the jobs of this node, or those of the cluster as of about a second ago if they are more.

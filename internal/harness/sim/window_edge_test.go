@@ -51,3 +51,27 @@ func TestScanJustOutsideTheWindowIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// The node's saved policy is from before the time left the window, and it can hear no other.
+func TestRestartedNodeServesNothingOutsideTheWindow(t *testing.T) {
+	s := calm(3)
+	s.settings.Retention = 10 * time.Second
+	play(t, s, func(c *cluster) {
+		m, at := c.machines[0], c.write("a", "b")
+		p := c.admin.pin(points("b"), at, time.Hour)
+		c.require("the pin", &p.Call, check.OK)
+		c.write("a", "b")
+		c.driver.Sleep(time.Second)
+		c.handOverAndStop(m)
+		c.driver.Sleep(3 * c.settings.Retention)
+		defer c.separate([]string{m.address}, []string{c.machines[1].address, c.machines[2].address})()
+		c.start(m)
+		var pinned *check.Read
+		for range 20 {
+			c.driver.Sleep(500 * time.Millisecond)
+			c.require("a read outside the window", &c.admin.probe(m, "a", at).Call, check.Failed, check.TooOld)
+			pinned = c.admin.probe(m, "b", at)
+		}
+		c.require("a read under the pin", &pinned.Call, check.OK)
+	})
+}

@@ -242,7 +242,7 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "no-cache":
 		s.env.Cache = cache.New(0)
 	case "pin": // SPAN AT
-		s.env.Window.Policy.Pins = []*pb.Pin{{Name: "pin", Spans: []*pb.Span{l.Span()}, At: l.Number()}}
+		s.env.Window.Pins = keys.IndexPins([]*pb.Pin{{Name: "pin", Spans: []*pb.Span{l.Span()}, At: l.Number()}})
 	case "horizon": // AT: history before it may go
 		s.env.Window.Policy.Horizon = l.Number()
 		first.RaiseThreshold()

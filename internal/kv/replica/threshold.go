@@ -45,7 +45,7 @@ func (r *Replica) proposedThresholds() mvcc.Thresholds {
 func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 	limit, retention := r.env.Clock.Now()-metaRetention, metaRetention
 	if policy := r.env.Window.Policy; r.desc.Id != pb.MetaRange {
-		limit, retention, pins = policy.GetHorizon(), policy.GetSettings().GetRetention(), policy.GetPins()
+		limit, retention, pins = policy.GetHorizon(), policy.GetSettings().GetRetention(), r.env.Window.Pins.Oldest()
 	}
 	// A lock will write just above its stamp, and a fence will read at its To.
 	hold := func(l *pb.Lock) {

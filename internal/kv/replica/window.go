@@ -20,6 +20,8 @@ const (
 // Window is the node's copy of the retention policy.
 type Window struct {
 	Policy *pb.Policy // nil until heard
+	// Pins is the index of its pins.
+	Pins keys.PinIndex
 	// Heard is when it arrived, in monotonic time.
 	Heard time.Duration
 	// Saved says that it is the one that the node started with, whose horizon may be far behind.
@@ -40,10 +42,10 @@ func (w Window) Earliest(now int64, mono time.Duration) int64 {
 	return max(w.Policy.Horizon, min(now-w.Policy.Settings.GetRetention(), fastest))
 }
 
-// inDoubt reports whether a time may have left the window while the node was down, and the next policy is still expected.
-// If none comes the meta range may be down, and the window then stands still.
-func (w Window) inDoubt(at, now int64, mono time.Duration) bool {
-	return w.Saved && mono-w.Heard < policyWait && at < now-w.Policy.GetSettings().GetRetention()
+// inDoubt reports whether a time may have left the window while the node was down, and it has heard no policy since.
+// Any may have, if it does not know how long that was.
+func (w Window) inDoubt(at int64, clock *hlc.Clock) bool {
+	return w.Saved && (!clock.IsSet() || at < clock.Now()-w.Policy.GetSettings().GetRetention())
 }
 
 // Advance notes where the window begins, so that no later step of the clock can move it at once.
@@ -60,7 +62,7 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 		return r.applied.Threshold
 	}
 	edge := r.env.Window.Earliest(r.env.Clock.Now(), r.now())
-	return max(keys.PinnedFrom(r.env.Window.Policy.GetPins(), spans, edge), r.thresholds().Of(spans...))
+	return max(r.env.Window.Pins.From(spans, edge), r.thresholds().Of(spans...))
 }
 
 // checkHistory refuses a read that reaches back further than is promised. The threshold is what
@@ -75,8 +77,10 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 			return err
 		}
 	}
-	if !q.Pinned && r.desc.Id != pb.MetaRange && r.env.Window.inDoubt(at, r.env.Clock.Now(), r.now()) {
-		return errHorizon
+	if w := &r.env.Window; !q.Pinned && r.desc.Id != pb.MetaRange && w.inDoubt(at, r.env.Clock) {
+		if r.now()-w.Heard < policyWait || w.Pins.From(q.keys(), at+1) > at {
+			return r.unknownPins(at)
+		}
 	}
 	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
 		return nil
@@ -87,10 +91,15 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		return tooOld(at, earliest)
 	}
 	// Only below the horizon is the node's list of pins sure to be complete.
+	return r.unknownPins(at)
+}
+
+// unknownPins has a read outside the window wait for the next policy, or refuses it for now if that is overdue.
+func (r *Replica) unknownPins(at int64) error {
 	if r.env.Window.Policy != nil && r.now()-r.env.Window.Heard < policyWait {
 		return errHorizon
 	}
-	return pb.Errorf(pb.Code_NOT_LEADER, "%s is outside the retention window, and node %d cannot learn whether a pin holds it", hlc.Format(at), r.env.Node)
+	return pb.Errorf(pb.Code_NOT_LEADER, "%s may be outside the retention window, and node %d cannot learn whether the window or a pin holds it", hlc.Format(at), r.env.Node)
 }
 
 // errHorizon says that the next policy will tell whether a read is allowed.

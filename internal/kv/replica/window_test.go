@@ -22,20 +22,23 @@ func TestPinsCoverSpansTogether(t *testing.T) {
 		start, end string
 		want       int64
 	}{{"a", "b", 10}, {"a", "d", 20}, {"a", "e", 30}, {"d", "e", 30}, {"a", "f", 100}, {"x", "y", 5}, {"m", "n", 100}} {
-		if got := keys.PinnedFrom(pins, between(c.start, c.end), 100); got != c.want {
+		if got := keys.IndexPins(pins).From(between(c.start, c.end), 100); got != c.want {
 			t.Errorf("%s..%s is readable from %d, want %d", c.start, c.end, got, c.want)
 		}
 	}
 }
 
-// The node's loop does this for every read that it refuses as too old.
-func BenchmarkThousandPinsInOneRange(b *testing.B) {
-	var pins []*pb.Pin
+// The node's loop does this for every read outside the window. Sorting the pins' spans would allocate.
+func TestCheckingAPinnedReadSortsNothing(t *testing.T) {
+	pins := []*pb.Pin{{At: 1000, Spans: between("", "")}}
 	for i := range 1000 {
 		pins = append(pins, &pb.Pin{At: int64(1 + i), Spans: []*pb.Span{keys.Point(fmt.Appendf(nil, "%04d", i))}})
 	}
-	for b.Loop() {
-		keys.PinnedFrom(pins, []*pb.Span{keys.All()}, 5000)
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	h.env.Window.Policy.Horizon, h.env.Window.Policy.Pins, h.env.Window.Pins = 5000, pins, keys.IndexPins(pins)
+	r, all := h.replicas[0], between("", "")
+	if allocations := testing.AllocsPerRun(10, func() { r.earliest(all) }); allocations > 2 || r.earliest(all) != 1000 {
+		t.Errorf("%v allocations to find %d", allocations, r.earliest(all))
 	}
 }
 

@@ -2,17 +2,30 @@ package store
 
 import (
 	"context"
+	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
+// indexedPins is the pins of the last policy given. The next usually has the same.
+type indexedPins struct {
+	pins  []*pb.Pin
+	index keys.PinIndex
+}
+
 // SetPolicy gives the store a reading of the meta range. The first is the one that the node had saved.
+// Calls must not overlap. The caller indexes the pins, since there may be too many for the loop.
 func (s *Store) SetPolicy(p *pb.Policy) {
+	if !slices.Equal(p.Pins, s.indexed.pins) {
+		s.indexed = indexedPins{p.Pins, keys.IndexPins(p.Pins)}
+	}
+	index := s.indexed.index
 	s.soon(func() {
 		if p.Horizon >= s.env.Window.Policy.GetHorizon() || s.env.Window.Policy == nil {
 			w := &s.env.Window
-			w.Policy, w.Heard, w.Saved = p, s.now(), w.Policy == nil
+			w.Policy, w.Pins, w.Heard, w.Saved = p, index, s.now(), w.Policy == nil
 		}
 	})
 }

@@ -95,6 +95,7 @@ type Store struct {
 	intake      intake
 	gets, scans *lane
 	plans       *lane
+	indexed     indexedPins // belongs to the caller of SetPolicy
 	// gathered is the bytes of the ranges' answers that wide requests hold.
 	gathered atomic.Int64
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
