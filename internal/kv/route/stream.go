@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/base/inflight"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -32,6 +33,8 @@ const (
 	spareLanes = 32
 	// firstFan is how many pieces are first cut from a long lane.
 	firstFan = 4
+	// longPage is the size from which a page's time may be the network's.
+	longPage = 64 << 10
 )
 
 // lane is a run of keys within one range. Its pages are read one after another.
@@ -71,6 +74,8 @@ type stream struct {
 	// width grows to maxWidth. A scan with a limit starts narrow, so as not to read far past it.
 	width, maxWidth int
 	busy, bytes     int
+	// link bounds busy too, by how quickly long pages arrive.
+	link inflight.Limit
 	// fan is how many pieces to cut from a long lane. It follows how well such guesses have turned out.
 	fan int
 	// pageBytes is a running estimate of a page's size, quick to rise and slow to fall.
@@ -112,7 +117,7 @@ func (s *scan) stream(ctx context.Context, spans []*pb.Span) error {
 }
 
 func (st *stream) size() {
-	adds := st.totals() || st.query.GetRows().GetCountOnly()
+	adds := st.adds()
 	st.ordered = st.left > 0 || st.reverse() || !adds && !st.opts.Unordered
 	st.maxWidth = orderedWidth
 	if !st.ordered {
@@ -216,22 +221,35 @@ func (st *stream) schedule() {
 		if limited && wanted == 0 || l.err != nil {
 			return
 		}
-		room := (st.bytes < prefetchBytes/2 || st.ordered && nearer < prefetchBytes/2 && st.bytes < prefetchBytes) && st.busy < st.width || i == 0 && len(l.pages) < headPages
+		room := (st.bytes < prefetchBytes/2 || st.ordered && nearer < prefetchBytes/2 && st.bytes < prefetchBytes) && st.busy < st.mayFetch() || i == 0 && len(l.pages) < headPages
 		if st.opts.Narrow {
 			room = len(l.pages) == 0
 		}
 		if room && !l.busy && len(l.rest) > 0 {
 			l.busy = true
 			st.busy++
-			spans, limit := l.rest, wanted
-			st.fetches.Go(func() { st.advance(l, spans, limit) })
+			spans, limit, among := l.rest, wanted, st.busy
+			st.fetches.Go(func() { st.advance(l, spans, limit, among) })
 		}
 	}
 }
 
+// mayFetch returns how many pages may be on their way.
+func (st *stream) mayFetch() int {
+	if st.adds() {
+		return st.width
+	}
+	return min(st.width, st.link.Get())
+}
+
+// adds reports whether the pages have only sums.
+func (st *stream) adds() bool { return st.totals() || st.query.GetRows().GetCountOnly() }
+
 // advance reads a lane's next page, and divides the lane if its range has split or much of it is left.
-func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
+func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64, among int) {
+	began := st.r.rt.Mono()
 	page, rest, err := st.fetch(st.ctx, spans, limit)
+	took := st.r.rt.Mono() - began
 	var parts []part
 	if pb.Is(err, pb.Code_WRONG_RANGE) {
 		if parts, err = st.r.divide(st.ctx, spans); st.reverse() {
@@ -254,7 +272,10 @@ func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64) {
 		size += 256
 		l.pages = append(l.pages, fetched{page, size})
 		st.bytes += size
-		st.resize(size)
+		if st.resize(size); size < longPage {
+			took = 0
+		}
+		st.link.Arrived(among, took)
 		heirs = st.fork(l, spans[0].Start, page)
 	}
 	if len(heirs) > 0 {
