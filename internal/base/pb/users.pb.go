@@ -79,9 +79,11 @@ func (Grant_Right) EnumDescriptor() ([]byte, []int) {
 }
 
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // empty for every key
-	Rights        []Grant_Right          `protobuf:"varint,2,rep,packed,name=rights,proto3,enum=ebb.v1.Grant_Right" json:"rights,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // empty for every key
+	Rights []Grant_Right          `protobuf:"varint,2,rep,packed,name=rights,proto3,enum=ebb.v1.Grant_Right" json:"rights,omitempty"`
+	// Since when the user has been able to read these keys, if it has a permit key. Only the cluster sets it.
+	ReadableSince int64 `protobuf:"varint,3,opt,name=readable_since,json=readableSince,proto3" json:"readable_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,12 +132,21 @@ func (x *Grant) GetRights() []Grant_Right {
 	return nil
 }
 
+func (x *Grant) GetReadableSince() int64 {
+	if x != nil {
+		return x.ReadableSince
+	}
+	return 0
+}
+
 type User struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Grants []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The SHA-256 of the user's token. Never listed.
-	TokenHash     []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// The secret that signs the user's permits, from cluster version 3 on. Only the cluster sets it. Never listed.
+	PermitKey     []byte `protobuf:"bytes,4,opt,name=permit_key,json=permitKey,proto3" json:"permit_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +198,13 @@ func (x *User) GetGrants() []*Grant {
 func (x *User) GetTokenHash() []byte {
 	if x != nil {
 		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *User) GetPermitKey() []byte {
+	if x != nil {
+		return x.PermitKey
 	}
 	return nil
 }
@@ -498,22 +516,25 @@ var File_users_proto protoreflect.FileDescriptor
 
 const file_users_proto_rawDesc = "" +
 	"\n" +
-	"\vusers.proto\x12\x06ebb.v1\"\x8e\x01\n" +
+	"\vusers.proto\x12\x06ebb.v1\"\xb5\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12+\n" +
-	"\x06rights\x18\x02 \x03(\x0e2\x13.ebb.v1.Grant.RightR\x06rights\"@\n" +
+	"\x06rights\x18\x02 \x03(\x0e2\x13.ebb.v1.Grant.RightR\x06rights\x12%\n" +
+	"\x0ereadable_since\x18\x03 \x01(\x03R\rreadableSince\"@\n" +
 	"\x05Right\x12\b\n" +
 	"\x04READ\x10\x00\x12\v\n" +
 	"\aHISTORY\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\n" +
 	"\n" +
 	"\x06REWIND\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"`\n" +
+	"\x05ADMIN\x10\x04\"\x7f\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x06grants\x18\x02 \x03(\v2\r.ebb.v1.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\x03 \x01(\fR\ttokenHash\"+\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x1d\n" +
+	"\n" +
+	"permit_key\x18\x04 \x01(\fR\tpermitKey\"+\n" +
 	"\aPutUser\x12 \n" +
 	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\x9d\x01\n" +
 	"\n" +

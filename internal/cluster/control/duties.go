@@ -98,7 +98,14 @@ func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records))
+	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records), l.keyUsers(ctx, records))
+}
+
+func (l *leader) keyUsers(ctx context.Context, records *meta.Snapshot) error {
+	if keyed, err := l.Meta.KeyUsers(ctx, records); !keyed || err != nil {
+		return err
+	}
+	return l.publish(ctx)
 }
 
 // callSilent tells the nodes that do not report where the meta range is. One on an old disk may know none of its nodes.

@@ -23,7 +23,7 @@ const (
 	roomForUsers = 16 << 20
 )
 
-// Users returns the users by name, without their token hashes.
+// Users returns the users by name, without their secrets.
 func (db *DB) Users(ctx context.Context) ([]*pb.User, error) {
 	entries, err := db.List(ctx, userPrefix)
 	if err != nil {
@@ -31,7 +31,7 @@ func (db *DB) Users(ctx context.Context) ([]*pb.User, error) {
 	}
 	users, err := DecodeAll[pb.User](entries)
 	for _, u := range users {
-		u.TokenHash = nil
+		u.TokenHash, u.PermitKey = nil, nil
 	}
 	return users, err
 }
@@ -84,7 +84,11 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 	if err != nil {
 		return nil, err
 	}
+	before := stored.CloneVT().Grants
 	if err := edit(stored, e.At != 0); err != nil {
+		return nil, err
+	}
+	if err := tx.preparePermits(stored, before); err != nil {
 		return nil, err
 	}
 	if stored.Name = name; len(tokenHash) > 0 {

@@ -125,14 +125,6 @@ var everything = keys.All()
 // ErrNotANode refuses a user what only nodes may do.
 var ErrNotANode = pb.Errorf(pb.Code_DENIED, "only a node may make this request")
 
-// rightAt returns the right that reading as of a timestamp needs.
-func (u *User) rightAt(at int64, req *pb.Request) pb.Grant_Right {
-	if at == 0 || req.Permit != 0 && req.Permit == u.permit(at) {
-		return pb.Grant_READ
-	}
-	return pb.Grant_HISTORY
-}
-
 // needsPermit reports whether a request picks a timestamp at which u could not otherwise go on reading.
 func (u *User) needsPermit(req *pb.Request) bool {
 	switch op := req.Op.(type) {
@@ -156,7 +148,7 @@ func (u *User) withPermit(resp *pb.Response) *pb.Response {
 
 func checkGet(u *User, req *pb.Request) error {
 	get := req.GetGet()
-	right := u.rightAt(get.GetAt(), req)
+	u, right := u.asOf(get.GetAt(), req)
 	for _, key := range get.GetKeys() {
 		if err := u.NeedKey(right, key); err != nil {
 			return err
@@ -174,7 +166,7 @@ func checkGet(u *User, req *pb.Request) error {
 func checkPage(u *User, req *pb.Request) error {
 	page, right := req.GetPage(), pb.Grant_HISTORY
 	if page.GetRows() != nil {
-		right = u.rightAt(page.At, req)
+		u, right = u.asOf(page.At, req)
 	}
 	return u.Need(right, page.GetSpans()...)
 }
@@ -231,7 +223,7 @@ const maxScanPin = time.Hour
 func checkPin(u *User, req *pb.Request) error {
 	put, right := req.GetPutPin(), pb.Grant_HISTORY
 	if put.GetPin().GetAt() > 0 && put.Ttl > 0 && put.Ttl <= maxScanPin.Microseconds() {
-		right = u.rightAt(put.Pin.At, req)
+		u, right = u.asOf(put.Pin.At, req)
 	}
 	if put.GetPin() != nil {
 		put.Pin.Owner, put.Rights = u.Name, u.pinRights()

@@ -6,9 +6,6 @@
 package auth
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -25,32 +22,26 @@ type User struct {
 	// Name is empty for a node, and for every caller of a cluster without logins.
 	Name string
 
-	node      bool
-	spans     [pb.Grant_ADMIN + 1][]*pb.Span // the set of keys for each right
-	permitKey []byte
+	node    bool
+	spans   [pb.Grant_ADMIN + 1][]*pb.Span // the set of keys for each right
+	permits permitKeys
 }
 
 // trusted may do anything, even in another's name.
 var trusted = &User{node: true}
 
-func newUser(record *pb.User, secret []byte) *User {
-	u := &User{Name: record.Name}
+func newUser(record *pb.User, root tokenHash) *User {
+	u := &User{Name: record.Name, permits: newPermitKeys(record, root)}
 	for _, grant := range record.Grants {
-		for _, granted := range grant.Rights {
-			for right := range pb.Grant_ADMIN + 1 {
-				// Reading as of now is reading, so HISTORY cannot help including READ.
-				if granted == right || granted == pb.Grant_ADMIN || granted == pb.Grant_HISTORY && right == pb.Grant_READ {
-					u.spans[right] = append(u.spans[right], keys.Prefix(grant.Prefix))
-				}
+		for right := range pb.Grant_ADMIN + 1 {
+			if grant.Gives(right) {
+				u.spans[right] = append(u.spans[right], keys.Prefix(grant.Prefix))
 			}
 		}
 	}
 	for right, spans := range u.spans {
 		u.spans[right] = keys.Normalize(spans)
 	}
-	// The key depends on the grants, so that an old permit does not open the past of a new prefix.
-	encoded, _ := record.MarshalVT() // it cannot fail
-	u.permitKey = sign(secret, encoded)
 	return u
 }
 
@@ -104,15 +95,4 @@ func (u *User) lacks(right pb.Grant_Right, spans []*pb.Span) *pb.Span {
 
 func (u *User) denied(right pb.Grant_Right, what string) error {
 	return pb.Errorf(pb.Code_DENIED, "user %q does not have the %s right over %s", u.Name, strings.ToLower(right.String()), what)
-}
-
-// permit returns the signature that lets u read as of a timestamp.
-func (u *User) permit(at int64) uint64 {
-	return binary.BigEndian.Uint64(sign(u.permitKey, binary.BigEndian.AppendUint64(nil, uint64(at))))
-}
-
-func sign(key, message []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(message)
-	return mac.Sum(nil)
 }

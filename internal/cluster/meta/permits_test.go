@@ -1,0 +1,39 @@
+package meta_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta/metatest"
+)
+
+func TestUsersGetPermitKeysWithTheVersionThatHasThem(t *testing.T) {
+	db, ctx := metatest.New(t), t.Context()
+	reading := func(prefix string) *pb.Grant {
+		return &pb.Grant{Prefix: []byte(prefix), Rights: []pb.Grant_Right{pb.Grant_READ}, ReadableSince: 1}
+	}
+	stored := func() *pb.User { return snapshot(t, db).Users[0] }
+	must(t, db.PutUser(ctx, &pb.User{Name: "u", TokenHash: make([]byte, 32), Grants: []*pb.Grant{reading("a/")}}))
+	if u := stored(); len(u.PermitKey) > 0 || u.Grants[0].ReadableSince != 0 {
+		t.Fatalf("an earlier build could not read %v", u)
+	}
+
+	var ids []uint32
+	for _, n := range snapshot(t, db).Nodes {
+		ids = append(ids, n.Id)
+	}
+	_, err := db.RaiseVersion(ctx, pb.Version3, ids)
+	must(t, err)
+	_, err = db.KeyUsers(ctx, snapshot(t, db))
+	must(t, err)
+	key, before := stored().PermitKey, snapshot(t, db).Edition.At
+
+	must(t, db.PutUser(ctx, &pb.User{Name: "u", PermitKey: []byte("chosen"), Grants: []*pb.Grant{reading("a/1"), reading("b/")}}))
+	if u := stored(); len(key) == 0 || !bytes.Equal(u.PermitKey, key) || u.Grants[0].ReadableSince != 0 || u.Grants[1].ReadableSince < before {
+		t.Errorf("after a narrower grant and a new one: %v", u)
+	}
+	if listed, err := db.Users(ctx); err != nil || len(listed[0].PermitKey) > 0 {
+		t.Errorf("listed %v (%v)", listed, err)
+	}
+}
