@@ -160,6 +160,14 @@ func (n *closable) Send(address string, req *pb.Request, done func(*pb.Response)
 	n.Network.Send(address, req, done)
 }
 
+func (n *closable) Upload(address string, req *pb.Request, date func() int64, done func(*pb.Response)) {
+	if network, uploads := n.Network.(route.Uploader); uploads && !n.closed.Load() {
+		network.Upload(address, req, date, done)
+	} else {
+		n.Send(address, req, done)
+	}
+}
+
 // bounded applies the client's timeout to a call that makes several requests.
 func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 	if c.rt.Remaining(ctx) != sched.Forever {

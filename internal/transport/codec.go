@@ -44,6 +44,10 @@ func unmarshal(m message, data []byte) error {
 // The numbers of the fields that are encoded by hand. A field that follows a message's own overrides or extends them.
 const (
 	requestID      = 1
+	requestClock   = 4
+	requestTimeout = 5
+	requestTxn     = 11
+	txnSent        = 5
 	responsePage   = 12
 	pageRows       = 5
 	packetMessages = 8

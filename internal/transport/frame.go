@@ -29,7 +29,7 @@ const (
 	// These have a pb.Transfer too.
 	kindOffer    // asks for room
 	kindGrant    // gives it
-	kindDone     // the offer is refused, or its message has been dealt with
+	kindDone     // the offer is refused, its message has been dealt with, or the answer that has begun is not wanted
 	kindWithdraw // the rest of a granted or begun message will not come
 
 	kindChallenge // ends a handshake without TLS: a pb.Transfer with a random id, which the dialler sends back

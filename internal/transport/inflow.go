@@ -34,6 +34,8 @@ type inflow struct {
 	granted map[uint64]*arrival
 	// awaited counts the arrivals, each of which holds memory until its sender has done its part.
 	awaited atomic.Int64
+	// arriving is the id of current, or 0.
+	arriving atomic.Uint64
 }
 
 // consider answers an offer once there is room for it, or none will come.
@@ -79,6 +81,7 @@ func (c *conn) begin(t *pb.Transfer) error {
 		return breach("a transfer of %d bytes begins out of turn", t.Size)
 	}
 	in.current, in.arrival, in.filled = t, c.claim(t.Id), 0
+	in.arriving.Store(t.Id)
 	if in.offered = in.arrival != nil; in.offered {
 		if len(in.arrival.buf) != int(t.Size) {
 			return breach("a transfer is not the size that was offered")
@@ -105,6 +108,7 @@ func (c *conn) takeChunk(body []byte) error {
 	if in.owed, in.filled = in.owed+len(data), in.filled+len(data); in.filled < int(t.Size) {
 		return nil
 	}
+	in.arriving.Store(0)
 	if in.current, in.arrival = nil, nil; a == nil {
 		return nil
 	}
@@ -141,6 +145,7 @@ func (c *conn) withdraw(id uint64) {
 	a := c.claim(id)
 	if in := &c.in; a == nil && in.current != nil && in.current.Id == id {
 		a, in.current, in.arrival = in.arrival, nil, nil
+		in.arriving.Store(0)
 	}
 	if a != nil {
 		c.in.awaited.Add(-1)

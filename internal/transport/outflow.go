@@ -38,8 +38,18 @@ type transfer struct {
 	order uint64
 	// expires, unless it is 0, is when nobody wants the message any more.
 	expires time.Duration
+	// upload, if set, says that in its place.
+	upload *upload
 	// recycle, if set, is called once body has been copied.
 	recycle func()
+}
+
+// wanted is asked before each chunk.
+func (t *transfer) wanted() bool {
+	if t.upload != nil {
+		return t.upload.proceed(time.Duration(t.Queued), t.left)
+	}
+	return t.expires == 0 || now() <= t.expires
 }
 
 // transferOf encodes a message whose size is known.
@@ -125,6 +135,8 @@ func (c *conn) takeVerdict(id uint64, granted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch o, ok := c.out.offers[id]; {
+	case !ok && !granted && c.answers != nil && len(c.out.ready) > 0 && c.out.ready[0].Id == id:
+		c.out.ready[0].expires = time.Nanosecond // the caller no longer waits for this answer
 	case !ok, granted && o.granted:
 	case granted:
 		c.out.offers[id] = offer{o.transfer, true}
@@ -155,7 +167,7 @@ func (c *conn) queueChunks() {
 	for room := outputBytes; room > 0 && len(c.out.ready) > 0; {
 		t := c.out.ready[0]
 		begun := t.left < int(t.Size)
-		if t.expires != 0 && now() > t.expires {
+		if !t.wanted() {
 			if begun || t.offered {
 				id := &pb.Transfer{Id: t.Id}
 				c.push(frame{kind: kindWithdraw, body: id, size: id.SizeVT()})

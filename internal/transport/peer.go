@@ -29,6 +29,11 @@ type call struct {
 	began, expires time.Duration
 	bytes          int
 	rows           bool // the answer is a page of them
+
+	// These decide on a reprieve. read is set only in a client, and receiving is the peer's when it was last looked at.
+	timeout, receiving time.Duration
+	read               bool
+	upload             *upload
 }
 
 // peer is the calls to one address, and the end of their connection. Whoever takes a call out of calls answers it.
@@ -51,6 +56,7 @@ type peer struct {
 	watched bool
 	used    time.Duration
 	silence silence
+	motion  motion
 
 	calls   map[uint64]call
 	bytes   int           // of calls
@@ -85,10 +91,14 @@ func requestTransfer(req *pb.Request, size int) *transfer {
 func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Response)) (refusal *pb.Error, retired bool) {
 	c := call{done: done, began: now(), expires: never, bytes: size, rows: req.GetPage().GetRows() != nil}
 	if req.TimeoutMs > 0 {
-		c.expires = c.began + time.Duration(req.TimeoutMs)*time.Millisecond
+		c.timeout = time.Duration(req.TimeoutMs) * time.Millisecond
+		c.expires = c.began + c.timeout
+	}
+	if c.read = !p.pool.config.Node && (req.GetGet() != nil || req.GetPage() != nil); long != nil {
+		c.upload = long.upload
 	}
 	p.mu.Lock()
-	p.used = c.began
+	p.used, c.receiving = c.began, p.motion.receiving
 	if refusal, retired = p.refuse(req, size), p.retired; refusal != nil || retired {
 		p.mu.Unlock()
 		return refusal, retired
@@ -145,7 +155,9 @@ func (p *peer) take(id uint64) (call, bool) {
 	c, ok := p.calls[id]
 	if ok {
 		delete(p.calls, id)
-		p.bytes -= c.bytes
+		if p.bytes -= c.bytes; c.upload != nil {
+			c.upload.ended.Store(true)
+		}
 	}
 	return c, ok
 }
@@ -256,7 +268,11 @@ func (p *peer) receive(data []byte) error {
 func (p *peer) expect(_ context.Context, t *pb.Transfer, offered bool) *arrival {
 	p.mu.Lock()
 	c, waiting := p.calls[t.Id]
+	conn := p.conn
 	p.mu.Unlock()
+	if !waiting && !offered {
+		conn.signal(kindDone, t.Id)
+	}
 	if !waiting || offered {
 		return nil
 	}
@@ -335,6 +351,7 @@ func (p *peer) tick() bool {
 	case v == dead:
 		c.close(errSilent)
 	}
+	p.watchMotion(at)
 	ping, overdue := v == doubtful && p.up, p.takeOverdue(at)
 	p.mu.Unlock()
 	if ping {
@@ -353,6 +370,10 @@ func (p *peer) takeOverdue(at time.Duration) (overdue []call) {
 	}
 	p.soonest = never
 	for id, c := range p.calls {
+		if c.expires <= at {
+			c.expires = at + p.reprieve(&c, at)
+			p.calls[id] = c
+		}
 		if c.expires <= at {
 			p.take(id)
 			overdue = append(overdue, c)

@@ -14,6 +14,8 @@ type session struct {
 	memory *Memory
 	caller Caller
 	node   bool
+	// patient says that the caller waits for as long as answers keep arriving, and declines those that it no longer wants.
+	patient bool
 }
 
 func newSession(memory *Memory, caller Caller, node bool) *session {
@@ -143,7 +145,7 @@ func (s *session) answer(resp *pb.Response, read bool, timeoutMs uint32) {
 	} else {
 		t = transferOf(resp, size)
 	}
-	if t.Id = resp.Id; timeoutMs > 0 {
+	if t.Id = resp.Id; timeoutMs > 0 && !s.patient {
 		t.expires = now() + time.Duration(timeoutMs)*time.Millisecond
 	}
 	c.mu.Lock()

@@ -89,7 +89,14 @@ func (p *Pool) Close() { p.close(errClosed) }
 // A failure is a response: INTERRUPTED if the node may have got the request, and any other code if
 // it surely has not. A call fails within a tick of req.TimeoutMs, or about 400 ms after its peer
 // falls silent; new calls to that peer then fail at once until it is heard again.
+// A client's read has longer while answers keep arriving over a slow link.
 func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	p.Upload(address, req, nil, done)
+}
+
+// Upload is Send for a transaction that may take long to send. Its timeout starts once it has been sent.
+// date, which must not block, returns the cluster time to date it by then, or 0 to withdraw it.
+func (p *Pool) Upload(address string, req *pb.Request, date func() int64, done func(*pb.Response)) {
 	if !p.config.Node && p.cluster.Load() == 0 {
 		p.cluster.CompareAndSwap(0, req.Cluster)
 	}
@@ -101,7 +108,10 @@ func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	}
 	var long *transfer
 	if size+idBytes > maxFrame {
-		long = requestTransfer(req, size)
+		if long = requestTransfer(req, size); date != nil && req.GetTxn() != nil && req.TimeoutMs > 0 {
+			long.upload = newUpload(req, date)
+			long.body = append(long.body, long.upload.trailer)
+		}
 	}
 	for {
 		peer := entry(&p.peers, address, func() *peer { return newPeer(p, address) })

@@ -71,7 +71,7 @@ func (g *Guard) users() *table {
 	root := &pb.User{Name: Root, TokenHash: t.root[:], Grants: []*pb.Grant{{Rights: []pb.Grant_Right{pb.Grant_ADMIN}}}}
 	for _, record := range append(slices.Clip(t.records), root) {
 		if len(record.TokenHash) == sha256.Size {
-			t.byToken[tokenHash(record.TokenHash)] = newUser(record, t.root)
+			t.byToken[tokenHash(record.TokenHash)] = newUser(record, t.root[:])
 		}
 	}
 	g.table.Store(t)

@@ -22,13 +22,13 @@ type permitKeys struct {
 	settled int64
 }
 
-func newPermitKeys(record *pb.User, root tokenHash) permitKeys {
+func newPermitKeys(record *pb.User, root []byte) permitKeys {
 	k, bare := permitKeys{grants: record.Grants}, &pb.User{Name: record.Name, TokenHash: record.TokenHash}
 	for _, g := range record.Grants {
 		k.settled, bare.Grants = max(k.settled, g.ReadableSince), append(bare.Grants, &pb.Grant{Prefix: g.Prefix, Rights: g.Rights})
 	}
 	encoded, _ := bare.MarshalVT() // it cannot fail
-	if k.interim = sign(root[:], encoded); len(record.PermitKey) > 0 {
+	if k.interim = sign(root, encoded); len(record.PermitKey) > 0 {
 		k.lasting = sign(record.PermitKey, record.TokenHash)
 	}
 	return k

@@ -30,7 +30,7 @@ type User struct {
 // trusted may do anything, even in another's name.
 var trusted = &User{node: true}
 
-func newUser(record *pb.User, root tokenHash) *User {
+func newUser(record *pb.User, root []byte) *User {
 	u := &User{Name: record.Name, permits: newPermitKeys(record, root)}
 	for _, grant := range record.Grants {
 		for right := range pb.Grant_ADMIN + 1 {

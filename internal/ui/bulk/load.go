@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -20,8 +19,6 @@ const (
 	waveBytes   = 32 << 20
 	rowOverhead = 64
 	batchBytes  = 256 << 10 // small enough that other writers to the range barely notice one
-	flightBytes = 8 << 20
-	maxInFlight = 128
 )
 
 // store is what a Loader needs of a cluster.
@@ -70,6 +67,7 @@ type Loader struct {
 
 	store     store
 	waveBytes int
+	flight    flight
 }
 
 // Extent is the lowest and the highest of some keys.
@@ -240,14 +238,13 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 	l.Keys.Add(w.rows[len(w.rows)-1].Key)
 	// A failure stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
 	g, admit := errgroup.WithContext(ctx)
-	flight := semaphore.NewWeighted(flightBytes)
 	for _, b := range batches {
-		weight := int64(max(b.size, flightBytes/maxInFlight))
-		if err = flight.Acquire(admit, weight); err != nil {
+		var arrived func()
+		if arrived, err = l.flight.enter(admit, b.size); err != nil {
 			break
 		}
 		g.Go(func() error {
-			defer flight.Release(weight)
+			defer arrived()
 			at, err := l.store.put(context.WithoutCancel(ctx), l.Tag, b.rows)
 			if err == nil {
 				b.at = at
