@@ -68,6 +68,7 @@ func (f Fate) String() string { return name(f, "kept", "discarded", "cut") }
 
 // Transaction is one that a rewind keeps, discards or cuts.
 type Transaction struct {
+	ID        TransactionID
 	At        Timestamp
 	Tag, User string
 	Fate      Fate
@@ -103,6 +104,7 @@ func transactionOf(t *pb.Transaction) Transaction {
 			listed++
 		}
 		out.Tag, out.User, count = write.Version.Tag, write.Version.User, w.Count
+		out.ID = TransactionID{out.At, w.Transaction}
 		out.Writes = append(out.Writes, write)
 	}
 	out.Elsewhere = count - min(count, listed)

@@ -20,6 +20,11 @@ type ActivityOptions struct {
 	From, To Timestamp
 	// Width is the time that a bucket covers. 0 gives about 60 buckets.
 	Width time.Duration
+	// MaxTags, if not 0, bounds the memory that a chart takes. If more tags than that have written, the writes
+	// are read twice, and only the busiest tags get a line.
+	MaxTags int
+	// Tags, if not nil, are the only ones that get a line.
+	Tags []string
 }
 
 // Activity is writes over time, by tag. Bucket i covers the writes after From+i*Width, up to and
@@ -30,6 +35,8 @@ type Activity struct {
 	Buckets  int
 	// Tags has the busiest first.
 	Tags []TagActivity
+	// Others has a count for each bucket of the writes whose tags have no line. It is nil if there are none.
+	Others []uint64
 }
 
 // TagActivity is one tag's line in an activity chart.
@@ -56,7 +63,7 @@ func (t *TagActivity) add(b *pb.Bucket) {
 	t.FirstWrite, t.LastWrite = min(t.FirstWrite, Timestamp(b.FirstWrite)), max(t.LastWrite, Timestamp(b.LastWrite))
 	i := slices.IndexFunc(t.Users, func(u UserActivity) bool { return u.User == b.User })
 	if i < 0 {
-		i, t.Users = len(t.Users), append(t.Users, UserActivity{User: b.User, FirstWrite: Timestamp(b.FirstWrite)})
+		i, t.Users = len(t.Users), append(t.Users, UserActivity{User: strings.Clone(b.User), FirstWrite: Timestamp(b.FirstWrite)})
 	}
 	u := &t.Users[i]
 	u.Total, u.FirstWrite, u.LastWrite = u.Total+b.Writes, min(u.FirstWrite, Timestamp(b.FirstWrite)), max(u.LastWrite, Timestamp(b.LastWrite))
@@ -73,13 +80,62 @@ func (c *Client) Activity(ctx context.Context, spans []Span, opts ActivityOption
 	if opts.Width == 0 {
 		width = max((length+defaultBuckets-1)/defaultBuckets, 1)
 	}
-	var buckets []*pb.Bucket
 	q := query{spans: spans, at: to, kind: &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(opts.From), Width: width}}}}
-	if _, err := total(c.pages(ctx, q), func(page *pb.PageResult) { buckets = append(buckets, page.Buckets...) }); err != nil {
-		return Activity{}, err
+	empty := Activity{From: opts.From, To: to, Width: micros(width), Buckets: int((length + width - 1) / width)}
+	if opts.Tags != nil || opts.MaxTags <= 0 {
+		return c.chart(ctx, q, empty, opts.Tags, nil)
 	}
-	a := Activity{From: opts.From, To: to, Width: micros(width), Buckets: int((length + width - 1) / width)}
-	return a, a.fill(buckets)
+	tally := &busiest{most: opts.MaxTags, writes: map[string]uint64{}}
+	a, err := c.chart(ctx, q, empty, nil, tally)
+	if err != nil || !tally.crowded() {
+		return a, err
+	}
+	return c.chart(ctx, q, empty, tally.tags(), nil)
+}
+
+// chart fills in a with a line for each of some tags, or if those are nil for all. If there is a tally, it is
+// told of every write, and the chart is given up once it is crowded.
+func (c *Client) chart(ctx context.Context, q query, a Activity, tags []string, tally *busiest) (Activity, error) {
+	const unplaced = -1
+	lines := make(map[string]int, len(tags))
+	for _, tag := range tags {
+		lines[tag] = unplaced
+	}
+	for page, err := range c.pages(ctx, q) {
+		if err != nil {
+			return Activity{}, err
+		}
+		for _, b := range page.Buckets {
+			if int(b.Index) >= a.Buckets {
+				return Activity{}, errorf(nil, "a node counted writes in bucket %d of %d", b.Index, a.Buckets)
+			}
+			if tally != nil {
+				if tally.add(b.Tag, b.Writes); tally.crowded() {
+					continue
+				}
+			}
+			line, known := lines[b.Tag]
+			if !known && tags != nil {
+				if a.Others == nil {
+					a.Others = make([]uint64, a.Buckets)
+				}
+				a.Others[b.Index] += b.Writes
+				continue
+			}
+			if !known || line == unplaced {
+				line, a.Tags = len(a.Tags), append(a.Tags, TagActivity{Tag: strings.Clone(b.Tag), Writes: make([]uint64, a.Buckets), FirstWrite: math.MaxInt64})
+				lines[a.Tags[line].Tag] = line
+			}
+			a.Tags[line].add(b)
+		}
+	}
+	slices.SortFunc(a.Tags, func(x, y TagActivity) int {
+		return cmp.Or(cmp.Compare(y.Total, x.Total), strings.Compare(x.Tag, y.Tag))
+	})
+	for _, t := range a.Tags {
+		slices.SortFunc(t.Users, func(x, y UserActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.User, y.User)) })
+	}
+	return a, nil
 }
 
 // SomeWrite returns the time of some write to spans after from, up to and including to, or 0 if there
@@ -95,45 +151,4 @@ func (c *Client) SomeWrite(ctx context.Context, spans []Span, from, to Timestamp
 		}
 	}
 	return 0, nil
-}
-
-// fill takes buckets in any order, and several that are alike. There may be a million tags, so it allocates for many at a time.
-func (a *Activity) fill(buckets []*pb.Bucket) error {
-	lines, lineOf := make(map[string]int, min(len(buckets), 1<<20)), make([]int, len(buckets))
-	type line struct {
-		tag   string
-		total uint64
-		place int
-	}
-	var order []line
-	for i, b := range buckets {
-		if int(b.Index) >= a.Buckets {
-			return errorf(nil, "a node counted writes in bucket %d of %d", b.Index, a.Buckets)
-		}
-		n, seen := lines[b.Tag]
-		if !seen {
-			n, order = len(order), append(order, line{tag: b.Tag, place: len(order)})
-			lines[b.Tag] = n
-		}
-		lineOf[i], order[n].total = n, order[n].total+b.Writes
-	}
-	slices.SortFunc(order, func(x, y line) int {
-		if x.total != y.total {
-			return cmp.Compare(y.total, x.total)
-		}
-		return strings.Compare(x.tag, y.tag)
-	})
-	a.Tags = slices.Grow(a.Tags, len(order))[:len(order)]
-	writes, users, places := make([]uint64, len(order)*a.Buckets), make([]UserActivity, len(order)), make([]int, len(order))
-	for i, line := range order {
-		places[line.place] = i
-		a.Tags[i] = TagActivity{Tag: line.tag, Writes: writes[i*a.Buckets:][:a.Buckets:a.Buckets], Users: users[i : i : i+1], FirstWrite: math.MaxInt64}
-	}
-	for i, b := range buckets {
-		a.Tags[places[lineOf[i]]].add(b)
-	}
-	for _, t := range a.Tags {
-		slices.SortFunc(t.Users, func(x, y UserActivity) int { return cmp.Or(cmp.Compare(y.Total, x.Total), cmp.Compare(x.User, y.User)) })
-	}
-	return nil
 }

@@ -120,6 +120,9 @@ type Summary struct {
 	Lowered []PrefixCount
 	// Fallen has the prefixes where a number that it changes, or leaves in conflict, has fallen. They hold no counters.
 	Fallen []PrefixCount
+	// Data has other prefixes that look like data to repair, and not like counters or outboxes: a value that is no
+	// number has been put over another, or a number has risen neither by one nor by a step that good writes take too.
+	Data []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
 }

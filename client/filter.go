@@ -14,12 +14,15 @@ type Filter struct {
 	Users []string
 	// The write committed at or before Until. A freeze takes none.
 	Until Timestamp
+	// Transaction, if set, narrows the choice to one, and Until is then its At. See RewindPlan.Only.
+	Transaction TransactionID
 }
 
 // Empty reports whether the filter chooses every write.
 func (f Filter) Empty() bool { return f.message().Empty() }
 
 // Matches reports whether the filter chooses a write with this tag, by this user, committed at this time.
+// It does not test Transaction.
 func (f Filter) Matches(tag, user string, at Timestamp) bool {
 	return f.message().Matches(tag, user, int64(at))
 }
@@ -30,13 +33,20 @@ func (f Filter) check() error {
 	if noTags || f.Users != nil && len(f.Users) == 0 {
 		return errorf(ErrInvalid, "a list in the filter is empty, and would choose every writer; leave it nil to mean that")
 	}
+	if f.Transaction.Given() && f.Until != f.Transaction.at {
+		return errorf(ErrInvalid, "a filter that names a transaction must end at its timestamp, as RewindPlan.Only has it")
+	}
 	return nil
 }
 
 func (f Filter) message() *pb.Filter {
-	return &pb.Filter{Tags: f.Tags, TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: int64(f.Until)}
+	return &pb.Filter{Tags: f.Tags, TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: int64(f.Until), Transaction: f.Transaction.name}
 }
 
 func filterOf(f *pb.Filter) Filter {
-	return Filter{Tags: f.GetTags(), TagPrefixes: f.GetTagPrefixes(), Untagged: f.GetUntagged(), Users: f.GetUsers(), Until: Timestamp(f.GetUntil())}
+	filter := Filter{Tags: f.GetTags(), TagPrefixes: f.GetTagPrefixes(), Untagged: f.GetUntagged(), Users: f.GetUsers(), Until: Timestamp(f.GetUntil())}
+	if f.GetTransaction() != 0 {
+		filter.Transaction = TransactionID{filter.Until, f.Transaction}
+	}
+	return filter
 }

@@ -78,6 +78,9 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 
 // askPreview waits for as long as the node is at work.
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
+	if err := c.checkOnly(ctx, question.Rule.GetFilter()); err != nil {
+		return nil, err
+	}
 	for {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
 		if !resp.GetPreview().GetWorking() {
@@ -160,6 +163,7 @@ func (p *Preview) compute(ctx context.Context) error {
 		err = p.findUnmatchedNames(ctx, at)
 	}
 	if err == nil {
+		p.checkOne()
 		p.warn(ctx, uncounted)
 	}
 	return err

@@ -131,9 +131,9 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 	return err
 }
 
-// countEarlier has nothing to count if To was found from the tags.
+// countEarlier has nothing to count if To was found from the tags, or one transaction is named.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	if !p.givenTo || !p.Filter.namesTags() {
+	if !p.givenTo || !p.Filter.namesTags() || p.Filter.Transaction.Given() {
 		return nil
 	}
 	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -27,7 +28,10 @@ func planArgs(plan client.RewindPlan) []string {
 		args = append([]string{"rewind"}, spanArgs(plan.Spans)...)
 	}
 	if plan.Undo == 0 {
-		args = slices.Concat(args, filterArgs(plan.Filter), []string{"--to", plan.To.String()})
+		args = append(args, filterArgs(plan.Filter)...)
+	}
+	if plan.Undo == 0 && !plan.Filter.Transaction.Given() {
+		args = append(args, "--to", plan.To.String())
 	}
 	for _, span := range plan.Leave {
 		flag := "--leave"
@@ -47,6 +51,15 @@ func planArgs(plan client.RewindPlan) []string {
 
 func (a *app) previewCommand(plan client.RewindPlan) string {
 	return a.command(append(planArgs(plan), "--dry-run")...)
+}
+
+// refusedCommand is previewCommand for a plan that was refused, perhaps for its limit on discards.
+func (a *app) refusedCommand(plan client.RewindPlan) string {
+	args := planArgs(plan)
+	if plan.MaxDiscards != nil && plan.Undo == 0 {
+		args = append(args, "--max-discards", strconv.FormatUint(*plan.MaxDiscards, 10))
+	}
+	return a.command(append(args, "--dry-run")...)
 }
 
 func (a *app) printAlternatives(alternatives []view.Alternative) {
@@ -90,12 +103,29 @@ func keysJSON(keys [][]byte) []json.RawMessage {
 	return all
 }
 
+func (a *app) outcomeOf(ctx context.Context, plan client.RewindPlan, account client.Account, done bool) view.Outcome {
+	outcome, err := view.OutcomeOf(ctx, a.client, plan, account, done)
+	if err != nil {
+		a.notef("WARNING: if rewind %d is itself an undo, what is said here to be put back may be taken back. Its record could not be read: %v", plan.Undo, err)
+	}
+	return outcome
+}
+
+func (a *app) printRediscarded(outcome view.Outcome) {
+	if outcome.Rediscards() {
+		a.printf("To list those that it discarded: %s", a.command("rewinds", strconv.FormatUint(outcome.Redone.ID, 10), "--transactions"))
+	}
+}
+
 // printAccount says what a committed rewind did to transactions, starting with whatever still needs a person.
-func (a *app) printAccount(job client.Rewind, plan client.RewindPlan) {
+func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.RewindPlan) {
 	id := strconv.FormatUint(job.ID, 10)
-	outcome := view.Outcome{Plan: plan, Account: job.Account, Done: true}
+	outcome := a.outcomeOf(ctx, plan, job.Account, true)
+	if exceptions := outcome.Exceptions(); len(exceptions) > 0 {
+		a.printf("%s", strings.Join(exceptions, "\n"))
+	}
+	a.printRediscarded(outcome)
 	if outcome.Listed() > 0 {
-		a.printf("%s", strings.Join(outcome.Exceptions(), "\n"))
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
 		if !job.Partial {
 			a.printAlternatives(outcome.Alternatives(nil))

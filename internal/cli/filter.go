@@ -48,7 +48,9 @@ func filterArgs(f client.Filter) (args []string) {
 		args = append(args, "--untagged")
 	}
 	repeat("--only-user", f.Users)
-	if f.Until != 0 {
+	if f.Transaction.Given() {
+		args = append(args, "--only-transaction", f.Transaction.String())
+	} else if f.Until != 0 {
 		args = append(args, "--until", f.Until.String())
 	}
 	return args
@@ -59,5 +61,8 @@ func withFilter(o object, f client.Filter) object {
 	list := func(names []string) []string { return append([]string{}, names...) }
 	o["only_tags"], o["tag_prefixes"], o["only_users"] = list(f.Tags), list(f.TagPrefixes), list(f.Users)
 	o["untagged"], o["until"] = f.Untagged, f.Until
+	if f.Transaction.Given() {
+		o["only_transaction"] = f.Transaction.String()
+	}
 	return o
 }

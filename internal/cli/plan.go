@@ -138,7 +138,7 @@ func (a *app) reportRefusal(job client.Rewind, plan client.RewindPlan, err error
 	if a.json {
 		_ = a.printJSON(addRewind(object{}, job))
 	}
-	return fmt.Errorf("%w\nTo see why, and what else can be done: %s", err, a.previewCommand(plan))
+	return fmt.Errorf("%w\nTo see why, and what else can be done: %s", err, a.refusedCommand(plan))
 }
 
 // follow shows a job's progress until it commits.
@@ -172,10 +172,10 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.R
 		a.printf("Rewind %s committed at %s", id, a.describe(job.At))
 	}
 	if !a.json {
-		a.printAccount(job, plan)
+		a.printAccount(ctx, job, plan)
 	} else if (view.Outcome{Account: job.Account}).Listed() > 0 {
 		out := a.aside()
-		out.printAccount(job, plan)
+		out.printAccount(ctx, job, plan)
 		_ = out.stdout.Flush()
 	}
 	if count {

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"iter"
 	"slices"
 	"strings"
@@ -45,19 +47,19 @@ func (f *changeFlags) fit(plan client.RewindPlan) error {
 	return nil
 }
 
-// listRewound lists what the flags ask for.
+// listRewound lists what the flags ask for, other than conflicts.
 func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error]) error {
 	if f.transactions {
 		return a.listTransactions(transactions)
 	}
-	all := changes(client.ChangeOptions{ConflictsOnly: f.conflicts, DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
+	all := changes(client.ChangeOptions{DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
 	n, err := a.listChanges(func(yield func(client.Change, error) bool) {
 		for c, err := range all {
 			// A conflict that is not rewound is no change: whoever replays the list must not apply it.
-			if err == nil && !f.conflicts && c.Conflict && !c.Rewound {
+			if err == nil && c.Conflict && !c.Rewound {
 				continue
 			}
-			if c.Conflict = f.conflicts; !yield(c, err) {
+			if c.Conflict = false; !yield(c, err) {
 				return
 			}
 		}
@@ -70,13 +72,15 @@ func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *cli
 
 func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err error) {
 	switch {
+	case f.conflicts:
+		err = a.listConflicts(view.PlanConflicts(ctx, a.client, p.Plan, p.At, p.Changes(ctx, client.ChangeOptions{ConflictsOnly: true}).All()))
 	case f.wanted():
 		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
 		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{}))
 	case a.json:
 		err = a.printJSON(previewJSON(p))
 	default:
-		a.printPreview(p)
+		a.printPreview(ctx, p)
 		a.printf("")
 		a.printAdvice(p)
 		a.printf("This was a dry run. Nothing was changed.")
@@ -105,7 +109,7 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	if a.json && yes {
 		out.printWarnings(p.Warnings)
 	} else {
-		out.printPreview(p)
+		out.printPreview(ctx, p)
 		out.printf("")
 	}
 	if !yes || p.Refusal != nil {
@@ -127,7 +131,7 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	return err == nil, err
 }
 
-func (a *app) printPreview(p *client.Preview) {
+func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 	if p.Plan.Undo != 0 {
 		a.printf("Undo rewind %d of %s", p.Plan.Undo, view.Spans(p.Spans, len(p.Spans)))
 	} else {
@@ -144,8 +148,9 @@ func (a *app) printPreview(p *client.Preview) {
 	if p.Refusal != nil {
 		a.printf("IT WOULD BE REFUSED: %v.\nOtherwise:", p.Refusal)
 	}
-	if outcome := (view.Outcome{Plan: p.Plan, Account: p.Account}); outcome.Counted() {
+	if outcome := a.outcomeOf(ctx, p.Plan, p.Account, false); outcome.Counted() {
 		a.printf("%s", strings.Join(slices.Concat([]string{outcome.Result()}, outcome.Exceptions(), outcome.Doubts()), "\n"))
+		a.printRediscarded(outcome)
 	}
 	if p.Total.Keys() > 0 {
 		a.printf("This changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
@@ -163,7 +168,10 @@ func (a *app) printPreview(p *client.Preview) {
 func (a *app) printAdvice(p *client.Preview) {
 	outcome := view.Outcome{Plan: p.Plan, Account: p.Account}
 	if filter, ok := view.WorthFreezing(p); ok && len(p.Plan.Spans) <= spelledSpans {
-		a.printf("Stop those writes first:\n  %s", a.command(slices.Concat([]string{"freeze", "add", "repair"}, spanArgs(p.Plan.Spans), filterArgs(filter))...))
+		// A name stands for one choice of keys and writers, so it is made from them.
+		chosen := slices.Concat(spanArgs(p.Plan.Spans), filterArgs(filter))
+		name := fmt.Sprintf("repair-%08x", crc32.ChecksumIEEE([]byte(strings.Join(chosen, "\x00"))))
+		a.printf("Stop those writes first:\n  %s", a.command(slices.Concat([]string{"freeze", "add", name}, chosen)...))
 	}
 	if outcome.Listed() > 0 && p.Refusal == nil {
 		a.printf("List the %s:\n  %s --transactions", text.Count(outcome.Listed(), "transaction"), a.previewCommand(p.Plan))

@@ -20,6 +20,7 @@ type rewindFlags struct {
 	leave, leaveRanges namesFlag
 	dependents         client.Dependents
 	maxDiscards        uint64
+	only               client.TransactionID
 }
 
 func rewindCommand(a *app) *cobra.Command {
@@ -61,6 +62,9 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 		if err != nil {
 			return err
 		}
+		if what.only.Given() {
+			plan = plan.Only(what.only)
+		}
 		if until := plan.Filter.Until; until != 0 && until <= plan.To {
 			return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
 		}
@@ -71,6 +75,11 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 	what.to.add(cmd, "to", "the time `T` to go back to; writes at exactly T are kept (default with tags: before their first write)")
 	what.filter.add(cmd)
 	what.filter.until.add(cmd, "until", "only the writes up to time `T`")
+	cmd.Flags().Func("only-transaction", "only the one transaction that has this `ID` in the list of --transactions", func(id string) error {
+		return what.only.UnmarshalText([]byte(id))
+	})
+	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
+	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
 	cmd.Flags().Var(&what.leave, "leave", "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().Var(&what.leaveRanges, "leave-range", "never change the keys in `START..END` (repeatable)")
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
@@ -85,6 +94,7 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 		return plan, err
 	}
 	switch {
+	case f.only.Given():
 	case !f.to.given() && !view.NamesTags(f.filter.writers()):
 		return plan, usagef("say what time to go back to, as in --to 14:01 or --to -10m; `ebb activity` helps to find it")
 	case f.filter.writers().Empty() && !f.filter.until.given() && (given("dependents") || given("max-discards")):

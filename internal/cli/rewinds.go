@@ -172,6 +172,9 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		if job.Partial && !f.transactions {
 			a.notef("WARNING: this is only part of the list, since rewind %d also covers keys that you may not see.", id)
 		}
+		if f.conflicts {
+			return a.listConflicts(view.Conflicts(ctx, a.client, job, a.client.RewindChanges(ctx, id, client.ChangeOptions{ConflictsOnly: true}).All()))
+		}
 		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
 			return a.client.RewindChanges(ctx, id, opts)
 		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{}))
@@ -188,7 +191,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 			for _, undo := range undos {
 				a.printf("Rewind %d %s.", undo.ID, undo.Effect())
 			}
-			a.printAccount(job, view.PlanOf(job))
+			a.printAccount(ctx, job, view.PlanOf(job))
 		}
 	}
 	if job.Committed() {

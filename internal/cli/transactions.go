@@ -30,7 +30,7 @@ func (a *app) listTransactions(all iter.Seq2[client.Transaction, error]) error {
 	return err
 }
 
-// appendTransaction appends columns for the timestamp, the fate, the writer, the writes as steps of ebb txn, and the reason.
+// appendTransaction appends columns for the timestamp, the fate, the writer, the writes as steps of ebb txn, the reason and the id.
 func appendTransaction(dst []byte, t client.Transaction) []byte {
 	var steps, why []string
 	for _, w := range t.Writes {
@@ -45,7 +45,7 @@ func appendTransaction(dst []byte, t client.Transaction) []byte {
 	if t.Elsewhere > 0 {
 		why = append(why, "it also wrote "+text.Count(t.Elsewhere, "key")+" outside the spans")
 	}
-	return fmt.Appendf(dst, "%s\t%s\t%s\t%s\t%s", t.At, t.Fate, view.Writer(t.Tag, t.User), strings.Join(steps, " "), strings.Join(why, "; "))
+	return fmt.Appendf(dst, "%s\t%s\t%s\t%s\t%s\t%s", t.At, t.Fate, view.Writer(t.Tag, t.User), strings.Join(steps, " "), strings.Join(why, "; "), t.ID)
 }
 
 func stepOf(w client.TransactionWrite) string {
@@ -70,7 +70,7 @@ func stepWord(b []byte) string {
 }
 
 func appendTransactionJSON(dst []byte, t client.Transaction) []byte {
-	dst = appendWriterJSON(fmt.Appendf(dst, `{"fate":"%s"`, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
+	dst = appendWriterJSON(fmt.Appendf(dst, `{"id":"%s","fate":"%s"`, t.ID, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
 	dst = fmt.Appendf(dst, `,"elsewhere":%d,"writes":[`, t.Elsewhere)
 	for i, w := range t.Writes {
 		if i > 0 {

@@ -65,6 +65,39 @@ test("shows the conflicts of balances that are kept with adds", async (t) => {
   assert.equal(await rowOf(page, "books/ada"), "None of the damage is left in it. It is 85");
 });
 
+test("takes back one transaction of several with a timestamp, however it is reached", async (t) => {
+  putAll("bad", ["one/a", "one/b"], "due");
+  txn("web", "put one/a paid add one/cash 5");
+  txn("web", "put one/b paid add one/cash 7");
+  const [{ id }] = cluster.json("rewind", "--prefix", "one/", "--only-tag", "bad", "--yes");
+  const page = await openConsole(t, browser, `${cluster.url}rewinds/${id}?conflicts=1`);
+  await page.getByLabel("Rewind one/a").check();
+  await press(page, "Preview rewinding the ticked keys");
+  await see(page, "This rewind would be refused");
+  assert.equal(await page.getByText("Include the other keys").count(), 0);
+  await press(page, "Choose from the list of transactions");
+  await page.locator("tr", { hasText: "one/a" }).getByRole("link", { name: "Take this one back" }).click();
+  await see(page, "It takes back the one chosen transaction");
+  await go(page, "Preview");
+  assert.equal(await page.getByText("Warning:").count(), 0);
+  await confirm(page, "refunded", "one/");
+  await see(page, "It also discarded 1 other transaction");
+  assert.deepEqual(stored("one/"), { b: "paid", cash: "7" });
+
+  await page.goto(`${cluster.url}rewinds/${id}?transactions=1`);
+  assert.match(await rowOf(page, "one/a"), /It has since been taken back.$/);
+  assert.match(await rowOf(page, "one/b"), /Take this one back/);
+  await go(page, "Rewind log");
+  await see(page, "taking back the transactions that build on them too (1 discarded)");
+
+  cluster.ebb(["undo", `${id + 1}`, "--yes"]);
+  await page.goto(`${cluster.url}rewinds/${id + 1}`);
+  await press(page, "Redo…");
+  await see(page, "It takes back again all 2 transactions");
+  await press(page, `List the transactions that rewind ${id + 1} discarded`);
+  await see(page, "one/cash");
+});
+
 test("names the key and the prefix that it shows after Back", async (t) => {
   txn("web", "put then/a first put then/b second put else/c third");
   const page = await openConsole(t, browser, `${cluster.url}key?key=then/a`);
@@ -174,4 +207,9 @@ test("tells a user with some rights that there is more", async (t) => {
   const support = await openAs("support", "history,rewind");
   await see(support, "prefix invoice/, and keys that you may not see");
   assert.equal(await support.getByRole("button", { name: "Release" }).count(), 0);
+
+  secure.ebb(["txn", "--tag", "bad", "put", "invoice/1", "due", "add", "account/1", "5"]);
+  secure.ebb(["rewind", "--all", "--only-tag", "bad", "--yes"]);
+  await support.goto(`${secure.url}console/rewinds/1?keys=1`);
+  await see(support, "only part of what it did");
 });

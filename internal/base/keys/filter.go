@@ -15,6 +15,9 @@ const (
 
 // CheckFilter refuses an empty name, such as an unset variable gives, since an empty prefix would choose every tag.
 func CheckFilter(f *pb.Filter) error {
+	if f.GetTransaction() != 0 && f.Until == 0 {
+		return invalid("a filter that names a transaction must end at its timestamp")
+	}
 	err := cmp.Or(
 		checkTime(f.GetUntil()),
 		within("the filter", len(f.GetTags())+len(f.GetTagPrefixes())+len(f.GetUsers()), "tags, prefixes and users", MaxFilterNames),

@@ -77,6 +77,11 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			return nil, err
 		}
 	}
+	if plan.Rule.GetFilter().GetTransaction() != 0 {
+		if err := j.cfg.Meta.Require(ctx, pb.Version3, "a rewind of one transaction"); err != nil {
+			return nil, err
+		}
+	}
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool

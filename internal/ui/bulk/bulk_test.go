@@ -161,6 +161,7 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 		"":                                          "no rows",
 		"a,1\nb,2":                                  "line 1: expected a header",
 		"key, value\na, 1":                          "line 1: the header has a space",
+		"key,value,note\ra,1,x\r":                   "line 1: lines end in a lone carriage return",
 		"key,value,Value\na,1,2":                    "line 1: two columns",
 		"title\nkey,value\na,\"1\n2\"\nb,1,5":       "line 5: field 3 has no name",
 		"key,value\na":                              "line 2: the row has 1",

@@ -73,13 +73,15 @@ func readHeader(in *bufio.Reader, head []byte, opts ReadOptions) (p *csvSyntax, 
 	return p, number, err
 }
 
+var errLoneReturn = errors.New("lines end in a lone carriage return; save it as CSV UTF-8, not Macintosh CSV")
+
 func explainNoHeader(head []byte, opts ReadOptions) error {
 	first, _, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
 	if first = bytes.TrimSpace(first); bytes.ContainsRune(first, 0) {
 		return errNotUTF8
 	}
 	if bytes.ContainsRune(first, '\r') {
-		return errors.New("lines end in a lone carriage return; save it as CSV UTF-8, not Macintosh CSV")
+		return errLoneReturn
 	}
 	return fmt.Errorf("expected a header with the columns %q and %q, not %.80q; add one, or pass --key-column and --value-column",
 		opts.KeyColumn, opts.ValueColumn, first)
@@ -104,7 +106,11 @@ func headerName(cell string) string {
 var quotedText = regexp.MustCompile(`"[^"]*"`)
 
 func (p *csvSyntax) checkHeader(line []byte, opts ReadOptions) error {
-	if bytes.Contains(quotedText.ReplaceAll(line, []byte("x")), []byte(string(p.delimiter)+" ")) && len(p.header) > 1 {
+	bare := quotedText.ReplaceAll(line, []byte("x"))
+	if bytes.ContainsRune(bytes.TrimSpace(bare), '\r') { // so the rows are part of the header
+		return errLoneReturn
+	}
+	if bytes.Contains(bare, []byte(string(p.delimiter)+" ")) && len(p.header) > 1 {
 		return errors.New("the header has a space after a delimiter, so such spaces may or may not belong to the values; " +
 			"remove them from the header if they do, and from every line if they do not")
 	}

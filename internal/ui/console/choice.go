@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -89,6 +90,13 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	prefixes, errs[4] = v.spansOf("leave", "prefix")
 	ranges, errs[5] = v.spansOf("leaverange", "range")
 	plan.Leave = slices.Concat(prefixes, ranges)
+	if typed := strings.TrimSpace(v.Param("transaction")); typed != "" {
+		var id client.TransactionID
+		if err := id.UnmarshalText([]byte(typed)); err != nil {
+			return plan, err
+		}
+		plan = plan.Only(id)
+	}
 	switch f := plan.Filter; {
 	case cmp.Or(errs[:]...) != nil:
 		return plan, cmp.Or(errs[:]...)
@@ -135,6 +143,11 @@ func planLink(plan client.RewindPlan) link {
 		for _, name := range names {
 			query.Add(param, text.Value(name))
 		}
+	}
+	if id := plan.Filter.Transaction; id.Given() {
+		query.Add("transaction", id.String())
+		query.Del("upto")
+		query.Del("at")
 	}
 	if plan.Filter.Untagged {
 		query.Add("untagged", "1")

@@ -3,6 +3,7 @@ package console
 import (
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
@@ -30,7 +31,7 @@ func (v *visit) previewTicked(r client.Rewind) error {
 	if len(spans) == 0 {
 		return mistakef("no conflict is ticked")
 	}
-	v.redirect(planLink(view.Settling(r, spans)))
+	v.redirect(planLink(view.Settling(r, spans)).With("ticked", strconv.FormatUint(r.ID, 10)))
 	return nil
 }
 

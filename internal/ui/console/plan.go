@@ -41,7 +41,7 @@ func (v *visit) preview() error {
 		return err
 	}
 	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
-	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix").query) == 0) {
+	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction").query) == 0) {
 		return v.add("hint", "Say which keys, and which tag or what time to go back to. A preview changes nothing.")
 	}
 	plan, err := v.plan()
@@ -87,12 +87,19 @@ type previewed struct {
 func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	self := planLink(p.Plan)
 	d = previewed{
-		Preview: p, Outcome: view.Outcome{Plan: p.Plan, Account: p.Account}, Scope: view.AllSpans(p.Spans),
+		Preview: p, Scope: view.AllSpans(p.Spans),
 		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
 		Keys: self.To("rewind/keys").With("until", p.At.String()), Listed: self.To("rewind/transactions").With("until", p.At.String()),
 		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()), Phrase: phrase(p.Plan),
 	}
+	if d.Outcome, err = view.OutcomeOf(v.ctx, v.db, p.Plan, p.Account, false); err != nil {
+		return d, err
+	}
 	d.Alternatives, d.Cautions = alternatives(d.Outcome.Alternatives(p)), view.Cautions(p)
+	// Wider spans would take in the transactions of every conflict there, and not only those of the keys that were ticked.
+	if id, err := rewindID(v.Param("ticked")); err == nil && p.Refusal != nil && p.Account.Outside > 0 {
+		d.Alternatives = []alternative{{"Choose from the list of transactions instead, which takes each back with all its keys", v.jobLink(id).Without("key").With("transactions", "1")}}
+	}
 	if p.Plan.Undo == 0 {
 		d.Scope = view.AllSpans(p.Plan.Spans)
 	}

@@ -15,6 +15,8 @@ type record struct {
 	Link, UndoesLink       link
 	Scope, Chosen, State   string
 	Asked, Back, Committed *moment
+	// Choice is what it does with dependents, unless it keeps them.
+	Choice string
 	// Running is set while it may yet commit.
 	Running  bool
 	Troubles []trouble
@@ -38,6 +40,9 @@ func (v *visit) record(r client.Rewind) record {
 	}
 	if !r.Filter.Empty() {
 		shown.Chosen = view.Chosen(r.Filter, v.show)
+	}
+	if r.Dependents != client.KeepDependents {
+		shown.Choice = view.Dependents(r.Dependents)
 	}
 	return shown
 }
@@ -159,7 +164,10 @@ func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 // result adds a committed rewind's account, and its counts of keys, which take longer.
 func (v *visit) result(r client.Rewind, head jobHead) error {
 	self := head.Job.Link
-	outcome := view.Outcome{Plan: view.PlanOf(r), Account: r.Account, Done: true}
+	outcome, err := view.OutcomeOf(v.ctx, v.db, view.PlanOf(r), r.Account, true)
+	if err != nil {
+		return err
+	}
 	account := map[string]any{"Outcome": outcome, "Listed": self.With("transactions", "1"), "Keys": self.With("keys", "1")}
 	if head.Allowed && !head.Undone {
 		account["Alternatives"] = alternatives(outcome.Alternatives(nil))

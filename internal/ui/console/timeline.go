@@ -15,7 +15,9 @@ const (
 	chartColumns = 120
 	shownTags    = 12
 	maxTags      = 200
-	axisTicks    = 6
+	// countedTags bounds the memory of a page, at about a kilobyte each. A service may give each request its own tag.
+	countedTags = 4000
+	axisTicks   = 6
 	// barHeight is that of the tallest bar, in percent of its lane.
 	barHeight = 80
 	// searchedRewinds bounds how far down the log a chart looks for rewinds to mark.
@@ -41,6 +43,8 @@ type chart struct {
 	Here, Zooms link
 	// Uncounted says that the writes before the chart could not be counted.
 	Uncounted bool
+	// Crowded says that there are more tags than were counted.
+	Crowded bool
 	// Clipped says that the chart starts later than was asked.
 	Clipped bool
 	Visit   *visit
@@ -88,7 +92,7 @@ func (v *visit) timeline() error {
 	if !ok {
 		return err
 	}
-	window := view.Chart{Spans: spans, From: at[0], To: at[1], Clip: true, Columns: chartColumns}
+	window := view.Chart{Spans: spans, From: at[0], To: at[1], Clip: true, Columns: chartColumns, MaxTags: countedTags}
 	if err := v.narrow(&window, at[2]); err != nil {
 		return err
 	}
@@ -135,7 +139,7 @@ func (v *visit) drawChart(a client.Activity, earlier view.Earlier, picked client
 		n, c.Here = maxTags, c.Here.With("more", "1")
 	}
 	tags, newest := view.Shown(a, earlier, n)
-	c.HiddenTags = len(a.Tags) - len(tags)
+	c.HiddenTags, c.Crowded = len(a.Tags)-len(tags), a.Others != nil
 	for _, tag := range tags {
 		if !isRewind(tag) {
 			c.Peak = max(c.Peak, slices.Max(tag.Writes))
@@ -146,6 +150,9 @@ func (v *visit) drawChart(a client.Activity, earlier view.Earlier, picked client
 		col := v.column(c, start)
 		col.Width = c.place(start.Add(a.Width)) - col.X
 		var writes uint64
+		if a.Others != nil {
+			writes = a.Others[i]
+		}
 		for _, tag := range a.Tags {
 			writes += tag.Writes[i]
 		}

@@ -21,6 +21,8 @@ type transactionRow struct {
 	MoreWrites int
 	// TakeBack, if set, is the preview of a rewind of this transaction alone, with whatever builds on it.
 	TakeBack *link
+	// Gone says that a later rewind has taken it back.
+	Gone bool
 }
 
 type writeRow struct {
@@ -45,9 +47,10 @@ func (v *visit) transactionRows(all iter.Seq2[client.Transaction, error], again 
 			}
 		}
 		row.MoreWrites, row.Writes = len(t.Writes)-len(row.Shown), nil
-		if again != nil && t.Fate == client.Kept {
-			plan := *again
-			plan.To, plan.Filter.Until, plan.Dependents = t.At-1, t.At, client.UndoDependents
+		open := again != nil && t.Fate == client.Kept
+		if row.Gone = open && view.TakenBack(v.ctx, v.db, *again, t); open && !row.Gone {
+			plan := again.Only(t.ID)
+			plan.Dependents = client.UndoDependents
 			row.TakeBack = new(planLink(plan))
 		}
 		rows = append(rows, row)

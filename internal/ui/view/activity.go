@@ -26,6 +26,9 @@ type Chart struct {
 	// Width is the time that a column covers. 0 picks a round one that gives at most Columns.
 	Width   time.Duration
 	Columns int
+	// MaxTags and Tags are as in client.ActivityOptions.
+	MaxTags int
+	Tags    []string
 }
 
 // Fetch counts the chart's writes. now is the cluster's time.
@@ -54,8 +57,8 @@ func (c Chart) fetch(ctx context.Context, db *client.Client, from, end client.Ti
 		}
 	}
 	width := cmp.Or(c.Width, RoundWidth(end.Time().Sub(start.Time()), c.Columns))
-	activity, err := db.Activity(ctx, c.Spans, client.ActivityOptions{From: start, To: c.To, Width: width})
-	if err != nil || start == from || len(activity.Tags) == 0 {
+	activity, err := db.Activity(ctx, c.Spans, client.ActivityOptions{From: start, To: c.To, Width: width, MaxTags: c.MaxTags, Tags: c.Tags})
+	if err != nil || start == from || len(activity.Tags) == 0 || activity.Others != nil {
 		return activity, err
 	}
 	blank := int((slices.MinFunc(activity.Tags, byOnset).FirstWrite - activity.From - 1) / client.Timestamp(activity.Width.Microseconds()))
@@ -106,11 +109,15 @@ type Earlier struct {
 	Unknown bool
 }
 
-// FetchEarlier counts the writes to spans before a chart.
+// FetchEarlier counts the writes to spans before a chart, under its tags.
 func FetchEarlier(ctx context.Context, db *client.Client, spans []client.Span, chart client.Activity) Earlier {
 	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
 	defer cancel()
-	before, err := Chart{Spans: spans, From: 1, To: chart.From, Clip: true, Columns: 1}.Fetch(ctx, db, chart.From)
+	tags := make([]string, len(chart.Tags))
+	for i, tag := range chart.Tags {
+		tags[i] = tag.Tag
+	}
+	before, err := Chart{Spans: spans, From: 1, To: chart.From, Clip: true, Columns: 1, Tags: tags}.Fetch(ctx, db, chart.From)
 	e := Earlier{Tags: map[string]client.TagActivity{}, Unknown: err != nil && !errors.Is(err, client.ErrTooOld)}
 	for _, tag := range before.Tags {
 		e.Tags[tag.Tag] = tag
@@ -127,10 +134,10 @@ func (e Earlier) FirstWrite(tag client.TagActivity) client.Timestamp {
 //
 // newest is the clients' tag that appeared last of all, and the others that share its name up to a slash, since
 // one deploy's operations appear in any order. It has the busiest first, and is empty if no tag is known to have
-// appeared within the chart. One that writes in the first column is as old as the chart, or older.
+// appeared last within the chart. One that writes in the first column is as old as the chart, or older.
 func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []client.TagActivity) {
 	newest = slices.DeleteFunc(slices.Clone(activity.Tags), func(tag client.TagActivity) bool {
-		return tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || tag.Tag == "" || strings.HasPrefix(tag.Tag, pb.RewindTagPrefix)
+		return activity.Others != nil || tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || tag.Tag == "" || strings.HasPrefix(tag.Tag, pb.RewindTagPrefix)
 	})
 	if len(newest) > 0 {
 		last := deployOf(slices.MaxFunc(newest, byOnset))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
@@ -147,6 +148,20 @@ func (r *remainder) complete(c *Conflict, undo bool) error {
 		}
 	}
 	return nil
+}
+
+// TakenBack reports whether a transaction that a plan has kept is known to have been taken back since.
+func TakenBack(ctx context.Context, db *client.Client, plan client.RewindPlan, t client.Transaction) bool {
+	i := slices.IndexFunc(t.Writes, func(w client.TransactionWrite) bool {
+		return w.Span == nil && !Meet(plan.Leave, []client.Span{client.Key(w.Key)})
+	})
+	if i < 0 {
+		return false
+	}
+	// A rewind of one of its writes lists that key, as a change or as a conflict, for as long as the write is in force.
+	probe := client.RewindPlan{Spans: []client.Span{client.Key(t.Writes[i].Key)}, Dependents: client.CutTransactions}.Only(t.ID)
+	changes, err := db.PlanChanges(ctx, probe, 0, client.ChangeOptions{Limit: 1}).Collect()
+	return err == nil && len(changes) == 0
 }
 
 // Same reports whether two versions hold the same.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -33,6 +34,9 @@ func Scope(r client.Rewind) string {
 func Chosen(f client.Filter, show func(client.Timestamp) string) string {
 	if f.Empty() {
 		return "every write"
+	}
+	if f.Transaction.Given() {
+		return "the transaction " + f.Transaction.String() + ", of " + show(f.Until)
 	}
 	var tags, tests []string
 	if len(f.Tags) > 0 {
@@ -80,6 +84,8 @@ func Dependents(d client.Dependents) string {
 type Outcome struct {
 	Plan    client.RewindPlan
 	Account client.Account
+	// Redone is set for an undo that puts an earlier rewind back in force.
+	Redone *client.Rewind
 	// Done puts the sentences in the past.
 	Done bool
 }
@@ -89,6 +95,11 @@ func (o Outcome) Counted() bool { return o.Account.Undone+o.Listed() > 0 }
 
 // Listed returns how many transactions the rewind lists.
 func (o Outcome) Listed() uint64 { return o.Account.Kept + o.Account.Discarded + o.Account.Cut }
+
+// Rediscards reports whether good transactions may go again. Redone lists them.
+func (o Outcome) Rediscards() bool {
+	return o.Redone != nil && o.Redone.Account.Discarded > 0 && o.Account.Undone+o.Account.Cut > 0
+}
 
 func (o Outcome) tense(present, past string) string {
 	if o.Done {
@@ -100,7 +111,9 @@ func (o Outcome) tense(present, past string) string {
 // Result says how many of the transactions that were asked for are switched.
 func (o Outcome) Result() string {
 	a, verb, what := o.Account, o.tense("takes back", "took back"), "chosen transaction"
-	if o.Plan.Undo != 0 {
+	if o.Redone != nil {
+		verb, what = o.tense("takes back again", "took back again"), "transaction"
+	} else if o.Plan.Undo != 0 {
 		verb, what = o.tense("puts back", "put back"), "transaction"
 	}
 	if all := a.Undone + a.Kept + a.Cut; all > a.Undone {
@@ -122,12 +135,18 @@ func (o Outcome) Exceptions() (sentences []string) {
 	}
 	switch {
 	case a.Kept > 0 && o.Plan.Undo != 0:
-		say("It %s %s as that rewind did, because of later writes%s, or because it builds on a transaction that stays as it is.", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
+		if len(a.Holding) > 0 {
+			where = " The keys that hold them are in " + Prefixes(a.Holding) + "."
+		}
+		say("It %s %s as that rewind did: each has been written over since, or is tied to one that has.%s", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
 	case a.Kept > 0:
 		say("It %s %s in force, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "chosen transaction"), where)
 	}
 	if a.Discarded > 0 {
 		say("It also %s %s, which built on the chosen ones%s.", o.tense("discards", "discarded"), text.Count(a.Discarded, "other transaction"), where)
+	}
+	if o.Rediscards() {
+		say("It %s rewind %d, which discarded %s along with the chosen ones.", o.tense("repeats", "repeated"), o.Redone.ID, text.Count(o.Redone.Account.Discarded, "other transaction"))
 	}
 	if a.Cut > 0 {
 		say("It %s %s, so that only part of each is in force.", o.tense("cuts", "cut"), text.Count(a.Cut, "transaction"))
@@ -203,7 +222,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 
 // worthLeaving returns the prefixes whose numbers would fall for the first time and, if over a third of the
 // transactions are tied up, those that do most of it. One that ties up only a few is most likely the damaged data itself,
-// and one whose numbers have fallen holds balances.
+// and so is one whose numbers have fallen, or that holds other data.
 func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 	var counts []client.PrefixCount
 	if a := o.Account; a.Kept > max(a.Undone/2, 1) || a.Discarded > a.Undone && !o.Done {
@@ -211,10 +230,16 @@ func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 	}
 	if p != nil {
 		counts = slices.DeleteFunc(append(counts, p.Lowered...), func(c client.PrefixCount) bool {
-			return slices.ContainsFunc(p.Fallen, func(fallen client.PrefixCount) bool { return bytes.Equal(fallen.Prefix, c.Prefix) })
+			return mayList(p.Fallen, c.Prefix) || mayList(p.Data, c.Prefix)
 		})
 	}
 	return prefixSpans(counts)
+}
+
+// mayList reports whether a summary's list has a prefix or one under it, or is full before it gets that far.
+func mayList(list []client.PrefixCount, prefix []byte) bool {
+	return len(list) == rows.MaxPrefixes && bytes.Compare(list[len(list)-1].Prefix, prefix) < 0 ||
+		slices.ContainsFunc(list, func(c client.PrefixCount) bool { return bytes.HasPrefix(c.Prefix, prefix) })
 }
 
 func prefixSpans(counts []client.PrefixCount) (spans []client.Span) {

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// TransactionID names one transaction, or one row of a batch. A timestamp does not, since ranges can issue the same one.
+type TransactionID struct {
+	at   Timestamp
+	name uint64
+}
+
+// Given reports whether the id is not the zero one.
+func (id TransactionID) Given() bool { return id.name != 0 }
+
+func (id TransactionID) String() string { return fmt.Sprintf("%d-%016x", int64(id.at), id.name) }
+
+// MarshalText returns what String does.
+func (id TransactionID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what String returns.
+func (id *TransactionID) UnmarshalText(b []byte) error {
+	if string(b) == (TransactionID{}).String() {
+		*id = TransactionID{}
+		return nil
+	}
+	digits, hex, _ := strings.Cut(string(b), "-")
+	at, _ := strconv.ParseInt(digits, 10, 64)
+	name, _ := strconv.ParseUint(hex, 16, 64)
+	read := TransactionID{Timestamp(at), name}
+	if at <= 1 || !read.Given() || read.String() != string(b) {
+		return errorf(ErrInvalid, "%.60q is not the id of a transaction; a rewind's list of transactions has them", b)
+	}
+	*id = read
+	return nil
+}
+
+// Only returns the plan narrowed to one transaction that a rewind or a preview has listed.
+func (p RewindPlan) Only(id TransactionID) RewindPlan {
+	p.To, p.Filter.Until, p.Filter.Transaction = id.at-1, id.at, id
+	return p
+}
+
+// checkOnly keeps a filter that names a transaction from a node that would pass over the name, and take all of that timestamp.
+func (c *Client) checkOnly(ctx context.Context, f *pb.Filter) error {
+	if f.GetTransaction() == 0 {
+		return nil
+	}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return err
+	}
+	return failure(ctx, resp.GetPolicy().Require(pb.Version3, "a rewind of one transaction"))
+}
+
+// checkOne refuses a plan that takes a timestamp for the name of a transaction, where several have it.
+func (p *Preview) checkOne() {
+	f, a := p.Filter, p.Account
+	if n := a.Undone + a.Kept + a.Cut; n > 1 && p.givenTo && f.Until == p.To+1 && p.Plan.Dependents == UndoDependents {
+		p.Refusal = errorf(ErrRefused, "%s share the timestamp %d: to take back one, name it by the id that the list of transactions gives it; "+
+			"to take back all, go back a microsecond further", text.Count(n, "chosen transaction"), int64(f.Until))
+	}
+}
