@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -83,11 +84,16 @@ func (a *actor) query(ctx context.Context, r *check.Read, at client.Timestamp, r
 	case check.History:
 		key := r.Spans[0].Start
 		listing := a.client.History(ctx, []byte(key), client.HistoryOptions{At: at})
-		versions, err := listing.Collect()
-		for _, v := range versions {
-			r.Rows = append(r.Rows, check.Row{Key: key, Version: ask.Version(v)})
+		var err error
+		for v, failure := range listing.All() {
+			if err = failure; err == nil {
+				r.Rows = append(r.Rows, check.Row{Key: key, Version: ask.Version(v)})
+			}
 		}
-		r.At = int64(listing.At())
+		// A listing that could not be pinned says when versions expire under it. It must still have all those in the window.
+		if r.At = int64(listing.At()); errors.Is(err, client.ErrTooOld) && len(r.Rows) > 0 {
+			return nil
+		}
 		return err
 	case check.Activity:
 		activity, err := a.client.Activity(ctx, spansOf(r.Spans), client.ActivityOptions{From: client.Timestamp(r.Since), To: at})
