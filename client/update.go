@@ -27,6 +27,7 @@ func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Ver
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	defer u.leave()
+	defer u.withdraw()
 	if key, contended := c.lines.longest(keys); contended {
 		if _, err := u.enter(ctx, key); err != nil {
 			return 0, err
@@ -58,6 +59,8 @@ type update struct {
 	lost int
 	// claim keeps its age across attempts, and so its place in every queue.
 	claim *pb.Claim
+	// claimed are the keys at which it may have a turn, or a place in the queue for one.
+	claimed [][]byte
 	// line is where the update has a place, if anywhere. It takes only one, so that no two wait for each other.
 	line *line
 }
@@ -71,6 +74,17 @@ func (u *update) leave() {
 	if u.line != nil {
 		u.c.lines.leave(u.line)
 	}
+}
+
+// withdraw gives back the claims of an update that has ended without using them, in a transaction that writes nothing.
+// If that fails, they expire.
+func (u *update) withdraw() {
+	if len(u.claimed) == 0 {
+		return
+	}
+	wire, _ := (&Txn{If: each(u.claimed, Absent)}).wire()
+	wire.Claim, wire.Yields = u.claim.Owner, true
+	u.c.rt.Go(func() { _, _ = u.c.commit(context.Background(), wire) })
 }
 
 // attempt runs f once. It returns 0 if a key changed meanwhile.
@@ -87,9 +101,12 @@ func (u *update) attempt(ctx context.Context) (Timestamp, error) {
 		return 0, err
 	}
 	result, err := u.c.commit(ctx, t)
-	switch {
-	case err != nil || !result.Succeeded:
+	if err != nil {
 		return 0, err
+	}
+	switch u.claimed = nil; {
+	case !result.Succeeded:
+		return 0, nil
 	case verdict != nil:
 		return 0, verdict
 	}
@@ -142,6 +159,9 @@ func (u *update) take(ctx context.Context, claim *pb.Claim, which []int) (now in
 	if claim != nil && errors.Is(err, ErrDenied) {
 		// A claim takes the right to write, and f may only want to read this key.
 		return u.take(ctx, nil, which)
+	}
+	if claim != nil {
+		u.claimed = append(u.claimed, keys...)
 	}
 	if err != nil {
 		return 0, err

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,12 +22,16 @@ const (
 	// maxClaimants is the length of queue at which a range refuses claimants who would join its end.
 	maxClaimants = 256
 	// headStart is taken off the age of a claimant who holds a turn elsewhere, in microseconds.
-	headStart = int64(time.Hour / time.Microsecond)
+	// It also bounds for how long a stream of them can pass anyone else.
+	headStart = int64(time.Second / time.Microsecond)
 )
 
 // claim serves a Get that has one.
 func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
-	if h := r.rival(q, c.Owner); c.Holding && h != nil && h.age <= c.Age && r.now()-q.arrived >= grace {
+	if q.dismissed || slices.ContainsFunc(r.lead.withdrawn, func(w withdrawal) bool { return w.owner == c.Owner && q.Clock <= w.sent }) {
+		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d is waiting for another client's turn at the key", r.desc.Id))
+	}
+	if c.Holding && r.now()-q.arrived >= grace && r.behindOlderTurn(q, c) {
 		// That one may be waiting for this one's other key.
 		return r.readCurrent(q, safe)
 	}
@@ -39,6 +45,55 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 	}
 	r.env.Reads++
 	return q.reply(&pb.Response{Result: &pb.Response_Get{Get: &pb.GetResult{Versions: []*pb.Version{next}, At: safe}}})
+}
+
+// behindOlderTurn reports whether a claim waits for an older turn, or for an older request that waits for any.
+func (r *Replica) behindOlderTurn(q *Request, c *pb.Claim) bool {
+	w := r.ahead(q, access{claims: true})
+	return w != nil && w.behindClaim || r.hasRival(q.keys(), c.Owner, c.Age)
+}
+
+// reserveTurn shortens a claim's wait, since a turn is lost on a caller that is about to give up, and the oldest go first.
+func (q *Request) reserveTurn(c *pb.Claim) {
+	waited := time.Duration(min(max(q.since-c.Age, 0), 4*claimLife.Microseconds())) * time.Microsecond
+	q.Deadline -= min(claimLife, (waited+q.Deadline-q.arrived)/4)
+}
+
+// expireHolds drops those whose time is up. The owner of a turn that has run out may be dead, and so may any number of
+// those behind it, who would each cost as much. So they are sent away, and the living come back as old as they were.
+func (r *Replica) expireHolds() {
+	r.dropHolds(func(h hold) bool {
+		expired := r.now() >= h.expires
+		if expired && h.owner != 0 {
+			r.dismiss(func(q *Request) bool { return keys.Meet(h.spans, q.keys()) })
+		}
+		return expired
+	})
+}
+
+// withdrawal voids the claims that an owner has sent up to a date.
+type withdrawal struct {
+	owner uint64
+	sent  int64
+}
+
+// withdraw refuses the claims that a transaction's sender has stopped waiting for. One that has given up sends no writes.
+func (r *Replica) withdraw(t *pb.Txn) {
+	const remembered = 64
+	r.dismiss(func(q *Request) bool { return q.GetGet().Claim.Owner == t.Claim })
+	if len(t.Then) == 0 {
+		r.lead.withdrawn = append(r.lead.withdrawn[max(0, len(r.lead.withdrawn)+1-remembered):], withdrawal{t.Claim, t.Sent})
+	}
+}
+
+// dismiss has some of the claims in the queue refused.
+func (r *Replica) dismiss(chosen func(*Request) bool) {
+	for i := range r.waiters {
+		if w := &r.waiters[i]; w.claims && chosen(w.Request) {
+			w.dismissed, w.behind, w.restUntil, r.stirred = true, nil, 0, true
+			r.env.Host.Wake(r)
+		}
+	}
 }
 
 // foresee returns what the commands in flight will leave in a Get's one key. It returns nil if they
@@ -93,24 +148,32 @@ func (r *Replica) countClaims(q *Request) {
 	}
 }
 
-// hasTurn reports whether a request is part of a transaction that holds a claim.
+// hasTurn reports whether a request's caller holds a claim, here or elsewhere.
 func (q *Request) hasTurn() bool {
-	return q.txn().GetClaim() != 0
+	return q.txn().GetClaim() != 0 || q.GetGet().GetClaim().GetHolding()
 }
 
-// rival returns another's claim on a request's keys, or nil.
-func (r *Replica) rival(q *Request, owner uint64) *hold {
-	for i, h := range r.lead.holds {
-		if h.owner != 0 && h.owner != owner && r.now() < h.expires && keys.Meet(h.spans, q.keys()) {
-			return &r.lead.holds[i]
-		}
+// hasRival reports whether anyone but owner, and at least as old as age, has a turn at any of some keys.
+func (r *Replica) hasRival(spans []*pb.Span, owner uint64, age int64) bool {
+	return slices.ContainsFunc(r.lead.holds, func(h hold) bool {
+		return h.owner != 0 && h.owner != owner && h.age <= age && r.now() < h.expires && keys.Meet(h.spans, spans)
+	})
+}
+
+// awaitsTurn reports whether another's turn stands in a request's way: any for owner's claim, and an older one for a write.
+func (r *Replica) awaitsTurn(q *Request, owner uint64) bool {
+	switch {
+	case len(r.lead.holds) == 0:
+		return false
+	case owner != 0:
+		return r.hasRival(q.keys(), owner, math.MaxInt64)
 	}
-	return nil
+	return r.hasRival(q.written(), 0, q.age)
 }
 
 // takeTurn uses up a transaction's claims, and reports whether it may go on or must yield to another's.
 func (r *Replica) takeTurn(q *Request, t *pb.Txn) bool {
-	ok := !t.GetYields() || r.rival(q, t.Claim) == nil
+	ok := !t.GetYields() || !r.hasRival(q.keys(), t.Claim, math.MaxInt64)
 	r.unclaim(t.GetClaim())
 	return ok
 }

@@ -8,8 +8,17 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// grace is how long a request that holds locks elsewhere may wait for an older one. Past it, it
-// gives way, so waits that last all run from older to younger and cannot form a cycle.
+// Who waits for whom:
+//
+//   - A call has one age, in every range and in every try. Of those who want a key, the oldest goes first.
+//   - One that holds nothing may wait for anyone.
+//   - One that may hold locks elsewhere waits for a younger lock, but gives way to anything older, and comes
+//     back as old as it was. So waits that last all run from older to younger, and cannot form a cycle.
+//   - A claimant may be waiting for a lock, so no holder of locks ever waits for a turn. A writer passes a
+//     younger turn, whose owner then tries again. It waits for an older one, or gives way if it holds locks.
+//   - One that has a turn never queues behind those who are waiting for a turn to end.
+
+// grace is how long a request that holds something elsewhere may wait for an older one before it gives way.
 const grace = 50 * time.Millisecond
 
 // access says what a request must wait for, besides the locks on its keys and older waiters.
@@ -18,8 +27,7 @@ type access struct {
 	applied bool
 	// holds: readers that are choosing a timestamp.
 	holds bool
-	// claims: claims other than owner's, and those who wait for them. A claimant may be waiting for
-	// a lock, so a request that holds locks never waits for claims.
+	// claims: other callers' turns, and those who wait for one. owner is set if the request is itself a claim.
 	claims bool
 	owner  uint64
 	// holding says that the request's attempt may have locks in other ranges.
@@ -31,7 +39,7 @@ type obstacle struct {
 	why   string
 	older bool
 	claim bool
-	// hopeless says that it is stuck, or is itself waiting for what the request has in another range.
+	// hopeless says that it is stuck, or may itself be waiting for what the request has in another range.
 	hopeless bool
 	// lock is the oldest in the way, and waiter the last request ahead that it must not pass, if any.
 	lock   *lock
@@ -60,7 +68,8 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 		}
 		return false, answered
 	}
-	if q.queued = true; !a.holding {
+	// One that holds something is tried at every pass, since the waiter ahead may come to wait for just that.
+	if q.queued = true; !a.holding && !q.hasTurn() {
 		q.behind = o.waiter
 	}
 	return false, q.wait(o.why)
@@ -70,11 +79,11 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	// Only a request that may have to give way needs to know more than the first thing in its way.
 	settled := func() bool { return o.why != "" && (o.older || !a.holding) }
 
-	if w := r.ahead(q, a.claims); w != nil {
-		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, waiter: w}
+	if w := r.ahead(q, a); w != nil {
+		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, hopeless: w.GetGet().GetClaim() != nil, waiter: w}
 	}
-	if a.claims && r.rival(q, a.owner) != nil {
-		return obstacle{why: "another client's turn at the key", claim: true}
+	if a.claims && r.awaitsTurn(q, a.owner) {
+		return obstacle{why: "another client's turn at the key", older: true, claim: true, hopeless: true}
 	}
 	for _, l := range r.locks {
 		if r.stands(l) && l.blocks(q) {
@@ -102,9 +111,8 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	return o
 }
 
-// ahead returns the last request that is queued before q, and that q could keep waiting by going first, or
-// nil. Claimants, and those who wait for them, count only if claims is set.
-func (r *Replica) ahead(q *Request, claims bool) *Request {
+// ahead returns the last request that is queued before q, and that q could keep waiting by going first, or nil.
+func (r *Replica) ahead(q *Request, a access) *Request {
 	if len(r.waiters) == 0 {
 		return nil
 	}
@@ -112,11 +120,19 @@ func (r *Replica) ahead(q *Request, claims bool) *Request {
 	mine, fleeting := q.sketched(), q.GetTxn() != nil || q.GetCommit() != nil
 	for i := len(r.waiters) - 1; i >= 0; i-- {
 		w := &r.waiters[i]
-		if w.mayMeet(mine) && (w.excludes || !fleeting) && (claims || !w.claims && !w.behindClaim) && w.queued && w.age <= q.age && q.conflicts(w.Request) {
+		if w.mayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && w.age <= q.age && q.conflicts(w.Request) {
 			return w.Request
 		}
 	}
 	return nil
+}
+
+// heeds reports whether a waiter's place in the queue counts.
+func (a access) heeds(w *waiter) bool {
+	if w.claims {
+		return a.claims
+	}
+	return a.claims && !a.holding || !w.behindClaim
 }
 
 // elsewhere returns the keys that a request's attempt is known to have locked or held, or to be about to.
@@ -134,7 +150,7 @@ func (q *Request) conflicts(other *Request) bool {
 
 // writeAccess returns what a transaction's part must wait for.
 func writeAccess(t *pb.Txn, holding bool) access {
-	return access{holds: true, claims: !holding && !t.GetYields() && t != nil, holding: holding}
+	return access{holds: true, claims: !t.GetYields() && t != nil, holding: holding}
 }
 
 func (q *Request) isFence() bool { return q.GetPrepare().GetLock().GetFence() != nil }

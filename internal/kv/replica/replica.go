@@ -146,7 +146,9 @@ type leadership struct {
 	holds []hold
 	// unwanted are the last attempts that ended before their lock or hold was granted.
 	unwanted []lockID
-	retries  map[requestID]retry
+	// withdrawn are the last updates that gave up claims which may still be on their way.
+	withdrawn []withdrawal
+	retries   map[requestID]retry
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// maxWaiters bounds a range's queue.
+// maxWaiters bounds a range's queue. Those who may wait long cannot join once it is half full.
 const maxWaiters = 2048
 
 // Request is an operation on its way through a replica.
@@ -44,6 +44,8 @@ type Request struct {
 	exclusive    bool
 	behindClaim  bool
 	awaitsLeader bool
+	// dismissed says that a claim is to leave the queue without a turn.
+	dismissed bool
 	// behind is a request that must leave the queue before this one is worth trying again.
 	behind *Request
 	rest   rest
@@ -222,22 +224,28 @@ func (r *Replica) Submit(q *Request) {
 	}
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
-		// A turn given to a client that is about to give up is lost, and the oldest go first.
-		q.Deadline -= claimLife
+		q.reserveTurn(q.GetGet().Claim)
+	} else if t := q.txn(); t.GetClaim() != 0 && r.lead != nil {
+		r.withdraw(t)
 	}
 	if r.serve(q) {
 		return
 	}
 	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
 	// Claimants keep their age when they try again, so they could fill the queue from its front.
-	crowding := claims && q.behindClaim && (at >= maxClaimants || len(r.waiters) >= maxWaiters/2)
-	if crowding || len(r.waiters) >= maxWaiters && q.GetResolve() == nil && !q.isFence() {
+	crowding := claims && q.behindClaim && at >= maxClaimants || len(r.waiters) >= maxWaiters/2 && r.mayWaitLong(q)
+	if (crowding || len(r.waiters) >= maxWaiters) && q.GetResolve() == nil && !q.isFence() {
 		r.env.Refused++
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
 	r.waiters = slices.Insert(r.waiters, at, waiterOf(q))
 	r.env.Host.Wake(r)
+}
+
+// mayWaitLong reports whether a request waits for a stuck lock, or for a turn when it has none itself.
+func (r *Replica) mayWaitLong(q *Request) bool {
+	return q.behindClaim && !q.hasTurn() || slices.ContainsFunc(r.locks, func(l *lock) bool { return r.ageOf(l) > stuckAfter && l.blocks(q) })
 }
 
 // ageOf places a request in the queue. Retries keep their age, so nobody starves.
@@ -262,6 +270,9 @@ func ageOf(req *pb.Request, now int64) int64 {
 }
 
 func (r *Replica) retryWaiters() {
+	if r.lead != nil {
+		r.expireHolds()
+	}
 	r.stirred = false
 	// freed has the keys of those that no longer hold anyone up.
 	freed := r.retryCommits()
@@ -272,6 +283,9 @@ func (r *Replica) retryWaiters() {
 	for _, w := range waiting {
 		if w.answered {
 			continue
+		}
+		if w.follows && w.behind != nil && w.behind.queued {
+			w.behindClaim = w.behind.behindClaim
 		}
 		if now < w.restUntil && (w.follows && w.mask&freed == 0 || r.resting(w.rest)) {
 			r.waiters = append(r.waiters, w)

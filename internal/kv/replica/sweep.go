@@ -22,7 +22,6 @@ const (
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
 func (r *Replica) sweep() (awake bool) {
 	lead := r.lead
-	r.dropHolds(func(h hold) bool { return r.now() >= h.expires })
 	for _, l := range r.locks {
 		if l.pushing || r.now()-l.pushed < pushEvery {
 			continue

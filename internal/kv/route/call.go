@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -22,6 +23,9 @@ const (
 	ConnectShare = 4 * time.Millisecond
 	// lastTry is the most time that a write gives up unused; see reserve.
 	lastTry = 150 * time.Millisecond
+
+	// receiptIdle is the most of a receipt's life that an idle client may lose.
+	receiptIdle = time.Second
 
 	// perMiB is added to both for a large write, which queues for a node's memory and is slow to carry.
 	perMiB = 2 * time.Second
@@ -279,7 +283,9 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	r := c.r
 	// Another cluster's time must not enter this one's.
 	if hello := resp.GetHello(); resp.Error.GetCode() != pb.Code_WRONG_NODE && (hello == nil || hello.Cluster == r.dir.Cluster()) {
-		r.clock.Forward(resp.Clock)
+		if r.clock.Forward(resp.Clock); resp.Clock != 0 && r.cfg.Clock == nil {
+			r.heard.Store(int64(r.rt.Mono()))
+		}
 	}
 	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
@@ -357,6 +363,18 @@ func (c *call) hasEffect() bool {
 		return true
 	}
 	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
+}
+
+// needsTime reports whether a transaction must hear from a node before its next try. A try that goes unanswered fixes
+// the call's start at the router's clock, which stands still while it is idle, and the evidence of a try is kept only for so long.
+func (c *call) needsTime() bool {
+	heard := time.Duration(c.r.heard.Load())
+	if c.txn == nil || c.doubts > 0 || heard == 0 {
+		return false
+	}
+	idle := c.r.rt.Mono() - heard
+	// Past TryLife the try would be refused anyway.
+	return idle > TryLife || idle > receiptIdle && keys.NeedsReceipt(c.txn)
 }
 
 // needsReceipt reports whether a late try could undo what a later call has done to the cluster's records.

@@ -32,6 +32,18 @@ type probe struct {
 	refusal *pb.Error
 }
 
+// Leaderless reports whether calls are waiting for the leader of any range of a set of spans.
+func (r *Router) Leaderless(spans []*pb.Span) bool {
+	for c := (cutter{r: r, rest: spans}); r.probes.Load() > 0 && !c.done(); {
+		seg := r.dir.find(c.key())
+		if seg == nil || seg.probe.Load() != nil {
+			return seg != nil
+		}
+		c.cut(seg, nil)
+	}
+	return false
+}
+
 // awaitLeader waits until a range may have a leader again, or for limit.
 func (c *call) awaitLeader(seg *segment, key []byte, limit time.Duration) *pb.Error {
 	c.bound()

@@ -124,6 +124,12 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		if timeout == 0 {
 			return nil, c.expire(describe(route.Range))
 		}
+		if c.needsTime() {
+			if refusal := c.awaitLeader(seg, want.first, sched.Forever); refusal != nil {
+				return nil, c.fail(refusal)
+			}
+			continue
+		}
 		node := s.next(route, c.r.cfg.Self)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
 		if node == 0 || c.needsLeader(s) && (node != route.Leader || seg.probe.Load() != nil) {

@@ -62,6 +62,8 @@ type Router struct {
 	rt    sched.Runtime
 	clock Clock
 	dir   *Directory
+	// heard is when a response last told the time, on the monotonic clock. It stays 0 in a node, whose clock runs by itself.
+	heard atomic.Int64
 
 	// client and sequence name each transaction, so that a range can recognize its retries.
 	client   atomic.Uint64

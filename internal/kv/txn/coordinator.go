@@ -22,13 +22,14 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
-	// maxRunning bounds the transactions that a coordinator has at once.
+	// maxRunning bounds the transactions that a coordinator has at once. Those that would be stuck get only half of that.
 	maxRunning = 2048
 	// width bounds the ranges that one task talks to at once.
 	width = 256
@@ -74,7 +75,7 @@ type Coordinator struct {
 func New(cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, rt: cfg.Runtime, router: cfg.Router, clock: cfg.Clock, tasks: sched.NewGroup(cfg.Runtime)}
 	c.life, c.end = c.rt.WithCancel(context.Background())
-	c.queues.byName, c.queues.contended = map[string]*queue{}, map[string]int{}
+	c.queues.now, c.queues.byName, c.queues.contended = c.rt.Mono, map[string]*queue{}, map[string]*contention{}
 	c.starter = route.Starter{Router: c.router, Life: c.life, Spawn: c.spawn}
 	return c
 }
@@ -122,10 +123,20 @@ func (c *Coordinator) admit(t *pb.Txn, deadline time.Duration, done func(*pb.Res
 		c.running.Add(-1)
 		done(response)
 	}
-	if ok = c.running.Add(1) <= maxRunning; !ok {
-		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "the node is coordinating too many transactions")))
+	var refusal string
+	switch running := c.running.Add(1); {
+	case running <= maxRunning/2:
+	case c.router.Leaderless(keys.OfTxn(t)):
+		refusal = "too many transactions are waiting for a range without a leader"
+	case c.queues.needsStuckKey(t):
+		refusal = "too many transactions are waiting for a key that stays locked"
+	case running > maxRunning:
+		refusal = "the node is coordinating too many transactions"
 	}
-	return m, ok
+	if refusal != "" {
+		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "%s", refusal)))
+	}
+	return m, refusal == ""
 }
 
 // until returns a context that ends at a deadline in monotonic time, or at Close.

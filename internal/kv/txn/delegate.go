@@ -21,6 +21,9 @@ func (c *Coordinator) delegate(m *member) {
 	c.queues.contend(m.contended, 1)
 	g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(m.home), Awaited: m.contended, Delegated: true}
 	c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: m.home, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
+		if len(response.GetCommit().GetGroup().GetResults()) > 0 {
+			c.queues.served(g.Awaited)
+		}
 		c.queues.contend(g.Awaited, -1)
 		switch result := response.GetCommit().GetGroup(); {
 		case err != nil:

@@ -27,7 +27,7 @@ type group struct {
 
 	decision *pb.Decision
 	shares   []share
-	// unanswered counts the prepares that are out, and later the resolves. unresolved says that one of those failed.
+	// unanswered counts the last prepares that are out, and later the resolves. unresolved says that one of those failed.
 	unanswered atomic.Int32
 	unresolved atomic.Bool
 	// again are the members to queue once this group's resolves are on their way.
@@ -37,6 +37,7 @@ type group struct {
 // share is a range that a group prepares, and its answer.
 type share struct {
 	span   *pb.Span
+	asked  bool
 	result *pb.GroupResult
 	err    error
 }
@@ -62,18 +63,52 @@ func (c *Coordinator) startGroup(q *queue) {
 		g.shares[i].span = g.hull(q.ranges[i+1])
 	}
 
-	g.unanswered.Store(int32(len(g.shares)) + 1)
-	d := g.decision
+	g.prepare()
+}
+
+// prepare asks the ranges that have not been asked. Groups that took contended keys in any order would wait for each
+// other in circles. So those ranges go one at a time, from the highest down towards the home, and the rest go with the last.
+func (g *group) prepare() {
+	var unasked, contended []*share
 	for i := range g.shares {
-		s := &g.shares[i]
-		lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
-		prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, g.txnsFor(s.span))}
-		c.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, deadline, func(response *pb.Response, err error) {
-			s.result, s.err = response.GetPrepare().GetGroup(), err
-			g.prepared()
-		})
+		if s := &g.shares[i]; !s.asked {
+			if unasked = append(unasked, s); slices.ContainsFunc(g.queue.contended, func(key []byte) bool { return keys.Contains(s.span, key) }) {
+				contended = append(contended, s)
+			}
+		}
 	}
-	g.prepared()
+	if len(contended) > 1 {
+		g.ask(contended[len(contended)-1], len(unasked) < len(g.shares), func(s *share) {
+			if s.err == nil {
+				g.prepare()
+			} else {
+				g.commit() // which aborts
+			}
+		})
+		return
+	}
+	answered := func(*share) {
+		if g.unanswered.Add(-1) == 0 {
+			g.commit()
+		}
+	}
+	g.unanswered.Store(int32(len(unasked)) + 1)
+	for _, s := range unasked {
+		g.ask(s, len(g.shares) > 1, answered)
+	}
+	answered(nil)
+}
+
+// ask sends one range's prepare. holding is as in pb.Prepare.
+func (g *group) ask(s *share, holding bool, then func(*share)) {
+	d := g.decision
+	s.asked = true
+	lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
+	prepare := &pb.Prepare{Lock: lock, Holding: holding, Group: g.part(s.span, g.txnsFor(s.span))}
+	g.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, g.deadline, func(response *pb.Response, err error) {
+		s.result, s.err = response.GetPrepare().GetGroup(), err
+		then(s)
+	})
 }
 
 func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
@@ -114,17 +149,14 @@ func (g *group) hull(bounds *pb.Span) *pb.Span {
 	return &pb.Span{Start: first, End: keys.Next(last)}
 }
 
-// prepared counts an answer. After the last, it sends the commit.
-func (g *group) prepared() {
-	if g.unanswered.Add(-1) > 0 {
-		return
-	}
+// commit follows the last answer to a prepare.
+func (g *group) commit() {
 	d := g.decision
 	var locked []*pb.Locked
 	var err error
 	for _, s := range g.shares {
 		err, locked = cmp.Or(err, s.err), append(locked, s.result.GetLocked()...)
-		if len(s.result.GetLeftOut()) < len(g.members) {
+		if s.asked && len(s.result.GetLeftOut()) < len(g.members) {
 			d.Prepared = append(d.Prepared, s.span)
 		}
 		g.heat.learn(s.result.GetHeat())
@@ -204,6 +236,7 @@ func (g *group) committed(response *pb.Response, err error) {
 	g.heat.learn(result.Heat)
 	for i, m := range g.members {
 		if m != nil {
+			g.queues.served(m.contended)
 			g.heat.cool(m.home, result.Heat)
 			m.answer(respond(result.Results[i], nil))
 		}
@@ -248,7 +281,11 @@ func (g *group) abort(err error) {
 		m.allowed, m.pause, m.outlasted = stretch(m.allowed, took), min(2*m.pause, longestPause), m.outlasted || outlasted
 		return late
 	})
+	// Their wait goes on through the pause.
+	waitedFor := slices.Clone(g.queue.counted)
+	g.queues.contend(waitedFor, 1)
 	g.aside(members, func() {
+		defer g.queues.contend(waitedFor, -1)
 		sched.Sleep(g.life, g.rt, pause)
 		for _, m := range members {
 			g.enqueue(m)

@@ -14,6 +14,8 @@ import (
 const (
 	// releaseLimit bounds releasing holds. They soon expire by themselves.
 	releaseLimit = 500 * time.Millisecond
+	// watchEvery is how often a read that is waiting for holds looks whether one of its ranges has lost its leader.
+	watchEvery = 20 * time.Millisecond
 	// fewSpans is the most that are worth sending to every range.
 	fewSpans = 128
 )
@@ -32,6 +34,12 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 		}
 		if d.Ranges > keys.MaxCurrentRanges {
 			return 0, pb.Errorf(pb.Code_LIMIT, "a current read may cover at most %d ranges, and this one covers %d: read as of now instead, which includes every acknowledged write", keys.MaxCurrentRanges, d.Ranges)
+		}
+		if c.router.Leaderless(in.Spans) {
+			// A probe waits for the leader without holding anyone off.
+			if _, err := c.probe(ctx, in.Spans); err != nil {
+				return 0, err
+			}
 		}
 		at, err := c.freeze(ctx, in.Spans, age)
 		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
@@ -83,9 +91,19 @@ func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (
 }
 
 // hold gives each range its part of h. It returns their highest timestamp, and the parts that are held or yet may be.
+// It waits for no range that lacks a leader, since the writers of the others would wait with it.
 func (c *Coordinator) hold(ctx context.Context, h *pb.Hold) (at int64, held [][]*pb.Span, err error) {
+	watched, stop := c.rt.WithCancel(ctx)
+	defer stop()
+	c.rt.Go(func() {
+		for sched.Sleep(watched, c.rt, watchEvery) {
+			if c.router.Leaderless(h.Spans) {
+				stop()
+			}
+		}
+	})
 	var mu sync.Mutex
-	err = c.router.Each(ctx, h.Spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err = c.router.Each(watched, h.Spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: h.Id, Spans: part, Age: h.Age, Whole: h.Whole}}})
 		mu.Lock()
 		defer mu.Unlock()
@@ -94,5 +112,8 @@ func (c *Coordinator) hold(ctx context.Context, h *pb.Hold) (at int64, held [][]
 		}
 		return err
 	})
+	if err != nil && watched.Err() != nil && ctx.Err() == nil {
+		err = pb.Errorf(pb.Code_CONFLICT, "%v", err)
+	}
 	return at, held, err
 }

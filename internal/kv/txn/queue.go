@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -17,6 +18,9 @@ import (
 //
 // Such a group waits for no key. A member that finds one taken moves to a queue for that key, and so does every
 // newcomer that needs it while that queue lasts. Only those groups wait, and only for the keys that all their members need.
+//
+// Members that each need several such keys would make a queue for every combination, whose small groups would all wait for
+// each other. So as long as their keys keep changing hands they share one, whose group waits for the keys of its oldest member.
 
 const (
 	// A small transaction has at most so many conditions and writes, and bytes.
@@ -27,6 +31,8 @@ const (
 	maxMembers, groupBytes = 512, 128 << 10
 	// mostLate bounds by how much a member's answer may miss its deadline, which leaves its sender some time to spare.
 	mostLate = 50 * time.Millisecond
+	// A key is stuck once members have waited for it for stuckAfter, and none has had it.
+	stuckAfter = 250 * time.Millisecond
 )
 
 // member is a small transaction on its way through queues and groups.
@@ -43,6 +49,8 @@ type member struct {
 	home []byte
 	// contended are those of its keys that have been found taken, in order.
 	contended [][]byte
+	// mixes says that they are several, and that others have lately had them all.
+	mixes bool
 	// allowed is how long its next attempt has to commit, and pause how long it waits after one that fails.
 	allowed, pause time.Duration
 	// unread says that a range has failed to read its keys from memory, and outlasted that it has outlasted a group's time.
@@ -64,19 +72,30 @@ func (m *member) contend(key []byte) {
 type queue struct {
 	name string
 	// ranges has the bounds of the home's range first, and then the others in order.
-	ranges    []*pb.Span
-	contended [][]byte
-	waiting   []*member
+	ranges []*pb.Span
+	// contended are the keys that the group under way waits for, and counted has those of each of its members.
+	contended, counted [][]byte
+	waiting            []*member
 	// until is the deadline of the group under way.
 	until time.Duration
 }
 
 // queues has those with a group under way.
 type queues struct {
-	mu     sync.Mutex
-	byName map[string]*queue
-	// contended counts the queues, and the delegated members, that wait for each key.
-	contended map[string]int
+	now func() time.Duration
+
+	mu        sync.Mutex
+	byName    map[string]*queue
+	contended map[string]*contention
+}
+
+// contention is the wait for one key.
+type contention struct {
+	// waiting counts the members, delegated or not.
+	waiting int
+	// since is when the wait began or, if served is set, when any of them last had the key.
+	since  time.Duration
+	served bool
 }
 
 // enqueue puts a transaction in its queue, and starts a group if none is under way there.
@@ -90,7 +109,7 @@ func (c *Coordinator) enqueue(m *member) {
 		c.locate(m)
 	} else if c.queues.mark(m); c.mayDelegate(m, ranges[0]) {
 		c.delegate(m)
-	} else if q := c.queues.join(m, ranges, c.rt.Mono); q != nil {
+	} else if q := c.queues.join(m, ranges); q != nil {
 		c.startGroup(q)
 	}
 }
@@ -142,10 +161,14 @@ func (qs *queues) mark(m *member) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for key := range keys.NamedBy(m.txn) {
-		if qs.contended[string(key)] > 0 {
+		if qs.contended[string(key)] != nil {
 			m.contend(key)
 		}
 	}
+	m.mixes = len(m.contended) > 1 && !slices.ContainsFunc(m.contended, func(key []byte) bool {
+		c := qs.contended[string(key)]
+		return c == nil || !c.served || qs.isStuck(key)
+	})
 }
 
 // contend changes the number of those that wait for some keys.
@@ -157,40 +180,86 @@ func (qs *queues) contend(some [][]byte, by int) {
 
 func (qs *queues) contendLocked(some [][]byte, by int) {
 	for _, key := range some {
-		if qs.contended[string(key)] += by; qs.contended[string(key)] == 0 {
+		c := qs.contended[string(key)]
+		if c == nil {
+			c = &contention{since: qs.now()}
+			qs.contended[string(key)] = c
+		}
+		if c.waiting += by; c.waiting == 0 {
 			delete(qs.contended, string(key))
 		}
 	}
 }
 
+// served notes that one of those that wait for some keys has had them.
+func (qs *queues) served(some [][]byte) {
+	if len(some) == 0 {
+		return
+	}
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	for _, key := range some {
+		c := qs.contended[string(key)]
+		c.since, c.served = qs.now(), true
+	}
+}
+
+// isStuck needs mu.
+func (qs *queues) isStuck(key []byte) bool {
+	c := qs.contended[string(key)]
+	return c != nil && qs.now()-c.since > stuckAfter
+}
+
+func (qs *queues) needsStuckKey(t *pb.Txn) bool {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	for key := range keys.NamedBy(t) {
+		if qs.isStuck(key) {
+			return true
+		}
+	}
+	return false
+}
+
 // join adds a member to its queue. It returns the queue if that is new, for the caller to start.
-func (qs *queues) join(m *member, ranges []*pb.Span, now func() time.Duration) *queue {
+func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	var room [256]byte
 	name := nameOf(m, ranges, room[:0])
-	// Nothing wakes a queue but the end of its group, so a member that cannot wait that long starts another.
-	if q := qs.byName[string(name)]; q != nil && (q.until <= m.deadline || q.until <= m.deadline+min((m.deadline-now())/10, mostLate)) {
+	qs.contendLocked(m.contended, 1)
+	if q := qs.byName[string(name)]; q != nil && qs.mayJoin(m, q) {
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
-	q := &queue{name: string(name), ranges: slices.Clone(ranges), contended: m.contended, waiting: []*member{m}, until: m.deadline}
+	q := &queue{name: string(name), ranges: slices.Clone(ranges), waiting: []*member{m}, until: m.deadline}
 	qs.byName[q.name] = q
-	qs.contendLocked(q.contended, 1)
 	return q
+}
+
+// mayJoin reports whether a member can wait for the end of a queue's group, since nothing else wakes the queue. It needs mu.
+func (qs *queues) mayJoin(m *member, q *queue) bool {
+	left := m.deadline - qs.now()
+	if m.mixes && slices.ContainsFunc(q.contended, qs.isStuck) {
+		return false // it may not need that key
+	}
+	// Those that mix come back often, with ever less time. A group that is not stuck ends long before its deadline.
+	return q.until <= m.deadline+max(min(left/10, mostLate), 0) || m.mixes && left > 2*stuckAfter
 }
 
 // nameOf appends what the members of one queue have in common. Those that have outlasted a group
 // are kept apart, or newcomers with little time could end each of their attempts on a slow cluster.
 func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
 	add := func(key []byte) { name = append(binary.AppendUvarint(name, uint64(len(key))), key...) }
-	name = binary.AppendUvarint(strconv.AppendBool(name, m.outlasted), uint64(len(ranges)))
+	name = binary.AppendUvarint(strconv.AppendBool(strconv.AppendBool(name, m.outlasted), m.mixes), uint64(len(ranges)))
 	for _, s := range ranges {
 		add(s.Start)
 		add(s.End)
 	}
-	for _, key := range m.contended {
-		add(key)
+	if !m.mixes {
+		for _, key := range m.contended {
+			add(key)
+		}
 	}
 	return name
 }
@@ -199,20 +268,24 @@ func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
 func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	if len(q.waiting) == 0 {
+	qs.contendLocked(q.counted, -1)
+	if q.counted = q.counted[:0]; len(q.waiting) == 0 {
 		if qs.byName[q.name] == q {
 			delete(qs.byName, q.name)
 		}
-		qs.contendLocked(q.contended, -1)
 		return nil, 0
+	}
+	if q.waiting[0].mixes {
+		slices.SortStableFunc(q.waiting, func(a, b *member) int { return cmp.Compare(a.txn.Start, b.txn.Start) })
 	}
 	n, size := 0, 0
 	q.until = q.waiting[0].deadline
 	for _, m := range q.waiting {
 		if q.until = min(q.until, m.deadline); n < maxMembers && size < groupBytes {
-			n, size = n+1, size+m.size
+			n, size, q.counted = n+1, size+m.size, append(q.counted, m.contended...)
 		}
 	}
 	members, q.waiting = q.waiting[:n:n], slices.Clone(q.waiting[n:])
+	q.contended = members[0].contended
 	return members, q.until
 }
