@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -21,7 +22,8 @@ import (
 //
 // Update is optimistic unless others want one of its keys. Then it queues for that key, oldest
 // first, so that no caller starves however hot it is. If the queue is too long for the time that
-// the caller has, Update fails with ErrOverloaded.
+// the caller has, Update fails with ErrOverloaded. Other writers of the key wait while f has the
+// turn, which can last a minute at most.
 func (c *Client) Update(ctx context.Context, keys [][]byte, f func(current []Version) ([]Write, error)) (Timestamp, error) {
 	u := update{c: c, keys: keys, f: f}
 	ctx, cancel := c.bounded(ctx)
@@ -59,6 +61,8 @@ type update struct {
 	lost int
 	// claim keeps its age across attempts, and so its place in every queue.
 	claim *pb.Claim
+	// turnBegan is when the attempt had read its busiest key, and slowest the longest that a failed one has taken from there.
+	turnBegan, slowest time.Duration
 	// claimed are the keys at which it may have a turn, or a place in the queue for one.
 	claimed [][]byte
 	// line is where the update has a place, if anywhere. It takes only one, so that no two wait for each other.
@@ -83,7 +87,7 @@ func (u *update) withdraw() {
 		return
 	}
 	wire, _ := (&Txn{If: each(u.claimed, Absent)}).wire()
-	wire.Claim, wire.Yields = u.claim.Owner, true
+	wire.Claim, wire.Age, wire.Yields = u.claim.Owner, u.claim.Age, true
 	u.c.rt.Go(func() { _, _ = u.c.commit(context.Background(), wire) })
 }
 
@@ -106,6 +110,7 @@ func (u *update) attempt(ctx context.Context) (Timestamp, error) {
 	}
 	switch u.claimed = nil; {
 	case !result.Succeeded:
+		u.slowest = max(u.slowest, u.c.rt.Mono()-u.turnBegan)
 		return 0, nil
 	case verdict != nil:
 		return 0, verdict
@@ -118,7 +123,7 @@ func (u *update) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.seen = slices.Clone(first.Versions)
+	u.seen, u.turnBegan = slices.Clone(first.Versions), u.c.rt.Mono()
 	busiest := slices.MaxFunc(u.seen, func(a, b *pb.Version) int { return cmp.Or(cmp.Compare(a.Claims, b.Claims), cmp.Compare(a.At, b.At)) })
 	if busiest.Claims == 0 && u.lost == 0 {
 		return nil
@@ -134,10 +139,11 @@ func (u *update) read(ctx context.Context) error {
 	if u.claim == nil {
 		u.claim = &pb.Claim{Owner: u.c.rt.Uint64() | 1, Age: first.At}
 	}
-	now, err := u.take(ctx, u.claim, []int{u.busiest})
+	now, err := u.take(ctx, u.ask(ctx, false), []int{u.busiest})
 	if err != nil {
 		return err
 	}
+	u.turnBegan = u.c.rt.Mono()
 	// Another claim lengthens the turn, and a key that has changed wastes it. So only those that may
 	// well have changed are claimed, and all of them once two races have been lost.
 	var others []int
@@ -147,9 +153,15 @@ func (u *update) read(ctx context.Context) error {
 		}
 	}
 	if len(others) > 0 {
-		_, err = u.take(ctx, &pb.Claim{Owner: u.claim.Owner, Age: u.claim.Age, Holding: true}, others)
+		_, err = u.take(ctx, u.ask(ctx, true), others)
 	}
 	return err
+}
+
+// ask returns a claim for twice the time that the update has been seen to need, so that a slow one does not lose every turn.
+func (u *update) ask(ctx context.Context, holding bool) *pb.Claim {
+	life := min(2*u.slowest, u.c.rt.Remaining(ctx), time.Hour)
+	return &pb.Claim{Owner: u.claim.Owner, Age: u.claim.Age, Holding: holding, LifeMs: uint32(max(life, 0).Milliseconds())}
 }
 
 // take claims some of the keys, renews what has been seen of them, and returns the time.
@@ -180,7 +192,7 @@ func (u *update) txn(writes []Write) (*pb.Txn, error) {
 		}
 	}
 	wire, err := t.wire()
-	wire.Claim, wire.Yields = u.claim.GetOwner(), true
+	wire.Claim, wire.Age, wire.Yields = u.claim.GetOwner(), u.claim.GetAge(), true
 	if u.claim != nil && keys.WritesKey(wire.Then, u.keys[u.busiest]) {
 		wire.Anchor = u.keys[u.busiest]
 	}

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -33,6 +34,9 @@ func firstPointWrite(t *pb.Txn) *pb.Write {
 	}
 	return nil
 }
+
+// Age returns a transaction's place in queues. A coordinator of an older version passes on only its start.
+func Age(t *pb.Txn) int64 { return cmp.Or(t.GetAge(), t.GetStart()) }
 
 // Branch returns the writes that a transaction makes if its conditions hold, or if they do not.
 func Branch(t *pb.Txn, succeeded bool) []*pb.Write {
@@ -124,7 +128,7 @@ func Written(t *pb.Txn) []*pb.Span { return OfTxn(&pb.Txn{Then: t.Then, Otherwis
 // ClipTxn returns the part of a transaction that is within bounds.
 func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	part := &pb.Txn{
-		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent,
+		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent, Age: t.Age,
 		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields,
 		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
 	}

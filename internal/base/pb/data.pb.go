@@ -968,7 +968,9 @@ type Claim struct {
 	Age   int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
 	// The owner has a turn at another key, where others wait for it. So it goes to the front of the
 	// queue, and rather than wait long for an older claim it reads without getting a turn.
-	Holding       bool `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
+	Holding bool `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
+	// For how long the owner expects to need the turn. A range allows from 250 ms to a minute.
+	LifeMs        uint32 `protobuf:"varint,4,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1024,13 @@ func (x *Claim) GetHolding() bool {
 		return x.Holding
 	}
 	return false
+}
+
+func (x *Claim) GetLifeMs() uint32 {
+	if x != nil {
+		return x.LifeMs
+	}
+	return 0
 }
 
 type GetResult struct {
@@ -1272,7 +1281,10 @@ type Txn struct {
 	// The writes are unrelated, so a rewind may take back some and leave the others.
 	Alone bool `protobuf:"varint,14,opt,name=alone,proto3" json:"alone,omitempty"`
 	// If set, the anchor: a key that then puts, deletes or adds to. The same in every attempt.
-	Anchor        []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Anchor []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// About when the call began, which gives it its place in every queue. The anchor's leader lowers it to the time
+	// of arrival, or sets that if it is 0. It has no bearing on any answer.
+	Age           int64 `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1422,13 @@ func (x *Txn) GetAnchor() []byte {
 		return x.Anchor
 	}
 	return nil
+}
+
+func (x *Txn) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
 }
 
 type TxnResult struct {
@@ -3237,11 +3256,12 @@ const file_data_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
 	"\x05claim\x18\x03 \x01(\v2\r.ebb.v1.ClaimR\x05claim\x12!\n" +
-	"\fcount_claims\x18\x04 \x01(\bR\vcountClaims\"I\n" +
+	"\fcount_claims\x18\x04 \x01(\bR\vcountClaims\"b\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\aholding\x18\x03 \x01(\bR\aholding\"H\n" +
+	"\aholding\x18\x03 \x01(\bR\aholding\x12\x17\n" +
+	"\alife_ms\x18\x04 \x01(\rR\x06lifeMs\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\xfd\x02\n" +
@@ -3281,7 +3301,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xa6\x03\n" +
+	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xb8\x03\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3300,7 +3320,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06yields\x18\f \x01(\bR\x06yields\x12\x12\n" +
 	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
-	"\x06anchor\x18\x0f \x01(\fR\x06anchor\"f\n" +
+	"\x06anchor\x18\x0f \x01(\fR\x06anchor\x12\x10\n" +
+	"\x03age\x18\x10 \x01(\x03R\x03age\"f\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +

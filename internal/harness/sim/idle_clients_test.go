@@ -42,3 +42,25 @@ func TestIdleClientRetriesATransactionThatNeedsAReceipt(t *testing.T) {
 		}
 	})
 }
+
+// The last time that such a client has heard is seconds old. Were that its age, it would pass every waiter.
+func TestIdleClientWaitsForAnEarlierTurn(t *testing.T) {
+	t.Parallel()
+	runTimed(t, 3, func(c *timed) {
+		key, idle := inRange(0, "k"), []*client.Client{c.client(), c.client()}
+		for _, db := range idle {
+			c.must(c.add(db, key, inRange(1, "k")))
+		}
+		for i, keys := range [][][]byte{{key}, {key, inRange(1, "k")}} {
+			c.driver.Sleep(3 * time.Second)
+			now, err := c.client().Now(c.ctx)
+			c.must(err)
+			claim := &pb.Get{Keys: [][]byte{key}, Claim: &pb.Claim{Owner: 1, Age: int64(now)}}
+			c.newActor().ask(c.replicasOf(string(key))[0], &pb.Request{Op: &pb.Request_Get{Get: claim}})
+			began := c.world.Now()
+			if c.must(c.add(idle[i], keys...)); c.world.Now()-began < 200*time.Millisecond {
+				t.Errorf("a write of %d keys passed the turn", len(keys))
+			}
+		}
+	})
+}

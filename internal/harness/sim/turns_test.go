@@ -65,6 +65,11 @@ func TestUpdateGetsItsTurn(t *testing.T) {
 		{"of two keys beside transfers", [][]byte{hot, warm}, 30 * time.Millisecond, func(c *timed, db *client.Client, worker int) error {
 			return c.add(db, own(2, worker), [][]byte{hot, warm}[worker%2])
 		}},
+		{"with a slow function beside transfers", [][]byte{hot}, time.Second, transfer},
+		{"with a slow function beside updates", [][]byte{hot}, 300 * time.Millisecond, func(c *timed, db *client.Client, _ int) error {
+			_, err := c.update(c.ctx, db, 0, hot)
+			return err
+		}},
 	} {
 		t.Run(scene.name, func(t *testing.T) {
 			t.Parallel()

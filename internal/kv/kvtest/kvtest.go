@@ -120,7 +120,7 @@ func (l *Line) Int(name string, otherwise int64) int64 {
 func (l *Line) Txn() *pb.Txn {
 	t := &pb.Txn{
 		Attempt: uint32(l.Int("attempt", 0)), Tag: l.Option("tag"), User: l.Option("user"), Anchor: []byte(l.Option("anchor")),
-		Alone: l.Flag("alone"), Claim: uint64(l.Int("claim", 0)), Yields: l.Flag("yields"),
+		Alone: l.Flag("alone"), Claim: uint64(l.Int("claim", 0)), Yields: l.Flag("yields"), Age: l.Int("began", 0),
 	}
 	branch := &t.Then
 	when := func(c *pb.Condition) { t.Conditions = append(t.Conditions, c) }

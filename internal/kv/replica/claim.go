@@ -17,8 +17,9 @@ import (
 // has conditions, and is answered only once the writes that they saw have applied.
 
 const (
-	// claimLife bounds how long a dead claimant can keep writers waiting.
-	claimLife = 250 * time.Millisecond
+	// claimLife bounds how long a dead claimant can keep writers waiting, unless it has asked for more, up to longestClaim.
+	claimLife    = 250 * time.Millisecond
+	longestClaim = time.Minute
 	// maxClaimants is the length of queue at which a range refuses claimants who would join its end.
 	maxClaimants = 256
 	// headStart is taken off the age of a claimant who holds a turn elsewhere, in microseconds.
@@ -39,7 +40,8 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 	if ok, answered := r.admit(q, access{applied: next == nil, claims: true, owner: c.Owner}); !ok {
 		return answered
 	}
-	r.addHold(hold{owner: c.Owner, spans: q.keys(), age: c.Age, expires: r.now() + claimLife})
+	life := min(max(claimLife, time.Duration(c.LifeMs)*time.Millisecond), longestClaim)
+	r.addHold(hold{owner: c.Owner, spans: q.keys(), age: c.Age, expires: r.now() + life})
 	if next == nil {
 		return r.read(q, safe, true)
 	}

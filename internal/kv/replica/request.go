@@ -213,6 +213,9 @@ func (q *Request) wait(why string) (answered bool) {
 func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
 	q.arrived, q.since = r.now(), r.env.Clock.Now()
+	if t := q.GetTxn(); t != nil {
+		t.Age = min(cmp.Or(t.Age, q.since), q.since)
+	}
 	q.age = ageOf(q.Request, q.since)
 	q.confirmation.turn = cmp.Or(q.Turn, r.env.Leases.Turn())
 	r.load.count(q)
@@ -252,9 +255,9 @@ func (r *Replica) mayWaitLong(q *Request) bool {
 func ageOf(req *pb.Request, now int64) int64 {
 	switch op := req.Op.(type) {
 	case *pb.Request_Txn:
-		return op.Txn.Start
+		return op.Txn.Age
 	case *pb.Request_Commit:
-		return op.Commit.Txn.GetStart()
+		return keys.Age(op.Commit.Txn)
 	case *pb.Request_Prepare:
 		return op.Prepare.Lock.Age
 	case *pb.Request_Hold:

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -69,6 +70,8 @@ type call struct {
 	cancel context.CancelFunc
 	// age is the router's clock when the call began. It keeps the call's place in a throttle's queue from try to try.
 	age int64
+	// begun is the same moment on the monotonic clock, for a transaction.
+	begun time.Duration
 	// budget is the time that the call had at its start.
 	budget time.Duration
 	// extra is the time that a try needs for its size.
@@ -102,6 +105,9 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 
 func (c *call) begin() {
 	c.age = c.r.clock.Now()
+	if c.txn != nil {
+		c.begun = c.r.rt.Mono()
+	}
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
 	changes := c.hasEffect()
 	if changes || c.txn != nil {
@@ -181,7 +187,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 			op  pb.Request_Txn
 			txn pb.Txn
 		}{txn: pb.Txn{
-			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now,
+			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now, Age: cmp.Or(t.Age, c.ageAt(now)),
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
 			User: t.User, Alone: t.Alone, Anchor: t.Anchor,
 		}}
@@ -196,6 +202,14 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
 	req.Meta, req.Pinned, req.User, req.Wide = c.req.Meta, c.req.Pinned, c.req.User, c.req.Wide
 	return req
+}
+
+// ageAt returns about when a transaction's call began in cluster time, given the router's clock. A client's stands still between responses.
+func (c *call) ageAt(now int64) int64 {
+	if heard := time.Duration(c.r.heard.Load()); heard != 0 {
+		return now + (c.begun - heard).Microseconds()
+	}
+	return c.age
 }
 
 // reply is where one try's response lands. It is reused unless its caller left without it.

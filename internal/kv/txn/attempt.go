@@ -119,7 +119,7 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 		alone := keys.Encloses(hull, keys.Hull(d.Prepared))
 		response, err := a.router.Do(ctx, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{
 			Lock: &pb.Lock{
-				Id: d.Id, Deadline: d.KeepUntil, Age: a.txn.Start, Spans: spans, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
+				Id: d.Id, Deadline: d.KeepUntil, Age: keys.Age(a.txn), Spans: spans, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
 			},
 			Holding: !alone, FailFast: failFast,
 		}}})

@@ -51,10 +51,10 @@ func (c *Coordinator) startGroup(q *queue) {
 	if members == nil {
 		return
 	}
-	g := &group{Coordinator: c, queue: q, members: members, txns: make([]*pb.Txn, len(members)), began: c.rt.Mono(), deadline: deadline, age: members[0].txn.Start}
+	g := &group{Coordinator: c, queue: q, members: members, txns: make([]*pb.Txn, len(members)), began: c.rt.Mono(), deadline: deadline, age: keys.Age(members[0].txn)}
 	var allowed time.Duration
 	for i, m := range members {
-		g.txns[i], g.age, allowed = m.txn, min(g.age, m.txn.Start), max(allowed, m.allowed)
+		g.txns[i], g.age, allowed = m.txn, min(g.age, keys.Age(m.txn)), max(allowed, m.allowed)
 	}
 	g.urgent = len(members) > 1 || locksAny(q.ranges[0], q.contended)
 	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}

@@ -276,7 +276,7 @@ func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
 		return nil, 0
 	}
 	if q.waiting[0].mixes {
-		slices.SortStableFunc(q.waiting, func(a, b *member) int { return cmp.Compare(a.txn.Start, b.txn.Start) })
+		slices.SortStableFunc(q.waiting, func(a, b *member) int { return cmp.Compare(keys.Age(a.txn), keys.Age(b.txn)) })
 	}
 	n, size := 0, 0
 	q.until = q.waiting[0].deadline
