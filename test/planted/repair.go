@@ -53,7 +53,7 @@ func init() {
 		inRule("a late span delete is missed", "storage/query/chains.go", "w.After = q.To", ""),
 		inRule("a plan outlives another rewind", "cluster/repair/read.go", "return ErrStale", "continue"),
 		fault{name: "repair: an exception is never withdrawn", unit: "TestALateWriteCanReleaseATransaction", unitIn: "cluster/repair", edits: []edit{
-			{rule, " || Listed(piece.GetWithdrawn(), txn)", ""},
+			{rule, " || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes())", ""},
 		}},
 		fault{name: "repair: a refusal inside lapsed fences is final", unit: "TestLapsedFencesRefuseNothing", edits: []edit{
 			{"cluster/rewind/planning.go", "case err != nil && (trouble{err: err}).final():", "case false:"},

@@ -154,6 +154,10 @@ type Exceptions struct {
 	// sorted list of 8-byte ids, big-endian.
 	Transactions []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	Withdrawn    []byte `protobuf:"bytes,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The low 4 bytes of the timestamp of each of those, big-endian, which tell two with one id apart.
+	// They are empty in a piece that was logged below cluster version 3.
+	Times          []byte `protobuf:"bytes,5,opt,name=times,proto3" json:"times,omitempty"`
+	WithdrawnTimes []byte `protobuf:"bytes,6,opt,name=withdrawn_times,json=withdrawnTimes,proto3" json:"withdrawn_times,omitempty"`
 	// Sorted by key.
 	Values []*Replayed `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	// For a listed rewind, instead of the rest: some of its keys, as a keys.List.
@@ -209,6 +213,20 @@ func (x *Exceptions) GetTransactions() []byte {
 func (x *Exceptions) GetWithdrawn() []byte {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *Exceptions) GetTimes() []byte {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *Exceptions) GetWithdrawnTimes() []byte {
+	if x != nil {
+		return x.WithdrawnTimes
 	}
 	return nil
 }
@@ -315,12 +333,14 @@ const file_rule_proto_rawDesc = "" +
 	"Dependents\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\b\n" +
 	"\x04UNDO\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"\xa8\x01\n" +
+	"\x03CUT\x10\x02\"\xe7\x01\n" +
 	"\n" +
 	"Exceptions\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\"\n" +
 	"\ftransactions\x18\x02 \x01(\fR\ftransactions\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\fR\twithdrawn\x12(\n" +
+	"\twithdrawn\x18\x03 \x01(\fR\twithdrawn\x12\x14\n" +
+	"\x05times\x18\x05 \x01(\fR\x05times\x12'\n" +
+	"\x0fwithdrawn_times\x18\x06 \x01(\fR\x0ewithdrawnTimes\x12(\n" +
 	"\x06values\x18\x04 \x03(\v2\x10.ebb.v1.ReplayedR\x06values\x12\x12\n" +
 	"\x04keys\x18\n" +
 	" \x01(\fR\x04keys\"d\n" +

@@ -44,15 +44,15 @@ func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
 
 // ask returns a query of the rewind, given the exceptions that it needs, and any whose keys are all that it is about.
 func (p *Plan) ask(exceptions, only []uint32) *pb.PlanQuery {
-	q, txns := &pb.PlanQuery{To: p.To, Rule: p.Rule}, make([]uint64, len(exceptions))
+	q, txns := &pb.PlanQuery{To: p.To, Rule: p.Rule}, make([]chain.Exception, len(exceptions))
 	for i, n := range exceptions {
-		txns[i] = p.nodes.at(n).txn
+		txns[i] = p.nodes.at(n).exception()
 	}
 	for _, n := range only {
 		q.Times = append(q.Times, p.nodes.at(n).at)
 	}
 	slices.Sort(q.Times)
-	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{{Transactions: chain.List(txns)}}
+	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{chain.Piece(chain.Sort(txns), nil)}
 	return q
 }
 

@@ -100,11 +100,12 @@ func (p *Plan) whereabouts(page []transaction) (switched, left *atlas[named]) {
 
 // askWrites returns the query for the listed transactions of a stretch.
 func (p *Plan) askWrites(stretch *pb.Span, found []named, left bool) *pb.PlanQuery {
-	var listed, exceptions, marks []uint64
+	var listed, marks []uint64
+	var exceptions []chain.Exception
 	q := &pb.PlanQuery{To: p.To, Rule: p.Rule}
 	for _, n := range found {
 		if n.exception {
-			exceptions = append(exceptions, n.txn)
+			exceptions = append(exceptions, n.transaction.exception())
 		} else {
 			listed, q.Times = append(listed, n.txn&^chain.Returning), append(q.Times, n.at)
 		}
@@ -115,14 +116,14 @@ func (p *Plan) askWrites(stretch *pb.Span, found []named, left bool) *pb.PlanQue
 		}
 	}
 	slices.Sort(q.Times)
-	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{{Transactions: chain.List(exceptions)}}
+	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{chain.Piece(chain.Sort(exceptions), nil)}
 	q.Writes = &pb.WritesQuery{Transactions: chain.List(listed), First: q.Times[0], Last: q.Times[len(q.Times)-1], Left: left, Marked: chain.List(marks)}
 	return q
 }
 
 // withWrites lists the first few of some transactions, or fails with errEnough if they are too large together.
 func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Transaction, error) {
-	byTxn, size, last := make(map[uint64][]*pb.ListedWrite, len(listed)), 0, listed[len(listed)-1].at
+	byTxn, size, last := make(map[transaction][]*pb.ListedWrite, len(listed)), 0, listed[len(listed)-1].at
 	switched, left := p.whereabouts(listed)
 	wanted := func(a *atlas[named], spans []*pb.Span) [][]*pb.Span {
 		return slices.DeleteFunc(a.stretches(spans, math.MaxInt), func(stretch []*pb.Span) bool {
@@ -140,7 +141,8 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 			last = min(last, result.FirstWrite-1)
 		}
 		for _, w := range result.Writes {
-			byTxn[w.Transaction], size = append(byTxn[w.Transaction], w), size+w.SizeVT()
+			t := transaction{w.Transaction, w.Version.At}
+			byTxn[t], size = append(byTxn[t], w), size+w.SizeVT()
 		}
 		if size > p.env.ListingBytes && len(listed) > 1 {
 			return errEnough
@@ -158,7 +160,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		} else if p.cuts && !stays {
 			fate = pb.Transaction_CUT
 		}
-		page = append(page, &pb.Transaction{At: t.at, Fate: fate, Writes: inKeyOrder(byTxn[t.txn&^chain.Returning])})
+		page = append(page, &pb.Transaction{At: t.at, Fate: fate, Writes: inKeyOrder(byTxn[transaction{t.txn &^ chain.Returning, t.at}])})
 	}
 	return page, err
 }

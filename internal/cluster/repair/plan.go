@@ -57,7 +57,7 @@ type Env struct {
 
 // Limits say how much of a plan is passed on at once.
 type Limits struct {
-	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is a multiple of 8.
+	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is at least chain.ExceptionBytes.
 	PieceBytes int
 	// A page of transactions has at most ListingLength, and is halved until its writes fit in ListingBytes.
 	ListingLength uint64

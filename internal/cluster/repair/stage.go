@@ -12,11 +12,16 @@ import (
 
 // staging is what the ranges have been told in one attempt at the rewind.
 type staging struct {
+	// Untimed leaves the exceptions' times out of what is logged, for a cluster with nodes that do not know them.
+	Untimed bool
+
 	told bitset
 	// toldParts is how many the plan had then.
 	toldParts int
 	sequence  atomic.Uint64
 }
+
+func (t transaction) exception() chain.Exception { return chain.Exception{Txn: t.txn, At: t.at} }
 
 // stagers is how many ranges are told at once.
 const stagers = 1024
@@ -50,16 +55,18 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	nodes := newAtlas(untold)
 	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
-		var added, withdrawn []uint64
+		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {
 			if p.exceptions.has(n) {
-				added = append(added, p.nodes.at(n).txn)
+				added = append(added, p.nodes.at(n).exception())
 			} else {
-				withdrawn = append(withdrawn, p.nodes.at(n).txn)
+				withdrawn = append(withdrawn, p.nodes.at(n).exception())
 			}
 		}
-		for _, piece := range p.env.pieces(chain.List(added), chain.List(withdrawn), within(values, hull)) {
-			piece.Sequence = p.sequence.Add(1)
+		for _, piece := range p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull)) {
+			if piece.Sequence = p.sequence.Add(1); p.Untimed {
+				piece.Times, piece.WithdrawnTimes = nil, nil
+			}
 			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
 			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
 				return err
@@ -75,15 +82,15 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 }
 
 // pieces divides what one range is to be told.
-func (l Limits) pieces(added, withdrawn []byte, values []*ledger) (all []*pb.Exceptions) {
+func (l Limits) pieces(added, withdrawn []chain.Exception, values []*ledger) (all []*pb.Exceptions) {
 	for len(added)+len(withdrawn)+len(values) > 0 {
-		piece, room := new(pb.Exceptions), l.PieceBytes
-		cut := func(list *[]byte) []byte {
-			head := (*list)[:min(len(*list), room)]
-			*list, room = (*list)[len(head):], room-len(head)
+		room := l.PieceBytes
+		cut := func(list *[]chain.Exception) []chain.Exception {
+			head := (*list)[:min(len(*list), room/chain.ExceptionBytes)]
+			*list, room = (*list)[len(head):], room-len(head)*chain.ExceptionBytes
 			return head
 		}
-		piece.Transactions, piece.Withdrawn = cut(&added), cut(&withdrawn)
+		piece := chain.Piece(cut(&added), cut(&withdrawn))
 		for ; len(values) > 0 && room > 0; values = values[1:] {
 			piece.Values, room = append(piece.Values, values[0].result), room-values[0].result.SizeVT()
 		}

@@ -3,9 +3,7 @@ package chain
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -165,7 +163,7 @@ func (r Role) Open() bool { return r >= Leaves }
 func (c *Chain) Decide(r *pb.Rule, exceptions Exceptions) (switched bool) {
 	for i := range c.Writes {
 		w := &c.Writes[i]
-		w.Flips = w.On != w.Role.Ends(w.Role.Open() && len(exceptions) > 0 && exceptions.Has(w.Unit(c.Key, r)))
+		w.Flips = w.On != w.Role.Ends(w.Role.Open() && len(exceptions) > 0 && exceptions.Has(Exception{w.Unit(c.Key, r), w.At}))
 		switched = switched || w.Flips
 	}
 	return switched
@@ -202,9 +200,9 @@ func ExceptionsOf(pieces []*pb.Exceptions) Exceptions {
 }
 
 // Has reports whether a transaction is an exception.
-func (e Exceptions) Has(txn uint64) bool {
+func (e Exceptions) Has(x Exception) bool {
 	for _, piece := range e {
-		if has := Listed(piece.GetTransactions(), txn); has || Listed(piece.GetWithdrawn(), txn) {
+		if has := x.in(piece.GetTransactions(), piece.GetTimes()); has || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes()) {
 			return has
 		}
 	}
@@ -220,22 +218,6 @@ func (e Exceptions) Value(key []byte) *pb.Replayed {
 		}
 	}
 	return nil
-}
-
-// List packs transactions for Listed. It sorts its argument.
-func List(txns []uint64) (packed []byte) {
-	slices.Sort(txns)
-	for _, txn := range slices.Compact(txns) {
-		packed = binary.BigEndian.AppendUint64(packed, txn)
-	}
-	return packed
-}
-
-// Listed reports whether a list has a transaction.
-func Listed(packed []byte, txn uint64) bool {
-	n := len(packed) / 8
-	at := func(i int) uint64 { return binary.BigEndian.Uint64(packed[8*i:]) }
-	return n > 0 && at(0) <= txn && txn <= at(n-1) && at(sort.Search(n, func(i int) bool { return at(i) >= txn })) == txn
 }
 
 // Prefix guesses the kind of record that a key is, to name in advice. It is the key's leading segments as far
