@@ -13,8 +13,8 @@ import (
 // importTagPrefix starts the tag that an import has by default.
 const importTagPrefix = "import:"
 
-// Format1Doubt returns why a filtered rewind that keeps transactions whole cannot be sure of the key, or nil.
-func (c *Chain) Format1Doubt() *pb.Error {
+// Format1Doubt returns why a filtered rewind that keeps transactions whole cannot be sure of the key, or nil. Of several reasons it gives the latest.
+func (c *Chain) Format1Doubt() (doubt *pb.Error) {
 	// concerned says that the rewind switches a write so far, or sets out to.
 	concerned, covered := false, -1
 	for i := range c.Writes {
@@ -26,19 +26,20 @@ func (c *Chain) Format1Doubt() *pb.Error {
 		w := &c.Writes[i]
 		if w.Count == Unknown && w.On {
 			if id, ok := strings.CutPrefix(w.By.Tag, pb.RewindTagPrefix); ok && concerned {
-				return pb.Errorf(pb.Code_REFUSED, "rewind %s was made before Ebb recorded which writes a rewind takes back, and may have taken back some that this one "+
-					"concerns: go back no further than its commit, %d, or let the rewind cut transactions, which leaves the keys of rewind %[1]s as they are", id, w.At)
+				doubt = pb.Errorf(pb.Code_REFUSED, "rewind %s was made before Ebb recorded which writes a rewind takes back, and may have taken back some that this one "+
+					"concerns: go back no further than its commit, %d, rewind its keys without a filter, or let the rewind cut transactions, "+
+					"which leaves those keys as they are", id, w.At)
 			}
 			// Nothing in its own key is why the row stays, or goes.
 			dragged := w.Role == Leaves && !w.Flips && i >= covered || w.Role == Returns && w.Flips && !concerned
 			if dragged && strings.HasPrefix(w.By.Tag, importTagPrefix) {
-				return pb.Errorf(pb.Code_REFUSED, "the import of %d was made before Ebb recorded that rows stand alone, so some of its rows would "+
+				doubt = pb.Errorf(pb.Code_REFUSED, "the import of %d was made before Ebb recorded that rows stand alone, so some of its rows would "+
 					"share the fate of others: let the rewind cut transactions, which decides each row by itself", w.At)
 			}
 		}
 		concerned = concerned || w.Role == Leaves || w.Flips
 	}
-	return nil
+	return doubt
 }
 
 // Format1Revival returns the first deletion of format 1 that a rewind takes back, if the key exists afterwards, or else nil.
