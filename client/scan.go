@@ -14,7 +14,7 @@ import (
 // over. It is for one goroutine.
 //
 // A listing that lasts pins the history that it reads, so it does not fail when its timestamp leaves
-// the retention window.
+// the retention window. If the pin cannot be had it carries on, and may fail with ErrTooOld.
 type Listing[T any] struct {
 	pages iter.Seq2[*pb.PageResult, error]
 	// unpack yields a page's items, and reports whether to go on.

@@ -72,7 +72,7 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 	flags.Var(&port, "port", "the first node's port")
 	settings.add(cmd)
 	addShorten(cmd, &yes)
-	flags.Var(&memory, "memory", "the most memory for each node (default 2GiB)")
+	flags.Var(&memory, "memory", "the memory that each node aims to stay within (default 2GiB)")
 	_ = cmd.MarkFlagDirname("dir")
 	return cmd
 }

@@ -83,7 +83,7 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 	cmd.Flags().Var(&what.leave, "leave", "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().Var(&what.leaveRanges, "leave-range", "never change the keys in `START..END` (repeatable)")
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
-	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default: twice the preview's, and 100)")
+	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count, and 100)")
 	how.add(cmd)
 	return cmd
 }

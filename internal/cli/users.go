@@ -20,9 +20,9 @@ const rightsHelp = `Rights are held over key prefixes:
 
   read     current values
   history  read, and also reads as of a time, history, diff, activity, previews and pins
-  write    put and delete; a transaction's conditions also need read
-  rewind   rewind, undo and cancel; ebb rewind shows a preview first, which needs history
-  admin    all of those; with --all, also users, nodes, settings and status`
+  write    put, delete and add; adds and a transaction's conditions also need read
+  rewind   rewind, undo, cancel and freeze; ebb rewind shows a preview first, which needs history
+  admin    all of those, and split; with --all, also users, nodes, settings and status`
 
 func usersCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
