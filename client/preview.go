@@ -45,6 +45,8 @@ type Preview struct {
 	pin        *route.Pin
 	givenTo    bool
 	lastChosen Timestamp
+	// format1Revivals counts the keys that come back from a deletion of disk format 1.
+	format1Revivals uint64
 }
 
 // ChangeOptions selects among a rewind's changes.
@@ -186,6 +188,7 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 		p.Refusal = refusal(result.Refusal.Message, p.Account)
 	}
 	if result.GetPage() != nil {
+		p.format1Revivals = result.Page.Format1Revivals
 		p.Summary, err = summarize(func(yield func(*pb.PageResult, error) bool) { yield(result.Page, nil) })
 	}
 	return false, err

@@ -50,11 +50,14 @@ const (
 	DoubtfulKeys
 	// UnmatchedNames is a filter with some tags or users that choose nothing. See Preview.UnmatchedNames.
 	UnmatchedNames
+	// RevivesOldKeys is a filtered rewind that would revive keys which the first release deleted. That release kept no
+	// record of span deletes, so a later one may have been meant for them too.
+	RevivesOldKeys
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names")
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.
@@ -100,6 +103,10 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	}
 	if len(p.Lowered) > 0 {
 		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Lowered))
+	}
+	if p.format1Revivals > 0 {
+		add(RevivesOldKeys, "%s that the first release deleted would be revived, even if a later span delete of that release was meant for them too",
+			text.Count(p.format1Revivals, "key"))
 	}
 	if a := p.Account; a.Negative > 0 {
 		add(DoubtfulKeys, "%s would be left below zero: %s", text.Count(a.Negative, "key"), listKeys(a.NegativeKeys, a.Negative))

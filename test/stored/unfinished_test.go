@@ -94,6 +94,13 @@ func repair(t *testing.T, c *client.Client) {
 	good := history[len(history)-1].At
 	damaged := []string{"invoice/1=1000", "total/1=1000", "invoice/2=2000", "total/2=2005", "draft/1", "draft/2", "total/drafts=0"}
 
+	preview := must(c.Preview(ctx, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired"}))(t)
+	preview.Close()
+	warned := slices.ContainsFunc(preview.Warnings, func(w client.Warning) bool { return w.Kind == client.RevivesOldKeys })
+	if warned != strings.Contains(t.Name(), "format1") {
+		t.Errorf("the preview warns of %v", preview.Warnings)
+	}
+
 	// A good write builds on the second invoice's transaction, so that stays whole.
 	kept := must(c.Rewind(ctx, client.RewindPlan{Spans: all, To: good, Filter: client.Filter{Tags: []string{"unrepaired"}}}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=2000", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")

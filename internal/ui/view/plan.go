@@ -206,6 +206,11 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
 		return all // only then can a preview tell their counters from their balances
 	}
+	// Any other refusal but for its discards says that history is too scant to keep transactions whole.
+	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
+		offer("Decide each key by itself, which may cut transactions", func(plan *client.RewindPlan) { plan.Dependents = client.CutTransactions })
+		return all
+	}
 	switch spans := o.worthLeaving(p); {
 	case len(spans) == 0 || Covers(slices.Concat(o.Plan.Leave, spans), o.Plan.Spans): // nothing would be left to rewind
 	case p == nil:

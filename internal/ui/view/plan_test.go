@@ -49,3 +49,10 @@ func TestAlternatives(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalForScantHistoryOffersOnlyToCut(t *testing.T) {
+	o := view.Outcome{Account: client.Account{Kept: 1}}
+	if all := o.Alternatives(&client.Preview{Refusal: client.ErrRefused}); len(all) != 1 || all[0].Plan.Dependents != client.CutTransactions {
+		t.Errorf("it offers %+v", all)
+	}
+}
