@@ -88,7 +88,8 @@ type TransactionWrite struct {
 	// InForce says that the write counts after the rewind.
 	InForce bool
 	// Cause, unless its At is 0, is another write to the key that is why the transaction is kept or
-	// discarded. It has no Value. It is an add only if that could not otherwise be replayed.
+	// discarded, or a later rewind that has switched this write. For a Span it is a write to some key there. It has no Value.
+	// It is an add only if that could not otherwise be replayed.
 	Cause Version
 }
 

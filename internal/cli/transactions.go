@@ -36,7 +36,11 @@ func appendTransaction(dst []byte, t client.Transaction) []byte {
 	for _, w := range t.Writes {
 		steps = append(steps, stepOf(w))
 		if w.Cause.At != 0 {
-			why = append(why, fmt.Sprintf("%s was written at %s under %s", stepWord(w.Key), w.Cause.At, view.Writer(w.Cause.Tag, w.Cause.User)))
+			written := stepWord(w.Key)
+			if w.Span != nil {
+				written = fmt.Sprintf("a key in %q..%q", w.Span.Start, w.Span.End)
+			}
+			why = append(why, fmt.Sprintf("%s was written at %s under %s", written, w.Cause.At, view.Writer(w.Cause.Tag, w.Cause.User)))
 		}
 		if t.Fate == client.Cut && w.InForce && w.Span == nil {
 			why = append(why, stepWord(w.Key)+" stays")

@@ -132,7 +132,7 @@ func (j *Job) counts(r Report) (c Counts) {
 	return c
 }
 
-// totals takes a plain rewind to discard every version after To, and any other the writes that it switches off.
+// totals takes a rewind to discard the writes that it switches off.
 func (j *Job) totals() Totals {
 	t := Totals{Conflicts: len(j.Conflicts)}
 	for _, c := range j.Changes {
@@ -144,12 +144,9 @@ func (j *Job) totals() Totals {
 		default:
 			t.Deleted++
 		}
-		if j.plain() {
-			t.Discarded += len(j.store.History(c.Key, c.Before.At)) - len(j.store.History(c.Key, j.To))
-		}
 	}
 	for w := range j.off {
-		if !w.passes() && !j.plain() {
+		if !w.passes() {
 			t.Discarded++
 		}
 	}
@@ -212,7 +209,7 @@ func (j *Job) verifyTxns(got []TxnReport) error {
 	return nil
 }
 
-// describes reports whether t has all of an entry's writes, as they were made, and a true cause if it is kept.
+// describes reports whether t has all of an entry's writes, as they were made, and a true cause if a filter keeps it.
 func (j *Job) describes(t TxnReport, e Entry) bool {
 	if t.At != e.At || t.Tag != e.Tag || t.User != e.User {
 		return false

@@ -212,6 +212,25 @@ func (c *cluster) killAtRewindStep(r *rewind, steps []func(*pb.Request) bool) {
 	})
 }
 
+// Each try of the write takes longer to arrive than the gap between two rewinds of its key.
+func TestRewindsBackToBackDoNotStarveAWrite(t *testing.T) {
+	play(t, longMemory(3), func(c *cluster) {
+		to := c.write(keySpace...)
+		c.network.Lag = func(req *pb.Request) time.Duration {
+			if req.GetTxn().GetTag() == "slow" {
+				return 200 * time.Millisecond
+			}
+			return 0
+		}
+		defer c.meanwhile(5*time.Millisecond, func(a *actor) {
+			a.timeout = 20 * time.Second
+			a.rewind(rewindOf(points("c"), max(to, c.witness.clock-time.Second.Microseconds()), ""))
+		})()
+		c.require("a write", &c.admin.put("", "c").Call, check.OK)
+		c.require("the slow write", &c.admin.put("slow", "c").Call, check.OK)
+	})
+}
+
 func TestSmallRewindsDoNotStarveALargeOne(t *testing.T) {
 	play(t, longMemory(3), func(c *cluster) {
 		r := c.damage()

@@ -97,6 +97,9 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if err := r.checkThreshold(p.Arm, r.proposedThresholds(), p.Spans); err != nil {
 		return q.fail(err)
 	}
+	if err := r.env.rewinds.checkRespite(p.Spans, r.env.Clock.Now()); err != nil {
+		return q.fail(err)
+	}
 	if r.tooManyMarkers(p.Spans) {
 		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -22,6 +23,41 @@ type recentRewinds struct {
 	list []recentRewind
 	// forgotten is at or above every rewind that has left the list.
 	forgotten int64
+	// respites are for the writes that rewinds have kept sending back, oldest first.
+	respites []respite
+}
+
+// respite keeps new rewinds off some keys for a while. Back to back, they would refuse every try of a write.
+type respite struct {
+	keys  []*pb.Span
+	until int64
+}
+
+const (
+	// A write gets a respite once it has been tried for starvedAfter. respiteLength outlasts the longest pause between two tries.
+	starvedAfter  = int64(time.Second / time.Microsecond)
+	respiteLength = starvedAfter
+	maxRespites   = 64
+)
+
+// sentBack notes that a try has been refused for a rewind.
+func (rs *recentRewinds) sentBack(t *pb.Txn, now int64) {
+	if t.Age == 0 || now-t.Age < starvedAfter {
+		return
+	}
+	if len(rs.respites) == maxRespites {
+		rs.respites = slices.Delete(rs.respites, 0, 1)
+	}
+	rs.respites = append(rs.respites, respite{[]*pb.Span{keys.Hull(keys.OfTxn(t)).CloneVT()}, now + respiteLength})
+}
+
+// checkRespite refuses to arm a rewind of keys that have a respite.
+func (rs *recentRewinds) checkRespite(spans []*pb.Span, now int64) error {
+	rs.respites = slices.DeleteFunc(rs.respites, func(r respite) bool { return r.until <= now })
+	if slices.ContainsFunc(rs.respites, func(r respite) bool { return keys.Meet(r.keys, spans) }) {
+		return pb.Errorf(pb.Code_CONFLICT, "writes that earlier rewinds sent back go first")
+	}
+	return nil
 }
 
 type recentRewind struct {
@@ -74,8 +110,12 @@ func (rs *recentRewinds) after(t *pb.Txn) bool {
 
 // checkSinceRewind refuses a try that may have been sent before a rewind of its keys.
 func (r *Replica) checkSinceRewind(t *pb.Txn) error {
-	if t.Sent < r.lead.began || r.desc.Id != pb.MetaRange && r.env.rewinds.after(t) {
-		return pb.Errorf(pb.Code_STALE, "the write was sent before a rewind or an election in range %d", r.desc.Id)
+	switch {
+	case t.Sent < r.lead.began:
+	case r.desc.Id != pb.MetaRange && r.env.rewinds.after(t):
+		r.env.rewinds.sentBack(t, r.env.Clock.Now())
+	default:
+		return nil
 	}
-	return nil
+	return pb.Errorf(pb.Code_STALE, "the write was sent before a rewind or an election in range %d", r.desc.Id)
 }

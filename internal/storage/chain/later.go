@@ -50,6 +50,16 @@ func (c *Chain) Overrule(r *pb.Rule) {
 // Overruled reports whether Overrule has found the write, which makes its transaction an exception.
 func (w *Write) Overruled() bool { return w.Moved && w.Role.Open() }
 
+// LastSwitchOf returns the timestamp of the latest switch of the write with a timestamp, or 0.
+func (c *Chain) LastSwitchOf(at int64) int64 {
+	for _, s := range slices.Backward(c.Switches) {
+		if _, found := slices.BinarySearch(c.flips[s.first:s.end], int32(c.After(at-1))); found {
+			return s.At
+		}
+	}
+	return 0
+}
+
 // switchAt returns the index of the switch with a timestamp, or -1.
 func (c *Chain) switchAt(at int64) int {
 	if i, found := slices.BinarySearchFunc(c.Switches, at, func(s Switch, at int64) int { return cmp.Compare(s.At, at) }); found {

@@ -40,7 +40,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if c.skipKnown(p.request.Spans[0].Start); q.Summary {
 		c.totals = p.newChanges(true)
 	}
-	if c.countsOnly() {
+	if !q.Rule.Selective() || q.Locate {
 		return c.walk(nil)
 	}
 	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
@@ -50,21 +50,25 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	}
 	// A new span delete builds on keys that it does not write.
 	var erased []*pb.Span
-	var open []mvcc.SpanDelete
+	// Those that are off or left count too, so that a listing knows where to ask for them.
+	var counted []mvcc.SpanDelete
 	for _, d := range passes.all {
-		switch w := d.Writes[0]; {
+		switch w := &d.Writes[0]; {
+		case q.Tally:
+			w.Role = chain.StaysOff
 		case q.Since != 0 && d.LastSwitch() > q.Since:
 			c.pack(chain.Stale, &chain.Chain{})
 			return nil
 		case w.At > q.Since && w.Role != chain.StaysOff:
-			if erased = append(erased, d.Hull); w.Role != chain.StaysOn {
-				open = append(open, d)
-			}
+			erased = append(erased, d.Hull)
+		}
+		if w := d.Writes[0]; w.At > q.Since && w.Counted {
+			counted = append(counted, d)
 		}
 	}
 	err = c.walk(erased)
 	// These come last, since they could fill the page and leave it room for only one key.
-	for _, d := range open {
+	for _, d := range counted {
 		if p.covered(d.Hull.Start) {
 			c.count(d.Writes)
 		}

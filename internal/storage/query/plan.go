@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -69,31 +70,42 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 	if !summary && !listing && pl.onlyTag == "" {
 		v = c.AsOf(pl.to)
 	}
-	stacked := false
-	for listed := 0; pl.discards(c, v); v = c.Before(v) {
+	listed := 0
+	discard := func(v mvcc.Version) {
 		if summary {
-			s := c.Load(v)
-			pl.out.written(s.Tag, v.At).Discarded++
-			stacked = stacked || s.RewoundTo != 0
+			pl.out.written(c.Load(v).Tag, v.At).Discarded++
 		} else if listing {
 			listed = pl.out.listDiscarded(change, c, v, listed)
 		}
+	}
+	for ; pl.discards(c, v); v = c.Before(v) {
+		if pl.onlyTag == "" && c.Load(v).RewoundTo != 0 {
+			pl.discardBeneath(c, v.At, discard)
+			v = c.AsOf(pl.to)
+			break
+		}
+		discard(v)
 	}
 	pl.out.count(newest.Tag, newestAt, newest.Exists, c.Load(v).Exists)
 	if change != nil {
 		change.After = c.Copy(v)
 		pl.out.add(change)
 	}
-	if stacked && pl.onlyTag == "" {
-		writes := c.Chain(pl.to, newestAt)
-		writes.Assign(pl.to, nil)
-		for _, w := range writes.Writes {
-			if w.Role == chain.Returns {
-				pl.out.summary.BroughtBack++
-			}
+	return true
+}
+
+// discardBeneath passes on, newest first, those of a key's writes beneath an earlier rewind that are in force and go.
+// That rewind's version is no write, and what it took back is not discarded again.
+func (pl *planner) discardBeneath(c *mvcc.Cursor, rewound int64, discard func(mvcc.Version)) {
+	writes := c.Chain(pl.to, rewound)
+	writes.Assign(pl.to, nil)
+	for _, w := range slices.Backward(slices.Clone(writes.Writes)) { // reading a version may replay the key again
+		if w.Role == chain.Goes {
+			discard(c.AsOf(w.At))
+		} else if w.Role == chain.Returns && pl.out.summary != nil {
+			pl.out.summary.BroughtBack++
 		}
 	}
-	return true
 }
 
 // conflict reports a key that the filter leaves alone, if the filter's tag wrote it earlier.

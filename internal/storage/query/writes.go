@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -29,18 +30,25 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if err != nil {
 		return err
 	}
+	// barred has the span deletes that stay off for what lies beneath, and why, once that is known.
+	barred := map[uint64]*spanCause{}
 	for _, d := range passes.all {
-		if !wanted.Left {
-			d.Decide(q.Rule, exceptions)
+		if wanted.Left {
+			continue
+		}
+		d.Decide(q.Rule, exceptions)
+		if w := d.Writes[0]; isWanted(w) && w.Role == chain.Returns && w.On == w.Flips {
+			barred[w.Txn] = nil
 		}
 	}
-	// The keys to visit are those written in the transactions' own time. That of an undo's may have left the window.
+	// The keys to visit are those written in the transactions' own time. That of an undo's may have left the window,
+	// and what bars a span delete may be in any key.
 	walk := mvcc.Walk{Spans: p.request.Spans, After: wanted.First - 1, UpTo: min(wanted.Last, p.request.At), SeesLater: true, Budget: p.Work}
-	if walk.After < q.To {
+	if walk.After < q.To || len(barred) > 0 {
 		walk.After, walk.UpTo = q.To, p.request.At
 	}
 	unswitched := sync.OnceValue(func() bool { return wanted.First > q.To && p.reader.NoRewind(p.request.Spans, q.To, p.request.At) })
-	if len(q.Times) > 0 {
+	if len(q.Times) > 0 && len(barred) == 0 {
 		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
 	}
 	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
@@ -48,18 +56,22 @@ func (p *page) writes(q *pb.PlanQuery) error {
 			return false
 		}
 		var writes *chain.Chain
-		if (wanted.Left || chain.Listed(wanted.Marked, chain.OnlyAdded(c.Key()))) && unswitched() {
+		if (wanted.Left || chain.Listed(wanted.Marked, chain.OnlyAdded(c.Key()))) && len(barred) == 0 && unswitched() {
 			writes = c.Since(wanted.First-1, min(wanted.Last, p.request.At), nil) // no other write says anything of these
 		} else {
 			writes = c.Chain(q.To, p.request.At)
 		}
-		if !slices.ContainsFunc(writes.Writes, isWanted) {
+		if len(barred) == 0 && !slices.ContainsFunc(writes.Writes, isWanted) {
 			return true
 		}
 		if writes.Assign(q.To, q.Rule); !wanted.Left {
 			writes.Decide(q.Rule, exceptions)
+			writes.Overrule(q.Rule)
 		}
 		all, began := passes.covering(writes), p.size
+		if len(barred) > 0 {
+			passes.explain(writes, barred)
+		}
 		for i, cause := range causes(c.Key(), all, wanted.Marked) {
 			if w := all[i]; w.Kind != chain.Pass && isWanted(w) {
 				if p.size-began >= keyPages*p.Bytes {
@@ -71,18 +83,22 @@ func (p *page) writes(q *pb.PlanQuery) error {
 				listed := p.list(w, c.Key(), version)
 				if cause != nil && !wanted.Left {
 					listed.Cause = versionOf(*cause)
+				} else if undone := q.Rule.GetUndoes(); undone != 0 && w.Moved && writes.LastSwitchOf(w.At) > undone {
+					later := c.AsOf(writes.LastSwitchOf(w.At))
+					listed.Cause = c.Load(later).Version(later.At)
+					listed.Cause.Value = nil
 				}
 			}
 		}
 		return true
 	})
 	p.result.More = p.result.Resume != nil
-	p.listSpans(slices.DeleteFunc(passes.all, func(d mvcc.SpanDelete) bool { return !isWanted(d.Writes[0]) }))
+	p.listSpans(slices.DeleteFunc(passes.all, func(d mvcc.SpanDelete) bool { return !isWanted(d.Writes[0]) }), barred)
 	return err
 }
 
 // listSpans lists some span deletes, as far as the page's pass went. If they have too many pieces, it lists the oldest.
-func (p *page) listSpans(all []mvcc.SpanDelete) {
+func (p *page) listSpans(all []mvcc.SpanDelete, barred map[uint64]*spanCause) {
 	slices.SortStableFunc(all, func(a, b mvcc.SpanDelete) int { return cmp.Compare(a.Writes[0].At, b.Writes[0].At) })
 	began := p.size
 	for _, d := range all {
@@ -94,8 +110,36 @@ func (p *page) listSpans(all []mvcc.SpanDelete) {
 		for _, span := range d.Spans(&pb.Span{End: p.result.Resume}) {
 			listed := p.list(w, span.Start, versionOf(w))
 			listed.Span, listed.End = true, span.End
+			if cause := barred[w.Txn]; cause != nil && keys.Contains(span, cause.key) {
+				listed.Cause = cause.write
+			}
 		}
 	}
+}
+
+// spanCause is a write to a key that a span delete found absent, and which is not as the span delete found it.
+type spanCause struct {
+	key   []byte
+	write *pb.Version
+}
+
+// explain gives a cause to those of some span deletes that lack one, and passed over a write of the present key that has moved.
+func (s *spanDeletes) explain(c *chain.Chain, barred map[uint64]*spanCause) {
+	i := slices.IndexFunc(c.Writes, func(w chain.Write) bool { return hasMoved(&w) })
+	if i < 0 {
+		return
+	}
+	s.between(c.Key, c.Writes[i].At, nil, func(pass chain.Write) bool {
+		if cause, wanted := barred[pass.Txn]; wanted && cause == nil && pass.Role == chain.Returns {
+			barred[pass.Txn] = &spanCause{bytes.Clone(c.Key), versionOf(c.Writes[i])}
+		}
+		return true
+	})
+}
+
+// hasMoved reports whether a decided write ends otherwise than the writes that return above it need.
+func hasMoved(w *chain.Write) bool {
+	return w.Kind != chain.Pass && (w.Moved || w.Role.Open() && w.On != w.Flips == (w.Role == chain.Leaves))
 }
 
 func (p *page) list(w chain.Write, key []byte, v *pb.Version) *pb.ListedWrite {
@@ -127,7 +171,7 @@ func causes(key []byte, writes []chain.Write, marked []byte) []*chain.Write {
 		if w.Role == chain.Returns && builds(w, chain.Returns) {
 			found[i] = moved
 		}
-		if on := w.On != w.Flips; w.Kind != chain.Pass && (w.Moved || w.Role.Open() && on == (w.Role == chain.Leaves)) {
+		if hasMoved(w) {
 			moved = w
 		}
 	}

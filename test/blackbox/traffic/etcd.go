@@ -181,7 +181,8 @@ func (e *etcd) branch(op *record.Op, succeeded bool) []*etcdpb.RequestOp {
 		return &etcdpb.RequestOp{Request: &etcdpb.RequestOp_RequestPut{RequestPut: &etcdpb.PutRequest{Key: key, Value: []byte(value)}}}
 	}
 	writes := convert(op.Branch(succeeded), func(w record.Write) *etcdpb.RequestOp {
-		key, end := e.space.key(w.Span.From), e.space.key(w.Span.To)
+		span := e.space.span(w.Span)
+		key, end := span.Start, span.End
 		switch w.Action {
 		case record.Put:
 			return put(key, w.Value)
