@@ -24,11 +24,13 @@ type webRoute struct {
 	handler  http.Handler
 }
 
+const metricsRoute = "GET /metrics"
+
 func (f *front) webRoutes() []webRoute {
 	return append(f.consoleRoutes(), []webRoute{
 		{"GET /healthz", anyone, probe(func() bool { return true })},
 		{"GET /readyz", anyone, probe(f.ready)},
-		{"GET /metrics", users, metrics.Handler(f.measure)},
+		{metricsRoute, users, metrics.Handler(f.measure)},
 		{"GET /debug/pprof/", administrators, http.HandlerFunc(pprof.Index)},
 		{"GET /debug/pprof/profile", administrators, http.HandlerFunc(pprof.Profile)},
 		{"GET /debug/pprof/trace", administrators, http.HandlerFunc(pprof.Trace)},
@@ -63,7 +65,11 @@ func (f *front) admitWeb(route webRoute) http.Handler {
 		session, login := f.guard.LoginHTTP(r)
 		err := route.audience.admit(session, login)
 		if err == nil && route.audience != anyone {
-			err = cmp.Or(f.node.Left(), conn.seat.LoggedIn(false))
+			// A node that has left cannot tell who is still a user. Without logins, its own metrics need no such word.
+			if route.pattern != metricsRoute || f.guard.Secure() {
+				err = f.node.Left()
+			}
+			err = cmp.Or(err, conn.seat.LoggedIn(false))
 		}
 		if !conn.seat.known.Load() {
 			w.Header().Set("Connection", "close")
