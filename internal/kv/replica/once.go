@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // A transaction applies once because of two rules at its anchor.
@@ -98,9 +96,7 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 		return nil, false, q.wait(describe(r.locks[i].Lock))
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
-		if *s = (search{r.searchEarlier(q, t), logged}); s.lookup == nil {
-			return nil, false, true
-		}
+		*s = search{r.searchEarlier(q), logged}
 	}
 	switch {
 	case !s.done:
@@ -112,49 +108,6 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 		r.unclaim(t.Claim)
 	}
 	return s.earlier, true, false
-}
-
-func (r *Replica) searchEarlier(q *Request, t *pb.Txn) *lookup {
-	anchor, byReceipt, within := keys.Anchor(t), keys.NeedsReceipt(t), keys.TxnWithin(t, r.desc.Span)
-	var receipt *pb.Outcome
-	// complete says that what an earlier attempt left would still be there.
-	complete := r.applied.Threshold <= t.Start
-	if byReceipt {
-		complete = r.env.Clock.Now() <= t.Start+receiptLife
-		if d := r.receipts[requestID{t.Client, t.Sequence}]; d != nil {
-			receipt = d.Outcome
-		}
-	}
-	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
-		at, succeeded := receipt.GetAt(), receipt.GetSucceeded()
-		if !byReceipt {
-			succeeded = true
-			if at, l.err = reader.FindRequest(anchor, t.Start, t.Client, t.Sequence); l.err != nil {
-				return nil
-			}
-		}
-		if at != 0 {
-			if l.earlier = written(at, succeeded); within {
-				l.earlier.Sums, l.err = sumsAt(reader, keys.Branch(t, succeeded), at)
-			}
-		} else if !complete {
-			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(anchor)))
-		}
-		return nil
-	})
-}
-
-// sumsAt returns the results of the adds of a branch that committed at a timestamp.
-func sumsAt(reader *mvcc.Reader, branch []*pb.Write, at int64) (sums []int64, err error) {
-	for _, key := range keys.Added(branch) {
-		v, err := reader.Get(key, at)
-		if err != nil {
-			return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the result of its add to %q cannot be read: %v", key, err)
-		}
-		sum, _ := keys.Number(v.Exists, v.Value)
-		sums = append(sums, sum)
-	}
-	return sums, nil
 }
 
 func written(at int64, succeeded bool) *pb.TxnResult {

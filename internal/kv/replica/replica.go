@@ -149,6 +149,8 @@ type leadership struct {
 	// withdrawn are the last updates that gave up claims which may still be on their way.
 	withdrawn []withdrawal
 	retries   map[requestID]retry
+	// searches has an entry for each search under way, with the retries that wait for the next.
+	searches map[searchName][]*lookup
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span

@@ -129,7 +129,7 @@ func TestReaderKeepsItsView(t *testing.T) {
 	})
 }
 
-func TestFindRequest(t *testing.T) {
+func TestFindRequests(t *testing.T) {
 	f := newFixture(t)
 	f.commit(func(b *Batch) {
 		for i := range uint64(20) {
@@ -143,7 +143,10 @@ func TestFindRequest(t *testing.T) {
 			client, sequence uint64
 			want             int64
 		}{{0, 7, 0, 10}, {12, 7, 3, 13}, {13, 7, 3, 0}, {0, 8, 3, 0}, {0, 7, 19, 29}} {
-			if at, err := r.FindRequest([]byte("k"), c.after, c.client, c.sequence); at != c.want || err != nil {
+			sought := Request{c.client, c.sequence}
+			found := map[Request]int64{sought: 0}
+			err := r.FindRequests([]byte("k"), c.after, found)
+			if at := found[sought]; at != c.want || err != nil {
 				t.Errorf("%+v: got %d, %v", c, at, err)
 			}
 		}

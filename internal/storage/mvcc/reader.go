@@ -167,18 +167,25 @@ func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
 	return v, nil
 }
 
-// FindRequest returns the timestamp of the key's version above after that a request wrote, or 0.
-func (r *Reader) FindRequest(key []byte, after int64, client, sequence uint64) (at int64, err error) {
-	after = max(after, 0)
-	err = r.Visit(key, func(h *History) {
-		for ts := h.find(math.MaxInt64); ts > after && h.decode(); ts = h.find(ts - 1) {
-			if h.decoded.Client == client && h.decoded.Sequence == sequence {
-				at = ts
-				return
+// Request names the request that wrote a version.
+type Request struct{ Client, Sequence uint64 }
+
+// FindRequests looks, in one pass, for the key's versions above after that some requests wrote.
+// They are the keys of found, with the value 0, which it replaces with each version's timestamp.
+func (r *Reader) FindRequests(key []byte, after int64, found map[Request]int64) error {
+	missing := len(found)
+	if missing == 0 {
+		return nil
+	}
+	return r.Visit(key, func(h *History) {
+		for ts := h.find(math.MaxInt64); missing > 0 && ts > max(after, 0) && h.decode(); ts = h.find(ts - 1) {
+			by := Request{h.decoded.Client, h.decoded.Sequence}
+			if at, sought := found[by]; sought && at == 0 {
+				found[by] = ts
+				missing--
 			}
 		}
 	})
-	return at, err
 }
 
 // ChangedSince reports whether a key in span has a logical version after since, deletions included.

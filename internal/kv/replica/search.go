@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A retry looks for its earlier try among the versions that its anchor has had since the call began. At a hot key
+// those are hundreds of thousands, and a client that comes back has thousands of retries. So an anchor has one
+// search under way at a time, and the retries that arrive meanwhile share the next.
+
+// searchName says which retries share a search. One that began long before the others would make theirs as long as its own.
+type searchName struct {
+	anchor string
+	period int64
+}
+
+// searchEarlier returns a lookup of a retry's earlier try, in a state of the range that is no older than the present.
+func (r *Replica) searchEarlier(q *Request) *lookup {
+	t, l := q.GetTxn(), &lookup{request: q, lead: r.lead}
+	name := searchName{string(keys.Anchor(t)), t.Start / memory}
+	if next, running := r.lead.searches[name]; running {
+		r.lead.searches[name] = append(next, l)
+	} else {
+		r.startSearch(name, []*lookup{l})
+	}
+	return l
+}
+
+func (r *Replica) startSearch(name searchName, retries []*lookup) {
+	lead, sought := r.lead, make([]soughtTry, len(retries))
+	for i, l := range retries {
+		sought[i] = r.describeTry(l.request.GetTxn())
+	}
+	finish := func(err error) {
+		for i, l := range retries {
+			if l.done, l.earlier, l.err = true, sought[i].result, sought[i].err; err != nil {
+				l.err = err
+			}
+		}
+		next := lead.searches[name]
+		if delete(lead.searches, name); len(next) > 0 && r.lead == lead {
+			r.startSearch(name, next)
+		}
+	}
+	if lead.searches == nil {
+		lead.searches = map[searchName][]*lookup{}
+	}
+	lead.searches[name] = nil
+	// The search belongs to no one request, and a refusal is for them all.
+	all := &Request{Done: func(refusal *pb.Response) { finish(refusal.Error) }}
+	r.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
+		l.err = findTries(reader, []byte(name.anchor), sought)
+		return func() { finish(l.err) }
+	})
+}
+
+// soughtTry is what a search knows and learns of one transaction.
+type soughtTry struct {
+	txn       *pb.Txn
+	byReceipt bool
+	receipt   *pb.Outcome
+	// complete says that what an earlier attempt left would still be there, and within that all its keys are in the range.
+	complete, within bool
+
+	result *pb.TxnResult
+	err    error
+}
+
+func (r *Replica) describeTry(t *pb.Txn) soughtTry {
+	s := soughtTry{txn: t, byReceipt: keys.NeedsReceipt(t), complete: r.applied.Threshold <= t.Start, within: keys.TxnWithin(t, r.desc.Span)}
+	if s.byReceipt {
+		s.complete = r.env.Clock.Now() <= t.Start+receiptLife
+		if d := r.receipts[requestID{t.Client, t.Sequence}]; d != nil {
+			s.receipt = d.Outcome
+		}
+	}
+	return s
+}
+
+// findTries runs off the loop.
+func findTries(reader *mvcc.Reader, anchor []byte, sought []soughtTry) error {
+	found, after := map[mvcc.Request]int64{}, int64(math.MaxInt64)
+	for _, s := range sought {
+		if t := s.txn; !s.byReceipt {
+			found[mvcc.Request{Client: t.Client, Sequence: t.Sequence}], after = 0, min(after, t.Start)
+		}
+	}
+	if err := reader.FindRequests(anchor, after, found); err != nil {
+		return err
+	}
+	for i := range sought {
+		s := &sought[i]
+		at, succeeded := s.receipt.GetAt(), s.receipt.GetSucceeded()
+		if !s.byReceipt {
+			at, succeeded = found[mvcc.Request{Client: s.txn.Client, Sequence: s.txn.Sequence}], true
+		}
+		if at != 0 {
+			if s.result = written(at, succeeded); s.within {
+				s.result.Sums, s.err = sumsAt(reader, keys.Branch(s.txn, succeeded), at)
+			}
+		} else if !s.complete {
+			s.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try of the write to %s was interrupted too long ago to tell whether it applied", keys.Format(keys.Point(anchor)))
+		}
+	}
+	return nil
+}
+
+// sumsAt returns the results of the adds of a branch that committed at a timestamp.
+func sumsAt(reader *mvcc.Reader, branch []*pb.Write, at int64) (sums []int64, err error) {
+	for _, key := range keys.Added(branch) {
+		v, err := reader.Get(key, at)
+		if err != nil {
+			return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the result of its add to %q cannot be read: %v", key, err)
+		}
+		sum, _ := keys.Number(v.Exists, v.Value)
+		sums = append(sums, sum)
+	}
+	return sums, nil
+}
