@@ -64,6 +64,7 @@ type Options struct {
 	Cluster uint64
 	// Timeout bounds each call whose context has no deadline. In a listing it bounds each page, so
 	// that a scan may take as long as it keeps moving.
+	// The time that a page or a large write spends crossing a slow link is allowed on top.
 	Timeout time.Duration
 	// Tag labels every write, for example with the deploy that makes it, so that a rewind can undo
 	// just those writes.

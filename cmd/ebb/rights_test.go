@@ -64,3 +64,12 @@ func TestScanOfManySpansIsPinnedWithinTheRights(t *testing.T) {
 	s.run(`ebb export --spans-from spans --token-file token --timeout 1m |
 		{ until ebb pin --json | grep -q scan/; do test $SECONDS -lt 60 || exit 1; sleep 0.2; done; cat >/dev/null; }`)
 }
+
+func TestAQuotedPrefixIsGrantedAndRevoked(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u")
+	s.run(`ebb users grant u read --quoted --prefix '"a\x2f"'`)
+	s.run("ebb users revoke u read --prefix a/")
+	s.exits(2, `ebb users grant u read --quoted --prefix '""'`).says("--prefix is empty")
+}

@@ -16,9 +16,10 @@ A write was dated before it was queued, and is refused 10 s after its date.
 | A client's long write is timed and dated from its last chunk, by fields that follow its encoding | Writes that take over 10 s to send | |
 
 The new date is taken only if the caller still waits, and otherwise the write is withdrawn. So it says what the first date said. A node never renews one, since it may be writing for someone else.
+I first took the date from the client's clock as it stood, forgetting that it moves only with responses, and an upload has none. So the client asks for the time twice a second meanwhile.
 Not charging any call on a busy connection was simpler, but a read from a stuck replica would then never move on.
 
 **Cost.** A scan or an import takes a few round trips to reach its full width. A call without a deadline can outlast the client's timeout while its bytes move.
-That holds for its first try only: after a refusal or a failover, the retry must fit in what is left of the timeout.
+`GetMany` of several keys must still fit in it.
 
-**Test.** `TestAnswersThatKeepArrivingDoNotTimeOut`, `TestALongWriteIsTimedAndDatedFromItsEnd`, `TestTheLimitFollowsTheLink` and `TestNoBatchWaitsLongOnASlowLink`.
+**Test.** `TestAnswersThatKeepArrivingDoNotTimeOut`, `TestALongWriteIsTimedAndDatedFromItsEnd`, `TestALongWriteGetsANewDateOnlyWhileItsCallerWaits`, `TestTheLimitFollowsTheLink` and `TestNoBatchWaitsLongOnASlowLink`.

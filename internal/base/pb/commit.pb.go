@@ -1332,7 +1332,9 @@ type Hold struct {
 	Spans []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Age   int64                  `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
 	// The read's spans in all ranges, unless they are many. They show when it and a commit wait for each other.
-	Whole         []*Span `protobuf:"bytes,4,rep,name=whole,proto3" json:"whole,omitempty"`
+	Whole []*Span `protobuf:"bytes,4,rep,name=whole,proto3" json:"whole,omitempty"`
+	// How much longer than usual the hold must last, for the reader's ranges are far from it.
+	ExtraMs       uint32 `protobuf:"varint,5,opt,name=extra_ms,json=extraMs,proto3" json:"extra_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1395,13 @@ func (x *Hold) GetWhole() []*Span {
 		return x.Whole
 	}
 	return nil
+}
+
+func (x *Hold) GetExtraMs() uint32 {
+	if x != nil {
+		return x.ExtraMs
+	}
+	return 0
 }
 
 // Release moves the clock past at and drops a hold. It fails with CONFLICT unless the hold was unbroken.
@@ -1567,12 +1576,13 @@ const file_commit_proto_rawDesc = "" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"=\n" +
 	"\x05Probe\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
-	"\x03arm\x18\x02 \x01(\x03R\x03arm\"\x80\x01\n" +
+	"\x03arm\x18\x02 \x01(\x03R\x03arm\"\x9b\x01\n" +
 	"\x04Hold\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x03R\x03age\x12\"\n" +
-	"\x05whole\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05whole\"]\n" +
+	"\x05whole\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05whole\x12\x19\n" +
+	"\bextra_ms\x18\x05 \x01(\rR\aextraMs\"]\n" +
 	"\aRelease\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +

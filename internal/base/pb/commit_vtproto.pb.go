@@ -452,6 +452,7 @@ func (m *Hold) CloneVT() *Hold {
 	r := new(Hold)
 	r.Id = m.Id.CloneVT()
 	r.Age = m.Age
+	r.ExtraMs = m.ExtraMs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -1785,6 +1786,11 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtraMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Whole) > 0 {
 		for iNdEx := len(m.Whole) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Whole[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2392,6 +2398,9 @@ func (m *Hold) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExtraMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtraMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5755,6 +5764,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraMs", wireType)
+			}
+			m.ExtraMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9245,6 +9273,25 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraMs", wireType)
+			}
+			m.ExtraMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,8 +7,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// holdLife bounds how long a dead reader can keep writers waiting.
-const holdLife = 500 * time.Millisecond
+// holdLife bounds how long a dead reader can keep writers waiting. A distant one may ask for up to maxHoldExtra more.
+const holdLife, maxHoldExtra = 500 * time.Millisecond, 1500 * time.Millisecond
 
 // hold keeps writers off some keys. It lives only in the leader's memory: a reader learns from
 // Release whether it lasted, and a claim is a courtesy that conditions back up.
@@ -31,7 +31,8 @@ func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
 		return answered
 	}
 	now := r.env.Clock.Now()
-	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + holdLife, why: "a read across ranges"})
+	life := holdLife + min(time.Duration(h.ExtraMs)*time.Millisecond, maxHoldExtra)
+	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + life, why: "a read across ranges"})
 	return q.reply(&pb.Response{At: now})
 }
 

@@ -68,6 +68,8 @@ type call struct {
 	// began is set while the router's own timeout applies and is not yet part of ctx.
 	began  time.Time
 	cancel context.CancelFunc
+	// unbound is ctx as it was without that timeout, once it is part of it.
+	unbound context.Context
 	// age is the router's clock when the call began. It keeps the call's place in a throttle's queue from try to try.
 	age int64
 	// begun is the same moment on the monotonic clock, for a transaction.
@@ -126,6 +128,7 @@ func (c *call) begin() {
 func (c *call) bound() {
 	if !c.began.IsZero() {
 		spent := min(max(c.r.rt.Wall().Sub(c.began), 0), c.tryLimit())
+		c.unbound = c.ctx
 		c.ctx, c.cancel = c.r.rt.WithTimeout(c.ctx, c.r.cfg.Timeout-spent)
 		c.began = time.Time{}
 	}
@@ -239,6 +242,9 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 	if refusal != nil {
 		return refusal
 	}
+	if _, times := c.r.cfg.Network.(Uploader); times && c.unbound != nil {
+		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)
+	}
 	p := c.r.replies.Get().(*reply)
 	if c.send(t, p.done); !p.arrived.Wait(c.ctx, sched.Forever) {
 		return &pb.Response{Error: errAbandoned}
@@ -288,7 +294,7 @@ func (c *call) send(t outgoing, done func(*pb.Response)) {
 	if t.address == "" {
 		c.r.cfg.Local(t.req, done)
 	} else {
-		c.r.cfg.Network.Send(t.address, t.req, done)
+		c.transmit(t, done)
 	}
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 
 const (
 	// releaseLimit bounds releasing holds. They soon expire by themselves.
-	releaseLimit = 500 * time.Millisecond
+	releaseLimit = time.Second
+	// farAway is the time for a release from which the usual hold may be too short. A hold must last two round trips and a half.
+	farAway = 100 * time.Millisecond
 	// watchEvery is how often a read that is waiting for holds looks whether one of its ranges has lost its leader.
 	watchEvery = 20 * time.Millisecond
 	// fewSpans is the most that are worth sending to every range.
@@ -25,7 +28,7 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 	if !in.Linearizable {
 		return c.probe(ctx, in.Spans)
 	}
-	age := c.clock.Now()
+	age, distance := c.clock.Now(), time.Duration(0)
 	// Each try holds writers off the ranges that answer, so one that keeps failing must not keep coming.
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		d, err := c.router.Divide(ctx, in.Spans)
@@ -41,7 +44,7 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 				return 0, err
 			}
 		}
-		at, err := c.freeze(ctx, in.Spans, age)
+		at, err := c.freeze(ctx, in.Spans, age, &distance)
 		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
 		if !overtaken {
 			return at, err
@@ -67,21 +70,31 @@ func (c *Coordinator) probe(ctx context.Context, spans []*pb.Span) (int64, error
 
 // freeze holds writers off all of spans at once, and moves every range's clock past the highest.
 // What the ranges held at that moment is then exactly their state as of that timestamp.
-func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64) (int64, error) {
+//
+// distance is how long the slowest release of the last try took, and is set for the next. Unlike a hold, a release waits for no writer.
+func (c *Coordinator) freeze(ctx context.Context, spans []*pb.Span, age int64, distance *time.Duration) (int64, error) {
 	id := c.newID()
 	var whole []*pb.Span
 	if len(spans) <= fewSpans {
 		whole = spans
 	}
-	at, held, err := c.hold(ctx, &pb.Hold{Id: id, Spans: spans, Age: age, Whole: whole})
+	h := &pb.Hold{Id: id, Spans: spans, Age: age, Whole: whole}
+	if *distance >= farAway {
+		h.ExtraMs = uint32(2 * distance.Milliseconds())
+	}
+	at, held, err := c.hold(ctx, h)
 
 	// Writers are waiting for the releases, even if the reader no longer is.
 	ctx, cancel := c.rt.WithTimeout(context.Background(), releaseLimit)
 	defer cancel()
-	errs := make([]error, len(held))
+	errs, took, began := make([]error, len(held)), make([]time.Duration, len(held)+1), c.rt.Mono()
 	sched.Parallel(c.rt, len(held), width, func(i int) {
 		_, errs[i] = c.router.Do(ctx, &pb.Request{Op: &pb.Request_Release{Release: &pb.Release{Id: id, Spans: held[i], At: at}}})
+		if errs[i] == nil || pb.Is(errs[i], pb.Code_CONFLICT) {
+			took[i] = c.rt.Mono() - began
+		}
 	})
+	*distance = slices.Max(took)
 	for _, broken := range errs {
 		if err == nil && broken != nil {
 			err = pb.Errorf(pb.Code_CONFLICT, "%v", broken)
@@ -104,7 +117,7 @@ func (c *Coordinator) hold(ctx context.Context, h *pb.Hold) (at int64, held [][]
 	})
 	var mu sync.Mutex
 	err = c.router.Each(watched, h.Spans, 4*width, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: h.Id, Spans: part, Age: h.Age, Whole: h.Whole}}})
+		response, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_Hold{Hold: &pb.Hold{Id: h.Id, Spans: part, Age: h.Age, Whole: h.Whole, ExtraMs: h.ExtraMs}}})
 		mu.Lock()
 		defer mu.Unlock()
 		if at = max(at, response.GetAt()); err == nil || pb.Is(err, pb.Code_UNAVAILABLE) {
