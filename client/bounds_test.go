@@ -64,7 +64,7 @@ func TestOneOfSeveralTransactionsWithATimestampIsTakenBack(t *testing.T) {
 	s.ok(id.UnmarshalText([]byte(second.ID.String())))
 	s.fails(id.UnmarshalText([]byte(second.At.String())), client.ErrInvalid)
 	p := s.preview(plan.Only(id))
-	s.same([]any{p.Refusal, p.Account.Undone, p.Account.Discarded, p.Warnings}, []any{nil, 1, 1, "[]"})
+	s.same([]any{p.Refusal, p.Account.Undone, p.Account.Discarded, p.Earlier}, []any{nil, 1, 1, 0})
 	r := s.rewind(p.Plan)
 	s.same([]any{s.rows(client.Current), r.Filter.Transaction, r.OnlyTag}, []any{"[0=40 1=paid 3=paid]", id, ""})
 	s.rewind(client.RewindPlan{Undo: r.ID})

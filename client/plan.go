@@ -35,6 +35,8 @@ type RewindPlan struct {
 	Dependents Dependents
 	// MaxDiscards, if set, refuses a rewind that would discard more transactions when it commits.
 	MaxDiscards *uint64
+	// Seen, if set, bounds a rewind without a filter by a preview of it. Preview.Confirmed sets it.
+	Seen *Seen
 	// Undo is the id of a rewind whose changes to put back. Of the fields above, it goes only with Dependents.
 	Undo uint64
 	// Reason is kept in the rewind's record.
@@ -42,6 +44,12 @@ type RewindPlan struct {
 	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the
 	// rewind that it started, or ErrConflict if the plans differ in more than Reason. It may have up to 64 bytes.
 	Token string
+}
+
+// Seen refuses a rewind if, after At, its spans have had more than MostUnseen writes, or another rewind has changed them.
+type Seen struct {
+	At         Timestamp
+	MostUnseen uint64
 }
 
 // filter returns Filter with OnlyTag.
@@ -68,6 +76,9 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 	}
 	if f := p.filter(); !f.Empty() {
 		start.Filter = f.message()
+	}
+	if p.Seen != nil {
+		start.Seen = &pb.Seen{At: int64(p.Seen.At), MostUnseen: p.Seen.MostUnseen}
 	}
 	err := p.filter().check()
 	if err == nil {

@@ -109,6 +109,20 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 	return p, nil
 }
 
+// Confirmed returns Plan for someone who has read the preview and agrees to it. A rewind without a filter is then refused if
+// another rewind changes its spans first, or if by its commit it would discard more than twice the writes that the preview
+// does. If the preview has warned of StillWriting, it may discard 100 more.
+func (p *Preview) Confirmed() RewindPlan {
+	plan := p.Plan
+	if !p.meant.selective() {
+		plan.Seen = &Seen{At: p.At, MostUnseen: p.Total.Discarded}
+		if slices.ContainsFunc(p.Warnings, func(w Warning) bool { return w.Kind == StillWriting }) {
+			plan.Seen.MostUnseen += 100
+		}
+	}
+	return plan
+}
+
 // openPreview pins the history that a plan needs, and counts nothing yet.
 func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	givenTo, given := plan.To != 0, plan.Spans

@@ -61,3 +61,23 @@ func TestAnUndoBlamesNoWritesThatWereNotMade(t *testing.T) {
 		t.Fatalf("nothing has been written in invoice/:\n%s", out)
 	}
 }
+
+func TestNoAdviceToLeaveBalances(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run(`for i in 1 2 3; do ebb txn --tag bad put invoice/$i due put account/$i '{"owed":9000}'; ebb put account/$i '{"owed":8990}'; done`)
+	if out := s.run("ebb rewind --all --only-tag bad --dry-run").says("later writes in account/").stdout; strings.Contains(out, "--leave") {
+		t.Fatalf("it advises leaving the damage:\n%s", out)
+	}
+}
+
+func TestThePromptBoundsAPlainRewind(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before := s.now()
+	s.run("ebb put s/0 bad")
+	asked := s.onTerminal("ebb rewind --prefix s/ --to %s", before).answer("Rewind 1 key?", "")
+	s.run("(echo key,value; seq -f 's/%%g,good' 500) > rows.csv; ebb import rows.csv")
+	asked.answer("", "y\n").exits(2).says("500 writes made since the preview")
+	s.run("ebb scan --prefix s/ --count").prints("501\n")
+}

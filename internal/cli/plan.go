@@ -72,6 +72,9 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 			return err
 		}
 		result["warnings"], plan = warningsJSON(preview.Warnings), preview.Plan // which bounds the discards by what was shown
+		if !f.yes {
+			plan = preview.Confirmed()
+		}
 	}
 	if ctx.Err() != nil {
 		return errDeclined

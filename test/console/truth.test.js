@@ -79,7 +79,7 @@ test("takes back one transaction of several with a timestamp, however it is reac
   await page.locator("tr", { hasText: "one/a" }).getByRole("link", { name: "Take this one back" }).click();
   await see(page, "It takes back the one chosen transaction");
   await go(page, "Preview");
-  assert.equal(await page.getByText("Warning:").count(), 0);
+  assert.equal(await page.getByText("would stay").count(), 0);
   await confirm(page, "refunded", "one/");
   await see(page, "It also discarded 1 other transaction");
   assert.deepEqual(stored("one/"), { b: "paid", cash: "7" });
@@ -96,6 +96,20 @@ test("takes back one transaction of several with a timestamp, however it is reac
   await see(page, "It takes back again all 2 transactions");
   await press(page, `List the transactions that rewind ${id + 1} discarded`);
   await see(page, "one/cash");
+});
+
+test("refuses a confirmed rewind that has outgrown its preview", async (t) => {
+  const before = now();
+  txn("bad", "put grown/0 1");
+  const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=grown/&at=${before}`);
+  await see(page, "Rewind 1 key");
+  putAll("web", numbered("grown/", 500), "good");
+  await confirm(page, "one key", "grown/");
+  await see(page, "500 writes made since the preview");
+  assert.equal(Object.keys(stored("grown/")).length, 501);
+  await press(page, "Preview it again");
+  await confirm(page, "all of them", "grown/");
+  await see(page, "It changed 501 keys");
 });
 
 test("names the key and the prefix that it shows after Back", async (t) => {

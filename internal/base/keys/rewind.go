@@ -27,6 +27,8 @@ func checkRewind(r *pb.StartRewind) error {
 		return err
 	}
 	switch {
+	case r.Seen != nil && (filtered || r.Undoes != 0 || r.Seen.At < r.To):
+		return invalid("only a rewind without a filter can be bounded by a preview, which must be from after the time to go back to")
 	case r.GetUndoes() == 0 && !filtered && (r.GetDependents() != pb.Rule_KEEP || r.MaxDiscards != nil):
 		return invalid("a rewind without a filter takes back every write in its spans, so it has no dependents to keep, discard or cut")
 	case r.GetUndoes() == 0:

@@ -2943,10 +2943,14 @@ type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
 	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
-	// The keys that a rewind lowers and whose number only ever rose, by equal steps; and those that it changes
+	// The keys that a rewind lowers and whose number only ever rose, as a counter does; and those that it changes
 	// and whose number has fallen. A prefix with only the first kind most likely holds counters.
 	Lowered []*PrefixCount `protobuf:"bytes,4,rep,name=lowered,proto3" json:"lowered,omitempty"`
 	Fallen  []*PrefixCount `protobuf:"bytes,6,rep,name=fallen,proto3" json:"fallen,omitempty"`
+	// The other keys that it lowers and whose number only ever rose.
+	Risen []*PrefixCount `protobuf:"bytes,10,rep,name=risen,proto3" json:"risen,omitempty"`
+	// The keys that it concerns and that, though they have not fallen, are like neither a counter nor an outbox.
+	Data []*PrefixCount `protobuf:"bytes,11,rep,name=data,proto3" json:"data,omitempty"`
 	// How many writes it brings back that an earlier rewind took back.
 	BroughtBack   uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3007,6 +3011,20 @@ func (x *Summary) GetLowered() []*PrefixCount {
 func (x *Summary) GetFallen() []*PrefixCount {
 	if x != nil {
 		return x.Fallen
+	}
+	return nil
+}
+
+func (x *Summary) GetRisen() []*PrefixCount {
+	if x != nil {
+		return x.Risen
+	}
+	return nil
+}
+
+func (x *Summary) GetData() []*PrefixCount {
+	if x != nil {
+		return x.Data
 	}
 	return nil
 }
@@ -3449,12 +3467,15 @@ const file_data_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe0\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb4\x02\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12-\n" +
 	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12+\n" +
-	"\x06fallen\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x06fallen\x12!\n" +
+	"\x06fallen\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x06fallen\x12)\n" +
+	"\x05risen\x18\n" +
+	" \x03(\v2\x13.ebb.v1.PrefixCountR\x05risen\x12'\n" +
+	"\x04data\x18\v \x03(\v2\x13.ebb.v1.PrefixCountR\x04data\x12!\n" +
 	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\xe8\x01\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
@@ -3612,11 +3633,13 @@ var file_data_proto_depIdxs = []int32{
 	32, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
 	34, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
 	34, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 47: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	34, // 48: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

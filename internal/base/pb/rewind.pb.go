@@ -120,6 +120,7 @@ type Job struct {
 	List *KeyList `protobuf:"bytes,29,opt,name=list,proto3" json:"list,omitempty"`
 	// How often it has been taken over. That tells apart two coordinators on one node.
 	Takeovers     uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	Seen          *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +344,67 @@ func (x *Job) GetTakeovers() uint64 {
 	return 0
 }
 
+func (x *Job) GetSeen() *Seen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+// Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
+// than most_unseen writes since, or if another rewind has changed them.
+type Seen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	MostUnseen    uint64                 `protobuf:"varint,2,opt,name=most_unseen,json=mostUnseen,proto3" json:"most_unseen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seen) Reset() {
+	*x = Seen{}
+	mi := &file_rewind_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seen) ProtoMessage() {}
+
+func (x *Seen) ProtoReflect() protoreflect.Message {
+	mi := &file_rewind_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seen.ProtoReflect.Descriptor instead.
+func (*Seen) Descriptor() ([]byte, []int) {
+	return file_rewind_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seen) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Seen) GetMostUnseen() uint64 {
+	if x != nil {
+		return x.MostUnseen
+	}
+	return 0
+}
+
 // KeyList names the keys of a rewind that has too many for spans. They are stored in pieces until the job ends.
 type KeyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +420,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +432,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[1]
+	mi := &file_rewind_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +445,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{1}
+	return file_rewind_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeyList) GetId() uint64 {
@@ -424,7 +486,7 @@ type ListPiece struct {
 
 func (x *ListPiece) Reset() {
 	*x = ListPiece{}
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +498,7 @@ func (x *ListPiece) String() string {
 func (*ListPiece) ProtoMessage() {}
 
 func (x *ListPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[2]
+	mi := &file_rewind_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +511,7 @@ func (x *ListPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPiece.ProtoReflect.Descriptor instead.
 func (*ListPiece) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{2}
+	return file_rewind_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListPiece) GetIndex() uint32 {
@@ -479,7 +541,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +553,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[3]
+	mi := &file_rewind_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +566,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{3}
+	return file_rewind_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Setback) GetAt() int64 {
@@ -555,6 +617,8 @@ type StartRewind struct {
 	Piece *ListPiece `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
 	// The sender was given no time, and found to from the tags. It is then no part of the plan that the token names.
 	FoundTo bool `protobuf:"varint,13,opt,name=found_to,json=foundTo,proto3" json:"found_to,omitempty"`
+	// It is no part of the plan that the token names.
+	Seen *Seen `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
 	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -563,7 +627,7 @@ type StartRewind struct {
 
 func (x *StartRewind) Reset() {
 	*x = StartRewind{}
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +639,7 @@ func (x *StartRewind) String() string {
 func (*StartRewind) ProtoMessage() {}
 
 func (x *StartRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[4]
+	mi := &file_rewind_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +652,7 @@ func (x *StartRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRewind.ProtoReflect.Descriptor instead.
 func (*StartRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{4}
+	return file_rewind_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartRewind) GetToken() []byte {
@@ -682,6 +746,13 @@ func (x *StartRewind) GetFoundTo() bool {
 	return false
 }
 
+func (x *StartRewind) GetSeen() *Seen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 func (x *StartRewind) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -701,7 +772,7 @@ type GetRewind struct {
 
 func (x *GetRewind) Reset() {
 	*x = GetRewind{}
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +784,7 @@ func (x *GetRewind) String() string {
 func (*GetRewind) ProtoMessage() {}
 
 func (x *GetRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[5]
+	mi := &file_rewind_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +797,7 @@ func (x *GetRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRewind.ProtoReflect.Descriptor instead.
 func (*GetRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{5}
+	return file_rewind_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRewind) GetId() uint64 {
@@ -760,7 +831,7 @@ type CancelRewind struct {
 
 func (x *CancelRewind) Reset() {
 	*x = CancelRewind{}
-	mi := &file_rewind_proto_msgTypes[6]
+	mi := &file_rewind_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +843,7 @@ func (x *CancelRewind) String() string {
 func (*CancelRewind) ProtoMessage() {}
 
 func (x *CancelRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[6]
+	mi := &file_rewind_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +856,7 @@ func (x *CancelRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRewind.ProtoReflect.Descriptor instead.
 func (*CancelRewind) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{6}
+	return file_rewind_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelRewind) GetId() uint64 {
@@ -806,7 +877,7 @@ type ListRewinds struct {
 
 func (x *ListRewinds) Reset() {
 	*x = ListRewinds{}
-	mi := &file_rewind_proto_msgTypes[7]
+	mi := &file_rewind_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +889,7 @@ func (x *ListRewinds) String() string {
 func (*ListRewinds) ProtoMessage() {}
 
 func (x *ListRewinds) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[7]
+	mi := &file_rewind_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +902,7 @@ func (x *ListRewinds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRewinds.ProtoReflect.Descriptor instead.
 func (*ListRewinds) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{7}
+	return file_rewind_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRewinds) GetBefore() uint64 {
@@ -857,7 +928,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_rewind_proto_msgTypes[8]
+	mi := &file_rewind_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +940,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_rewind_proto_msgTypes[8]
+	mi := &file_rewind_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +953,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_rewind_proto_rawDescGZIP(), []int{8}
+	return file_rewind_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobList) GetJobs() []*Job {
@@ -898,7 +969,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\x9c\a\n" +
+	"rule.proto\"\xbe\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -928,7 +999,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
 	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\x12#\n" +
 	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12\x1c\n" +
-	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\"T\n" +
+	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12 \n" +
+	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -938,7 +1010,11 @@ const file_rewind_proto_rawDesc = "" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x05B\x0f\n" +
-	"\r_max_discards\"]\n" +
+	"\r_max_discards\"7\n" +
+	"\x04Seen\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1f\n" +
+	"\vmost_unseen\x18\x02 \x01(\x04R\n" +
+	"mostUnseen\"]\n" +
 	"\aKeyList\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06pieces\x18\x02 \x01(\rR\x06pieces\x12\x12\n" +
@@ -951,7 +1027,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xe1\x03\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x83\x04\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -968,7 +1044,8 @@ const file_rewind_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12#\n" +
 	"\x04list\x18\v \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12'\n" +
 	"\x05piece\x18\f \x01(\v2\x11.ebb.v1.ListPieceR\x05piece\x12\x19\n" +
-	"\bfound_to\x18\r \x01(\bR\afoundTo\x12\x16\n" +
+	"\bfound_to\x18\r \x01(\bR\afoundTo\x12 \n" +
+	"\x04seen\x18\x13 \x01(\v2\f.ebb.v1.SeenR\x04seen\x12\x16\n" +
 	"\x06ticket\x18\x14 \x01(\x06R\x06ticketB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
@@ -996,47 +1073,50 @@ func file_rewind_proto_rawDescGZIP() []byte {
 }
 
 var file_rewind_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rewind_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rewind_proto_goTypes = []any{
 	(Job_Phase)(0),       // 0: ebb.v1.Job.Phase
 	(*Job)(nil),          // 1: ebb.v1.Job
-	(*KeyList)(nil),      // 2: ebb.v1.KeyList
-	(*ListPiece)(nil),    // 3: ebb.v1.ListPiece
-	(*Setback)(nil),      // 4: ebb.v1.Setback
-	(*StartRewind)(nil),  // 5: ebb.v1.StartRewind
-	(*GetRewind)(nil),    // 6: ebb.v1.GetRewind
-	(*CancelRewind)(nil), // 7: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),  // 8: ebb.v1.ListRewinds
-	(*JobList)(nil),      // 9: ebb.v1.JobList
-	(*Span)(nil),         // 10: ebb.v1.Span
-	(*Rule)(nil),         // 11: ebb.v1.Rule
-	(*Account)(nil),      // 12: ebb.v1.Account
-	(Code)(0),            // 13: ebb.v1.Code
-	(*Filter)(nil),       // 14: ebb.v1.Filter
-	(Rule_Dependents)(0), // 15: ebb.v1.Rule.Dependents
+	(*Seen)(nil),         // 2: ebb.v1.Seen
+	(*KeyList)(nil),      // 3: ebb.v1.KeyList
+	(*ListPiece)(nil),    // 4: ebb.v1.ListPiece
+	(*Setback)(nil),      // 5: ebb.v1.Setback
+	(*StartRewind)(nil),  // 6: ebb.v1.StartRewind
+	(*GetRewind)(nil),    // 7: ebb.v1.GetRewind
+	(*CancelRewind)(nil), // 8: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),  // 9: ebb.v1.ListRewinds
+	(*JobList)(nil),      // 10: ebb.v1.JobList
+	(*Span)(nil),         // 11: ebb.v1.Span
+	(*Rule)(nil),         // 12: ebb.v1.Rule
+	(*Account)(nil),      // 13: ebb.v1.Account
+	(Code)(0),            // 14: ebb.v1.Code
+	(*Filter)(nil),       // 15: ebb.v1.Filter
+	(Rule_Dependents)(0), // 16: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
-	10, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
+	11, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
 	0,  // 1: ebb.v1.Job.phase:type_name -> ebb.v1.Job.Phase
-	4,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
-	11, // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
-	10, // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
-	12, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
-	13, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
-	2,  // 7: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
-	0,  // 8: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	10, // 9: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	14, // 10: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	15, // 11: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	10, // 12: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	2,  // 13: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	3,  // 14: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	1,  // 15: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
+	12, // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
+	11, // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
+	13, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
+	14, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
+	3,  // 7: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
+	2,  // 8: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
+	0,  // 9: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 10: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	15, // 11: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	16, // 12: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 13: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	3,  // 14: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 15: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 16: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	1,  // 17: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
@@ -1049,14 +1129,14 @@ func file_rewind_proto_init() {
 	file_repair_proto_init()
 	file_rule_proto_init()
 	file_rewind_proto_msgTypes[0].OneofWrappers = []any{}
-	file_rewind_proto_msgTypes[4].OneofWrappers = []any{}
+	file_rewind_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rewind_proto_rawDesc), len(file_rewind_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ func AddSummary(into, from *pb.Summary) {
 	into.BroughtBack += from.GetBroughtBack()
 	into.Lowered = AddPrefixes(into.Lowered, from.GetLowered())
 	into.Fallen = AddPrefixes(into.Fallen, from.GetFallen())
+	into.Risen = AddPrefixes(into.Risen, from.GetRisen())
+	into.Data = AddPrefixes(into.Data, from.GetData())
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{
 			Tag: a.Tag, Changed: a.Changed + b.Changed, Created: a.Created + b.Created, Deleted: a.Deleted + b.Deleted,

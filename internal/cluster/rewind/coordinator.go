@@ -40,6 +40,7 @@ type coordinator struct {
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan   *repair.Plan
 	staged *pb.Stage
+	unseen unseen
 	// interrupt ends the planning under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 

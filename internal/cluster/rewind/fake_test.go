@@ -48,6 +48,8 @@ type fakeRange struct {
 	fence   *pb.Lock
 	markers []*pb.Marker
 	fences  int // ever logged
+	// written is what it tells an ActivityQuery of.
+	written []*pb.Bucket
 }
 
 // simulate runs test in a cluster of n ranges, the i-th of which starts at key(i).
@@ -133,6 +135,11 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		return nil, r.refusal
 	case req.GetPage() != nil: // it has a key, and a write that any filter chooses
 		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}, FirstWrite: 1}
+		for _, b := range r.written {
+			if q := req.GetPage().GetActivity(); q != nil && q.From < b.FirstWrite && b.FirstWrite <= req.GetPage().At {
+				page.Buckets = append(page.Buckets, b)
+			}
+		}
 		if q := req.GetPage().GetChains(); q != nil && c.chains != nil {
 			page.Census = new(pb.Census)
 			chain.Enter(page.Census, c.chains(r), q.To)

@@ -148,21 +148,33 @@ func (j *Jobs) dropAbandoned(ctx context.Context) error {
 }
 
 // matchList reports whether any listed key existed at the job's time or has been written since. The first usually has.
-func (c *coordinator) matchList(ctx context.Context) (matched bool, err error) {
-	for index := uint32(0); index < c.job.List.Pieces && !matched && err == nil; index++ {
-		var list keys.List
-		if list, err = c.readPiece(ctx, index); err != nil {
-			break
+func (c *coordinator) matchList(ctx context.Context) (matched bool, _ error) {
+	err := c.eachPiece(ctx, func(points []*pb.Span) (more bool, err error) {
+		matched, err = c.plans.Matches(ctx, points, c.job.To, nil)
+		return !matched, err
+	})
+	return matched, err
+}
+
+// eachPiece passes the listed keys to visit, a piece at a time, for as long as it wants more.
+func (c *coordinator) eachPiece(ctx context.Context, visit func(points []*pb.Span) (more bool, err error)) error {
+	for index := range c.job.List.Pieces {
+		list, err := c.readPiece(ctx, index)
+		if err != nil {
+			return err
 		}
 		points := make([]*pb.Span, list.Len())
 		for i := range points {
 			points[i] = keys.Point(list.Key(i))
 		}
-		if points = keys.Common(points, c.asked); len(points) > 0 {
-			matched, err = c.plans.Matches(ctx, points, c.job.To, nil)
+		if points = keys.Common(points, c.asked); len(points) == 0 {
+			continue
+		}
+		if more, err := visit(points); !more || err != nil {
+			return err
 		}
 	}
-	return matched, err
+	return nil
 }
 
 // stageList has each range log its listed keys for an attempt.

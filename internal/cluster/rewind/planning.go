@@ -49,6 +49,9 @@ func (c *coordinator) prepare() bool {
 	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
 		err = c.stageList(ctx, attempt)
 	}
+	if err == nil {
+		err = c.checkUnseen(ctx)
+	}
 	if err == nil && c.job.Rule.Selective() {
 		if err = c.catchUp(ctx, attempt); err == nil {
 			err = c.checkPriority(ctx, id)
@@ -126,7 +129,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 // and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
 func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	if c.plan == nil {
-		return nil
+		return c.checkFenced(fenced)
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()

@@ -182,7 +182,7 @@ func filterWith(f *pb.Filter, tag string) *pb.Filter {
 // plan returns what a request asks for, as a job with all its spans and no id.
 func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if req.Undoes == 0 {
-		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List}
+		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
 		// A node that has yet to be upgraded must not hold up a plain rewind, which format 1 can express.
 		if policy := j.cfg.Policy(); job.Rule.Filter == nil && req.List == nil && policy.GetSettings() != nil && policy.ClusterVersion() < pb.Version2 {

@@ -91,6 +91,9 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 		change.After = c.Copy(v)
 		pl.out.add(change)
 	}
+	if summary && pl.onlyTag == "" {
+		pl.out.notePlainTrend(c, pl.to, newestAt)
+	}
 	return true
 }
 

@@ -162,34 +162,7 @@ func (c *changes) summarize(writes *chain.Chain, q rewind, n uint64) {
 	if switched != nil {
 		c.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent, n)
 	}
-	if rule.Undoes != 0 {
-		return
+	if rule.Undoes == 0 {
+		c.noteTrend(writes, after, n)
 	}
-	switch s, t := c.summary, trendOf(writes); {
-	case t.fell:
-		s.Fallen = countUnder(s.Fallen, chain.Prefix(writes.Key), n)
-	case switched != nil && t.steady && t.rises > 1 && after.Number < t.last:
-		s.Lowered = countUnder(s.Lowered, chain.Prefix(writes.Key), n)
-	}
-}
-
-// trend is how a key's number has moved. It is steady if every write raised it by the same step.
-type trend struct {
-	fell, steady bool
-	rises        int
-	last         int64
-}
-
-func trendOf(writes *chain.Chain) trend {
-	v, t, step := writes.Base, trend{steady: true}, int64(0)
-	for i := range writes.Writes {
-		if w, before := &writes.Writes[i], v; w.On {
-			v.Apply(w.Kind, w.At, w.Number, false)
-			rose := v.Kind == chain.Number && before.Kind != chain.Text && v.Number > before.Number
-			t.fell = t.fell || v.Kind == chain.Number && before.Kind != chain.Text && v.Number < before.Number
-			t.steady = t.steady && rose && (t.rises == 0 || v.Number-before.Number == step)
-			t.rises, t.last, step = t.rises+1, v.Number, v.Number-before.Number
-		}
-	}
-	return t
 }

@@ -112,6 +112,9 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	if most := p.Plan.MaxDiscards; most != nil {
 		d.Form = d.Form.With("most", strconv.FormatUint(*most, 10))
 	}
+	if seen := p.Confirmed().Seen; seen != nil {
+		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
+	}
 	if d.Allowed && p.Refusal == nil && p.Total.Keys() > 0 {
 		d.Held = v.hold(p)
 	}
@@ -182,6 +185,19 @@ func (v *visit) plannedTransactions() error {
 	})
 }
 
+// seen reads the bound that a preview has put in its form, if it has.
+func (v *visit) seen() (*client.Seen, error) {
+	at, err := v.exact("seen")
+	if at == 0 || err != nil {
+		return nil, err
+	}
+	most, err := strconv.ParseUint(v.Param("unseen"), 10, 64)
+	if err != nil {
+		return nil, mistakef("start a rewind from its preview")
+	}
+	return &client.Seen{At: at, MostUnseen: most}, nil
+}
+
 func (v *visit) start() error {
 	plan, err := v.plan()
 	if err != nil {
@@ -194,6 +210,9 @@ func (v *visit) start() error {
 		return mistakef("give a reason; nothing was changed")
 	case v.Param("confirm") != phrase(plan):
 		return mistakef("type %s to confirm; nothing was changed", phrase(plan))
+	}
+	if plan.Seen, err = v.seen(); err != nil {
+		return err
 	}
 	// A form that is sent twice starts one rewind.
 	token := sha256.Sum256([]byte(planLink(plan).With("nonce", v.Param("nonce")).String()))

@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+func TestAConfirmedPlainRewindDoesLittleMoreThanItsPreview(t *testing.T) {
+	for name, listed := range map[string]bool{"spans": false, "listed keys": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, c, 100)
+			plan := client.RewindPlan{Spans: s.all(), To: s.set("app", map[int]string{0: "good"})}
+			if listed {
+				plan.Spans = nil
+				for i := range client.MaxRewindSpans + 1 {
+					plan.Spans = append(plan.Spans, client.Key(s.key(i)))
+				}
+			}
+			refused := func(p *client.Preview) {
+				before := s.rows(client.Current)
+				_, err := s.Rewind(ctx, p.Confirmed())
+				s.fails(err, client.ErrRefused)
+				s.same(s.rows(client.Current), before)
+			}
+			s.set("bad", map[int]string{0: "bad"})
+			p, many := s.preview(plan), map[int]string{}
+			for i := range 200 {
+				many[1+i] = "good"
+			}
+			s.set("app", many)
+			refused(p)
+
+			p = s.preview(plan)
+			s.rewind(s.repairOf(plan.To, "bad"))
+			refused(p)
+
+			p = s.preview(plan)
+			s.set("app", map[int]string{0: "one more"})
+			s.rewind(p.Confirmed())
+			s.same(s.rows(client.Current), "[0=good]")
+		})
+	}
+}

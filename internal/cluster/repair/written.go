@@ -1,0 +1,47 @@
+package repair
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Written is what has happened in some spans over some time.
+type Written struct {
+	Writes uint64
+	// Rewind is the tag of one that has changed a key there, or empty.
+	Rewind string
+}
+
+// Count adds to w what was written after from, in each reading up to its own timestamp. If it fails, it adds nothing.
+func (e *Env) Count(ctx context.Context, w *Written, from int64, readings ...Reading) error {
+	var mu sync.Mutex
+	plan, sum := &Plan{env: e}, *w
+	err := plan.parallel(ctx, len(readings), len(readings), func(ctx context.Context, i int) error {
+		at := readings[i].At
+		if at <= from || len(readings[i].Spans) == 0 {
+			return nil
+		}
+		query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: at - from}}}
+		return pass{
+			Plan: plan, at: at,
+			query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query },
+			take: func(_ *pb.Span, page *pb.PageResult) error {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, b := range page.Buckets {
+					if sum.Writes += b.Writes; strings.HasPrefix(b.Tag, pb.RewindTagPrefix) {
+						sum.Rewind = max(sum.Rewind, b.Tag)
+					}
+				}
+				return nil
+			},
+		}.all(ctx, readings[i].Spans)
+	})
+	if err == nil {
+		*w = sum
+	}
+	return err
+}
