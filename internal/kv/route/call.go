@@ -430,11 +430,13 @@ func (c *call) nextPause(limit time.Duration) time.Duration {
 
 func (c *call) backOff(limit time.Duration) { sched.Sleep(c.ctx, c.r.rt, c.nextPause(limit)) }
 
-// fail returns the error that ends the call. A refusal of one try says nothing of an earlier one.
+// fail returns the error that ends the call. A refusal of one try says nothing of an earlier one, unless it is settled.
 func (c *call) fail(e *pb.Error) error {
 	switch {
-	case c.doubts == 0:
+	case c.doubts == 0, e.Settled:
 		return e
+	case c.req.GetPutPin().GetNoWait() && (e.Code == pb.Code_TOO_OLD || e.Code == pb.Code_DENIED):
+		return e // a reader must know why it has no pin, and one that an earlier try left expires
 	case strings.Contains(e.Message, c.doubt.err.Message):
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied: %s", e.Message)
 	}

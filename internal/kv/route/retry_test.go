@@ -370,3 +370,21 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		}
 	})
 }
+
+// A reader must learn that its time is too old, or it would go on without a pin.
+func TestPinIsRefusedPlainlyAfterALostTry(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.succeeds(f.get(f.ctx, key(0)))
+		lost := 0
+		f.lose = func(req *pb.Request, _ *pb.Response) bool {
+			if req.GetPutPin() != nil {
+				lost++
+			}
+			return req.GetPutPin() != nil && lost == 1
+		}
+		pin, err := f.r.HoldPatiently(f.within(time.Minute), "preview", span(0, 1), f.earliest()-1)
+		defer pin.Release()
+		f.fails(err, pb.Code_TOO_OLD)
+		f.require(lost > 1, "no try was lost")
+	})
+}
