@@ -17,3 +17,6 @@ Running the client's clock forward would have been simpler, but the start must b
 **Cost.** One round trip for such a transaction after a second of silence.
 
 **Tests.** `TestIdleClientRetriesATransactionThatNeedsAReceipt` and `TestIdleClientWaitsForAnEarlierTurn`, in the simulator.
+
+**A bug in the fix.** I took it that older nodes ignore unknown fields. They refuse a client's request that has one, so for some minutes a client of this build could not write
+to a node of the last. A range's answers carry the cluster version, and a client leaves out the age, and a claim's life, until it has seen 3. `TestOlderNodesAreSentNoFieldThatTheyLack` shows that.

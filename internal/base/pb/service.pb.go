@@ -1052,6 +1052,8 @@ type Response struct {
 	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	// The node has more work waiting than it wants, so the caller should keep fewer requests in flight.
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
+	// In a range's answer, as far as its node knows. A client sends no field that an earlier version lacks until it has seen this.
+	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -1155,6 +1157,13 @@ func (x *Response) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Response) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -1825,7 +1834,7 @@ const file_service_proto_rawDesc = "" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02op\"\x9a\n" +
+	"\x02op\"\xc3\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1833,7 +1842,8 @@ const file_service_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12&\n" +
 	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\bR\x04busy\x12%\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +

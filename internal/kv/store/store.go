@@ -96,6 +96,8 @@ type Store struct {
 	gets, scans *lane
 	plans       *lane
 	indexed     indexedPins // belongs to the caller of SetPolicy
+	// version is the cluster's, for answers to carry.
+	version atomic.Uint32
 	// gathered is the bytes of the ranges' answers that wide requests hold.
 	gathered atomic.Int64
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.

@@ -93,6 +93,7 @@ func (s *Store) finish(q *timedRequest, response *pb.Response) {
 	if s.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
 		s.timings.noteStages(q.Timeline, now)
 	}
+	response.ClusterVersion = s.version.Load()
 	q.done(response)
 }
 

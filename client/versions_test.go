@@ -1,0 +1,44 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// recordingNode answers every request alike, and keeps the last.
+type recordingNode struct {
+	answer *pb.Response
+	last   *pb.Request
+}
+
+func (n *recordingNode) Send(_ string, req *pb.Request, done func(*pb.Response)) {
+	n.last = req
+	done(n.answer)
+}
+
+func TestOlderNodesAreSentNoFieldThatTheyLack(t *testing.T) {
+	node := &recordingNode{}
+	network := &versioned{Network: node}
+	send := func(req *pb.Request) *pb.Request {
+		network.Send("", req, func(*pb.Response) {})
+		return node.last
+	}
+	claim := &pb.Request_Get{Get: &pb.Get{Claim: &pb.Claim{LifeMs: 1}}}
+	for _, c := range []struct {
+		answer *pb.Response
+		sent   bool
+	}{
+		{&pb.Response{}, false},
+		{&pb.Response{ClusterVersion: pb.Version2}, false},
+		{&pb.Response{ClusterVersion: pb.Version3}, true},
+	} {
+		node.answer = c.answer
+		send(&pb.Request{})
+		age := send(&pb.Request{Op: &pb.Request_Txn{Txn: &pb.Txn{Age: 1}}}).GetTxn().Age
+		life := send(&pb.Request{Op: claim}).GetGet().Claim.LifeMs
+		if age != 0 != c.sent || life != 0 != c.sent {
+			t.Errorf("after the answer %v, the age sent is %d and the life %d", c.answer, age, life)
+		}
+	}
+}
