@@ -33,17 +33,30 @@ func (c *Client) PlanTransactions(ctx context.Context, plan RewindPlan, at Times
 // RewindTransactions lists the transactions that a committed rewind kept, discarded or cut, in commit
 // order. It needs the same history as RewindChanges.
 func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, error) {
+	var leftWhole bool // it left some keys, and cut nothing
+	listing := c.transactions(ctx, opts, func() (*pb.PreviewRewind, error) {
 		r, err := c.whole(ctx, id)
 		if err != nil {
 			return nil, err
 		}
+		leftWhole = len(r.Leave) > 0 && r.Account != nil && r.Account.Cut == 0
 		if r.Rule == nil && r.OnlyTag != "" {
 			return nil, errorf(ErrInvalid, "rewind %d went key by key, before Ebb recorded which transactions that cut; list its conflicts instead", id)
 		}
 		// The rule held at the commit, so a plan made as of just before it is the one that was carried out.
 		return r.question(Timestamp(r.At - 1)), c.checkWindow(ctx, r, Timestamp(r.At-1))
 	})
+	return func(yield func(Transaction, error) bool) {
+		for t, err := range listing {
+			if leftWhole && t.Fate == Cut { // the plan can no longer see that it was whole
+				yield(Transaction{}, errorf(ErrTooOld, "the keys that rewind %d left have lost their history, so its transactions cannot be listed", id))
+				return
+			}
+			if !yield(t, err) {
+				return
+			}
+		}
+	}
 }
 
 func (c *Client) transactions(ctx context.Context, opts TransactionOptions, which func() (*pb.PreviewRewind, error)) iter.Seq2[Transaction, error] {

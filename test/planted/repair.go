@@ -27,7 +27,7 @@ func init() {
 		inRule("a span delete spares absent keys", "storage/query/span_deletes.go", "if !s.reach(key) {", "if true {"),
 		inRule("a put builds on a span delete that found nothing", ledger, "\tif w.Kind == chain.Pass {\n", "\tif w.Kind == chain.Pass && !w.Role.Open() {\n"),
 		inRule("writes outside the spans go unnoticed", "cluster/repair/census.go", "e.missing > 0", "false"),
-		inRule("left keys count as outside", "cluster/repair/plan.go", "if len(p.Leave) == 0 ||", "if true ||"),
+		inRule("left keys count as outside", "cluster/repair/left.go", "if len(p.Leave) == 0 ||", "if true ||"),
 		inRule("a write that is off is not counted", rule, "if w.Counted = true; w.On {", "if w.Counted = w.On; w.On {"),
 		inRule("an undo puts a write back on another base", ledger, "if s.role == chain.Returns && s.moved {", "if s.role == chain.Returns && s.moved && s.kind == chain.Add {"),
 		inRule("an undo leaves on what a plain rewind brought back", rule, "if w := &c.Writes[i]; w.Moved {", "if w := &c.Writes[i]; w.Moved && !w.On {"),

@@ -44,6 +44,10 @@ func (p *Plan) list() *listing {
 		for _, n := range l.exceptions {
 			l.listed = append(l.listed, p.nodes.at(n).transaction)
 		}
+		if len(p.uncheckedCuts) > 0 {
+			l.listed = append(l.listed, p.uncheckedCuts...)
+			slices.SortFunc(l.listed, inCommitOrder)
+		}
 	}
 	l.marked = slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
 	slices.SortFunc(l.marked, byKey)
@@ -155,7 +159,9 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 			break
 		}
 		fate, stays := p.fates[t]
-		if p.discards() {
+		if n, _ := p.find(t); len(p.uncheckedCuts) > 0 && !p.exceptions.has(n) {
+			fate = pb.Transaction_CUT
+		} else if p.discards() {
 			fate = pb.Transaction_DISCARDED
 		} else if p.cuts && !stays {
 			fate = pb.Transaction_CUT

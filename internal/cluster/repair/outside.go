@@ -53,6 +53,9 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	if err := p.readLeft(ctx, p.whenOutside().last); err != nil {
 		return err
 	}
+	if err := p.countUnchecked(ctx); err != nil {
+		return err
+	}
 	a := p.account
 	for t := range p.wroteOutside() {
 		if _, listed := p.fates[t]; p.cuts && !listed {
@@ -106,7 +109,12 @@ func (p *Plan) nameOutside() {
 
 // search reads the other keys for the writes of the plan's transactions in a period.
 func (p *Plan) search(ctx context.Context, when period) error {
-	others := keys.Subtract(keys.Subtract([]*pb.Span{keys.All()}, p.Spans), p.Leave)
+	return p.searchIn(ctx, []*pb.Span{keys.All()}, when)
+}
+
+// searchIn is search among some spans.
+func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) error {
+	others := keys.Subtract(keys.Subtract(spans, p.Spans), p.Leave)
 	if len(others) == 0 {
 		return nil
 	}

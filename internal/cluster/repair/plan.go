@@ -47,6 +47,8 @@ type wideRouter interface {
 type Env struct {
 	Runtime sched.Runtime
 	Router  Router
+	// Policy, if set, returns the latest that the node has heard, or nil.
+	Policy func() *pb.Policy
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()
@@ -95,9 +97,10 @@ type Reading struct {
 type Plan struct {
 	Spec
 	env *Env
-	// read tiles Spans with how far they have been read. leftRead is the same for Leave, and switchedRead for readSwitched.
-	read                   []Reading
-	leftRead, switchedRead int64
+	// read tiles Spans with how far they have been read. switchedRead is the same for readSwitched.
+	read         []Reading
+	switchedRead int64
+	left
 
 	census census
 
@@ -201,15 +204,6 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 // what another has switched since the last Advance, perhaps in keys that are not fenced.
 func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
 	return p.readSwitched(ctx, fenced, commit-1)
-}
-
-func (p *Plan) readLeft(ctx context.Context, at int64) error {
-	since := p.leftRead
-	if len(p.Leave) == 0 || p.Rule.GetUndoes() != 0 || at <= since {
-		return nil
-	}
-	p.leftRead = at
-	return p.readChains(ctx, Reading{p.Leave, at}, &pb.ChainsQuery{Since: since, Tally: true}, p.take)
 }
 
 // parallel calls f for 0 to n-1, and returns the first error. That ends the others.

@@ -181,15 +181,15 @@ func (p *Plan) goes(t transaction) bool {
 func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	switch a := p.account; {
 	case p.Rule.GetDependents() == pb.Rule_CUT || !p.Rule.Selective():
-	case a.Cut > 0:
+	case a.Cut > uint64(len(p.uncheckedCuts)):
 		return pb.Errorf(pb.Code_REFUSED, "some of the rewind's keys have been written since, and it was made before Ebb recorded what is needed "+
 			"to keep transactions whole: let the undo cut them, to put back the other keys")
 	case p.unsearched != nil:
 		return pb.Errorf(pb.Code_REFUSED, "some transactions did not record how many keys they wrote, and the history outside the spans cannot be "+
 			"searched (%v): let the rewind cut them, or use one without a filter", p.unsearched)
-	case a.Outside > 0:
+	case a.Outside > p.unchecked:
 		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans: widen the spans, leave those keys, or let the rewind cut them",
-			text.Count(a.Outside, "transaction"))
+			text.Count(a.Outside-p.unchecked, "transaction"))
 	case p.doubt != nil:
 		return p.doubt
 	case maxDiscards != nil && a.Discarded > *maxDiscards:
