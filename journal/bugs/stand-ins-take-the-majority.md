@@ -12,3 +12,9 @@
 The finder's script wants a healthy status beside the second stand-in, which it rightly no longer gets. I ran a copy that waits 15 s there instead.
 
 **Cost.** After a disk has been replaced, the next one is not rebuilt on its own machine until `ebb nodes lost` has been run for the first.
+
+**The first fix was not enough.** It let all stand-ins of one zone take replicas, which assumes that a range has one voter in a zone. An independent model's test of
+the fixes put two of three nodes in one zone, and lost every range again. It also suspected a stand-in that restarts, since that counted only while it ran.
+The rule is now the planner's, by range: no range takes a second stand-in, and a node is one whether it runs or not. `TestNoRangeComesToDependOnTwoStandIns` tries four layouts of zones.
+
+Once the volumes are back and the stand-ins are declared lost, status asks for `ebb nodes trust` on one node, since a stand-in may have voted. My copy of the script follows that advice, and passes.

@@ -144,7 +144,7 @@ func init() {
 			{"cluster/node/peers.go", "if self.Revision != r.revision {", "if false {"},
 		}},
 		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
-			{"cluster/control/addresses.go", `n.Zone == "" || n.Zone != first.Zone`, "false"},
+			{"cluster/placement/planner.go", "return n.StandIn && ", "return false && "},
 		}},
 	}...)
 }

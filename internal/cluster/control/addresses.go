@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/placement"
 )
@@ -26,31 +28,19 @@ func successors(nodes []*pb.Node, live func(*pb.Node) bool) map[uint32]uint32 {
 
 // heedAddresses marks for the planner the nodes whose addresses have passed to others, and those others.
 //
-// A successor is a stand-in until the node before it is declared lost. It vanishes when that node's
-// volume is mounted again, and so may every other stand-in. Only those of one zone take replicas, or without zones
-// only one, so that no range comes to depend on two.
+// A node is a stand-in until every earlier one at its address is declared lost. It vanishes when such a node's
+// volume is mounted again, and so may every other stand-in.
 func heedAddresses(nodes []placement.Node) {
-	registered, live := make([]*pb.Node, len(nodes)), map[uint32]bool{}
+	registered, live, first := make([]*pb.Node, len(nodes)), map[uint32]bool{}, map[string]uint32{}
 	for i, n := range nodes {
-		registered[i], live[n.Id] = n.Node, n.Live
+		if registered[i], live[n.Id] = n.Node, n.Live; !n.Gone() {
+			first[n.Address] = min(cmp.Or(first[n.Address], n.Id), n.Id)
+		}
 	}
 	successor := successors(registered, func(n *pb.Node) bool { return live[n.Id] })
-	if len(successor) == 0 {
-		return
-	}
-	standIn := map[uint32]bool{}
-	for node, next := range successor {
-		standIn[next] = standIn[next] || next > node
-	}
-	var first *pb.Node
 	for i := range nodes {
 		n := &nodes[i]
-		n.Dead = n.Dead || successor[n.Id] != 0
-		if standIn[n.Id] && first == nil {
-			first = n.Node
-		} else if standIn[n.Id] {
-			n.Withheld = n.Zone == "" || n.Zone != first.Zone
-		}
+		n.Dead, n.StandIn = n.Dead || successor[n.Id] != 0, !n.Gone() && first[n.Address] != n.Id
 	}
 }
 
@@ -69,7 +59,7 @@ func (d *diagnosis) superseded(rg *pb.Range) {
 func (d *diagnosis) standIns(nodes []*pb.Node) {
 	for _, n := range nodes {
 		if next := d.successors[n.Id]; next > n.Id && d.awaitsStandIn {
-			d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d stands in for node %d, so no stand-in of another zone takes replicas. "+
+			d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d stands in for node %d, so no other stand-in joins its ranges. "+
 				"Start node %[2]d with its own folder or, if that is gone for good, run `ebb nodes lost %[2]d`", next, n.Id)
 		}
 	}

@@ -142,7 +142,7 @@ func (b *balancer) destinations(s *shard, from *node) iter.Seq[*node] {
 
 // accepts reports whether to can take over from's replica now, without crowding a zone.
 func (b *balancer) accepts(s *shard, from, to *node) bool {
-	return b.takesPart(to) && !to.Full && !to.Short && !to.Withheld && to.canCopy(s, balancePace) && !slices.Contains(s.voters, to) &&
+	return b.takesPart(to) && !to.Full && !to.Short && !to.secondStandIn(s, from) && to.canCopy(s, balancePace) && !slices.Contains(s.voters, to) &&
 		(to.zone == from.zone || zoneMates(s.voters, to) <= zoneMates(s.voters, from))
 }
 

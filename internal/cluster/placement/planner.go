@@ -32,8 +32,8 @@ type Node struct {
 	Full, Short bool
 	// An Ailing node keeps its replicas, and leads none.
 	Ailing bool
-	// Withheld keeps new replicas off the node.
-	Withheld bool
+	// StandIn says that the node may vanish together with every other such node, so that no range may have two.
+	StandIn bool
 }
 
 // node is a Node, and what it will hold once the moves in flight have finished.
@@ -53,6 +53,11 @@ type node struct {
 // stays reports whether the node should keep its replicas.
 func (n *node) stays() bool {
 	return !n.Dead && (n.State == pb.Node_ACTIVE || n.State == pb.Node_DRAINING)
+}
+
+// secondStandIn reports whether a range would have two stand-ins if the node took leaver's place.
+func (n *node) secondStandIn(s *shard, leaver *node) bool {
+	return n.StandIn && slices.ContainsFunc(s.voters, func(voter *node) bool { return voter.StandIn && voter != leaver })
 }
 
 // leads reports whether the node may be made a leader.

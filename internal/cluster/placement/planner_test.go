@@ -247,3 +247,22 @@ func TestChaos(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRangeComesToDependOnTwoStandIns(t *testing.T) {
+	for _, zones := range [][]string{{""}, {"a"}, {"a", "a", "b"}, {"a", "b", "c"}} {
+		c := newCluster(t, 3, zones, 20)
+		for replaced := range uint32(2) {
+			c.addNodes(1, []string{c.node(1 + replaced).Zone})
+			c.node(4 + replaced).StandIn = true
+			c.kill(func(n Node) bool { return n.Id == 1+replaced })
+			for range 2000 {
+				c.step()
+			}
+		}
+		for _, r := range c.ranges {
+			if voters := r.Route.Range.Voters(); !slices.Contains(voters, 4) || slices.Contains(voters, 5) {
+				t.Fatalf("in the zones %q, range %d has the voters %v", zones, r.Route.Range.Id, voters)
+			}
+		}
+	}
+}

@@ -23,7 +23,7 @@ const (
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
 	// snapshotLogFactor is how much longer the log may grow for a snapshot's receiver, and
-	// catchUpTime how long the receiver then has to fetch the entries after it.
+	// catchUpTime how long the receiver may then go without fetching entries.
 	snapshotLogFactor = 8
 	catchUpTime       = 3 * time.Second
 )
@@ -153,7 +153,7 @@ func (s *Store) dropLog(rangeID uint64) {
 // checkLog shortens the log when it is due.
 func (s *Store) checkLog() {
 	d := &s.disk
-	if !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
+	if s.dropChasers(); !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
 		s.shortenLog()
 	}
 }
@@ -161,7 +161,7 @@ func (s *Store) checkLog() {
 // logFactor keeps the log longer around snapshots. A member that finds the entries after its
 // snapshot gone needs another, and under steady writes would never catch up.
 func (s *Store) logFactor() int64 {
-	if s.now() < s.snapshots.wantLogUntil && !s.disk.room.short() {
+	if (s.now() < s.snapshots.wantLogUntil || len(s.snapshots.chasers) > 0) && !s.disk.room.short() {
 		return snapshotLogFactor
 	}
 	return 1

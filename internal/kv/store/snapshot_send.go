@@ -38,6 +38,7 @@ type snapshots struct {
 	paidUntil time.Duration
 	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
 	wantLogUntil time.Duration
+	chasers      []*chaser
 
 	incoming  []*incoming
 	installed uint64
@@ -106,6 +107,9 @@ func (s *Store) runTransfer(t transfer) {
 		delete(s.snapshots.sending, t)
 		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
+		if err == nil {
+			s.snapshots.chasers = append(s.snapshots.chasers, &chaser{transfer: t})
+		}
 		s.startSnapshots()
 	})
 }

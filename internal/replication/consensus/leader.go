@@ -197,6 +197,15 @@ func (g *Group) CaughtUp(node uint32) bool {
 	return g.Supported(node) && g.otherOn(node).match == last
 }
 
+// Progress returns how far a member's log is known to match this leader's, and how far that goes.
+func (g *Group) Progress(member uint64) (match, last uint64) {
+	if f := g.other(member); f != nil && g.Leading() {
+		match = f.match
+	}
+	last, _ = g.log.LastIndex()
+	return match, last
+}
+
 // Transfer gives up the lease and hands over to the voter on a node.
 func (g *Group) Transfer(node uint32) {
 	g.tenure.resigned = g.now()
