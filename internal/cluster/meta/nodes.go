@@ -59,6 +59,11 @@ func (db *DB) Relocate(ctx context.Context, moved *pb.Node) error {
 // SetNodeState changes a node's state. A node that is gone stays gone, only one that is being
 // decommissioned can be removed, and decommissioning must leave every range somewhere to live.
 func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) error {
+	return db.SetNodeStateIf(ctx, id, state, func([]*pb.Node) error { return nil })
+}
+
+// SetNodeStateIf is SetNodeState, unless check fails on the registry as it is when the change commits.
+func (db *DB) SetNodeStateIf(ctx context.Context, id uint32, state pb.Node_State, check func(all []*pb.Node) error) error {
 	return db.changeNode(ctx, id, func(n *pb.Node, all []*pb.Node) error {
 		staying := 0
 		for _, other := range all {
@@ -76,7 +81,7 @@ func (db *DB) SetNodeState(ctx context.Context, id uint32, state pb.Node_State) 
 				"decommissioning node %d would leave %d nodes for %d replicas of each range; add a node first", id, staying, Replicas)
 		}
 		n.State = state
-		return nil
+		return check(all)
 	})
 }
 

@@ -54,7 +54,7 @@ type fakeRange struct {
 
 // simulate runs test in a cluster of n ranges, the i-th of which starts at key(i).
 func simulate(t *testing.T, seed uint64, n int, test func(c *cluster)) {
-	simulateAt(t, pb.Version2, seed, n, test)
+	simulateAt(t, pb.BuildVersions().Newest, seed, n, test)
 }
 
 // simulateAt is simulate at a cluster version.

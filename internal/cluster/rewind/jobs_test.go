@@ -3,6 +3,7 @@ package rewind
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +51,8 @@ func TestRefusals(t *testing.T) {
 		}
 		tooLong := keys.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: &pb.StartRewind{Spans: huge, To: c.epoch}}})
 		c.check(pb.Is(tooLong, pb.Code_LIMIT), "spans that no record holds: %v", tooLong)
+		_, early := c.try(0, &pb.StartRewind{Spans: span(0, 1), To: c.epoch, Seen: &pb.Seen{At: math.MaxInt64}})
+		c.check(pb.Is(early, pb.Code_FUTURE), "a preview in the future: %v", early)
 		for code, req := range map[pb.Code]*pb.StartRewind{
 			pb.Code_FUTURE:    {Spans: span(0, 1), To: c.now() + 60e6},
 			pb.Code_TOO_OLD:   {Spans: span(0, 1), To: 1},

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -77,8 +78,8 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			return nil, err
 		}
 	}
-	if plan.Rule.GetFilter().GetTransaction() != 0 {
-		if err := j.cfg.Meta.Require(ctx, pb.Version3, "a rewind of one transaction"); err != nil {
+	if plan.Rule.GetFilter().GetTransaction() != 0 || plan.Seen != nil {
+		if err := j.cfg.Meta.Require(ctx, pb.Version3, "a rewind of one transaction, or one that its preview bounds,"); err != nil {
 			return nil, err
 		}
 	}
@@ -181,6 +182,9 @@ func filterWith(f *pb.Filter, tag string) *pb.Filter {
 
 // plan returns what a request asks for, as a job with all its spans and no id.
 func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
+	if at := req.Seen.GetAt(); !j.cfg.Clock.Await(ctx, at) { // its coordinators move their clocks there
+		return nil, pb.Errorf(pb.Code_FUTURE, "the time of the preview, %s, has yet to come", hlc.Format(at))
+	}
 	if req.Undoes == 0 {
 		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}

@@ -97,7 +97,7 @@ func (p *process) wait() {
 func (p *process) failure() error {
 	log, _ := os.ReadFile(p.log) // without it there is less to say
 	why := strings.TrimSpace(string(log))
-	if at := strings.LastIndex(why, "\npanic: "); at >= 0 && p.cmd.ProcessState.ExitCode() == 2 {
+	if at := strings.LastIndex(why, "\npanic: "); at >= 0 && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGABRT {
 		why, _, _ = strings.Cut(why[at+1:], "\n")
 	}
 	return fmt.Errorf("node %d ended (%v); from %s: %s", p.node, p.cmd.ProcessState, p.log, why[strings.LastIndex(why, "\n")+1:])

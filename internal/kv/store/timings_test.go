@@ -30,7 +30,7 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 			q.Timeline.Enter(stage, clock.now)
 		}
 		clock.now += 5 * unit
-		q.Done(nil)
+		q.Done(&pb.Response{})
 	}
 	serve(&pb.Request{Op: &pb.Request_Get{}}, time.Millisecond)
 	serve(&pb.Request{Op: &pb.Request_Txn{}}, time.Second)
@@ -51,8 +51,8 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 }
 
 func BenchmarkTimedRequest(b *testing.B) {
-	s, req := &Store{rt: sched.Real, timings: newTimings()}, &pb.Request{Op: &pb.Request_Get{}}
+	s, req, resp := &Store{rt: sched.Real, timings: newTimings()}, &pb.Request{Op: &pb.Request_Get{}}, &pb.Response{}
 	for b.Loop() {
-		s.timed(req, func(*pb.Response) {}).Done(nil)
+		s.timed(req, func(*pb.Response) {}).Done(resp)
 	}
 }

@@ -234,7 +234,7 @@ func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	if form&chain.Continued != 0 {
 		since = q.Since
 	}
-	if !countsOnly {
+	if !countsOnly && !q.Locate {
 		c.writes = c.passes.buildingOn(writes.Key, c.writes, since)
 	}
 }
