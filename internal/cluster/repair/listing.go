@@ -135,6 +135,9 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		})
 	}
 	inSpans := wanted(switched, p.Spans)
+	if p.Rule.Undoes != 0 { // its census has only the writes that it sets out to switch
+		inSpans = [][]*pb.Span{p.Spans}
+	}
 	err := p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.Leave)), func(i int, stretch *pb.Span) *pb.PlanQuery {
 		if i < len(inSpans) {
 			return p.askWrites(stretch, switched.within(stretch), false)
@@ -184,7 +187,7 @@ func inKeyOrder(writes []*pb.ListedWrite) (sorted []*pb.ListedWrite) {
 	var span *pb.ListedWrite
 	for _, w := range writes {
 		if w.Span && span != nil && span.On == w.On && bytes.Equal(span.End, w.Key) {
-			span.End = w.End
+			span.End, span.Cause = w.End, cmp.Or(span.Cause, w.Cause)
 			continue
 		}
 		if sorted = append(sorted, w); w.Span {

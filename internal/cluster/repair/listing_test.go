@@ -70,9 +70,21 @@ func TestAnUndoNamesTheRewindThatHasOverruledIt(t *testing.T) {
 
 func TestAListDoesNotDependOnSplits(t *testing.T) {
 	for _, splits := range [][]string{nil, {"b"}} {
-		// An earlier rewind has taken part of a span delete that is discarded.
+		// An earlier rewind has taken part of the transaction that an undo keeps.
 		s := newStore(t, splits...)
 		to := s.now
+		s.commit("bad", put("account", "900"), put("invoice", "900"))
+		s.apply(1, Spec{Spans: []*pb.Span{keys.Prefix([]byte("invoice"))}, To: to, Rule: &pb.Rule{}})
+		s.commit("bad", put("invoice", "30"))
+		s.apply(2, Spec{Spans: everything, To: to, Rule: byTag("bad", pb.Rule_KEEP)})
+		undo := undoOf(s.now)
+		s.commit("good", put("account", "5"))
+		if got := s.listed(undo); got != "[account.. good][invoice.. ]" {
+			t.Errorf("split at %q, the undo lists %s", splits, got)
+		}
+
+		// And part of a span delete that is discarded.
+		s = newStore(t, splits...)
 		s.commit("first", put("a", "x"))
 		s.commit("second", put("c", "x"))
 		s.now++

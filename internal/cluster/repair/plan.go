@@ -54,7 +54,8 @@ type Env struct {
 	Reclaim func()
 	Limits
 
-	used atomic.Int64
+	used    atomic.Int64
+	reading queue
 }
 
 // Limits say how much of a plan is passed on at once.

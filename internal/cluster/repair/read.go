@@ -6,7 +6,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -20,6 +19,9 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 	}
 	if q.Rule = p.Rule; q.To == 0 {
 		q.To = p.To
+	}
+	if q.Since == 0 && !q.Tally {
+		defer p.env.reading.join(p)()
 	}
 	p.mu.Lock()
 	known := p.sortedLong()
@@ -39,13 +41,13 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			if page.Count > 0 { // it ends within a key
 				covered.End = keys.Next(page.Resume)
 			}
-			return p.takePage(covered, q, page, take)
+			return p.takePage(ctx, covered, q, page, take)
 		},
 	}.all(ctx, r.Spans)
 }
 
 // takePage counts a page's census and unpacks its chains, and only then needs the plan to itself. It counts what the plan has grown by.
-func (p *Plan) takePage(covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
+func (p *Plan) takePage(ctx context.Context, covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
 	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 {
 		return nil
 	}
@@ -64,23 +66,7 @@ func (p *Plan) takePage(covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult
 	p.held += grown
 	held := p.held
 	p.mu.Unlock()
-	return cmp.Or(err, p.env.charge(grown, held))
-}
-
-// charge counts what a plan has grown by. Only one that is too large by itself is refused for good.
-func (e *Env) charge(grown, held int64) error {
-	limit := min(e.Memory, maxMemory)
-	if e.used.Add(grown) > limit && e.Reclaim != nil {
-		e.Reclaim()
-	}
-	switch {
-	case held > limit:
-		return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: "+
-			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(limit)))
-	case grown > 0 && e.used.Load() > limit:
-		return pb.Errorf(pb.Code_OVERLOADED, "other rewinds and previews are using the %s that the node has for plans", text.Bytes(uint64(limit)))
-	}
-	return nil
+	return cmp.Or(err, p.charge(ctx, grown, held))
 }
 
 // take adds a page's chains and its part to the plan.

@@ -21,6 +21,9 @@ const (
 
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
+	if err := p.checkRuleSize(ctx); err != nil {
+		return err
+	}
 	holding := slices.Clone(p.holding)
 	p.scratch = ledger{} // a long chain may have made it large
 	p.exceptions, p.account, p.described = slices.Clone(p.firm), new(pb.Account), described{}

@@ -274,6 +274,11 @@ func (l *ledger) listTransactions(plan *repair.Plan, report *eager.Report) error
 					txn.Writes = append(txn.Writes, eager.WriteReport{Key: string(w.Key), Version: versionOf(w.Version), InForce: w.On, Cause: w.Cause.GetAt()})
 				}
 			}
+			// What keeps an undo's may be outside its spans.
+			explained := slices.ContainsFunc(t.Writes, func(w *pb.ListedWrite) bool { return w.Cause != nil })
+			if !explained && plan.Rule.Undoes == 0 && t.Fate != pb.Transaction_CUT {
+				return fmt.Errorf("%v is listed with no reason", t)
+			}
 			report.Txns = append(report.Txns, txn)
 		}
 	}
