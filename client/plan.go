@@ -169,10 +169,14 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 
 // chosen counts the writes after from that a filter chooses, and finds the first. With a limit it stops at any.
 func (c *Client) chosen(ctx context.Context, q query, from Timestamp, filter *pb.Filter) (n uint64, first Timestamp, err error) {
-	if from >= q.at {
+	return c.countChosen(ctx, q, &pb.ChosenQuery{From: int64(from), Filter: filter})
+}
+
+func (c *Client) countChosen(ctx context.Context, q query, chosen *pb.ChosenQuery) (n uint64, first Timestamp, err error) {
+	if Timestamp(chosen.From) >= q.at {
 		return 0, 0, nil
 	}
-	q.kind = &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(from), Filter: filter}}}
+	q.kind = &pb.Page{Query: &pb.Page_Chosen{Chosen: chosen}}
 	for page, err := range c.pages(ctx, q) {
 		if err != nil {
 			return 0, 0, err

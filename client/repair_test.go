@@ -179,6 +179,17 @@ func TestWhatMatchesNothingIsNotFoundAndNotRecorded(t *testing.T) {
 	s.same(p.Unmatched, []client.Span{client.Key(s.key(7)), mistyped})
 }
 
+func TestEarlierWritesAreThoseInForce(t *testing.T) {
+	s := newSpace(t, c, 2)
+	start := s.txn("app", s.putOf(0, "good"))
+	s.txn("bad", s.putOf(0, "BAD"))
+	stays := s.txn("bad", s.putOf(1, "BAD"))
+	s.txn("bad", s.putOf(1, "BAD2"))
+	s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: start})
+	p := s.preview(client.RewindPlan{Spans: s.all(), To: stays, Filter: client.Filter{Tags: []string{"bad"}}})
+	s.same([]any{p.Earlier, p.FirstEarlier}, []any{1, stays})
+}
+
 func TestToIsFoundOrSaidToBeLate(t *testing.T) {
 	s := newSpace(t, c, 1)
 	s.txn("app", s.putOf(0, "good"))

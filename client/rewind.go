@@ -138,7 +138,8 @@ func (c *Client) Rewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 }
 
 // Undo puts back what a rewind changed, transaction by transaction. One is left as it is if any of its keys
-// has been put or deleted since. The undo is itself a rewind, and can be undone in turn.
+// has been put or deleted since, or a later rewind has taken back any of it.
+// The undo is itself a rewind, and can be undone in turn.
 func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, error) {
 	if id == 0 {
 		return Rewind{}, errorf(ErrNotFound, "there is no rewind 0")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -137,7 +138,15 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 		return nil
 	}
 	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) error {
-		n, first, err := p.client.chosen(ctx, query{spans: each(p.meant.switched, spanOf), at: p.To}, from, p.meant.Rule.Filter)
+		q := query{spans: each(p.meant.switched, spanOf), at: p.To}
+		n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
+		if err == nil && first != 0 { // rewinds may have taken them back since
+			earlier := p.meant.Rule.Filter.CloneVT()
+			earlier.Until = rows.Earlier(earlier.Until, int64(p.To))
+			if q.at, err = p.client.instant(ctx, q.spans, AsOfNow, p.To); err == nil {
+				n, first, err = p.client.countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
+			}
+		}
 		if err == nil {
 			p.Earlier, p.FirstEarlier = n, first
 		}

@@ -17,7 +17,8 @@ func undoCommand(a *app) *cobra.Command {
 		Use:   "undo ID",
 		Short: "Put back what a rewind changed",
 		Long: `Put back what a rewind changed. A transaction stays as the rewind left it, whole, if any of its keys has
-been put or deleted since. With --dependents cut, each key is decided by itself.
+been put or deleted since, or a later rewind has taken back any of it.
+With --dependents cut, each key is decided by itself.
 An undo is itself a rewind, with an id of its own, so it can be undone too.
 A rewind can be undone for as long as the retention window, or a pin, reaches back to it.`,
 		Example: `  ebb rewinds

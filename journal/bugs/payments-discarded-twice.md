@@ -8,4 +8,6 @@
 
 **Fix.** Beneath an earlier rewind's version it replays the key, and takes only the writes that it switches off. Those include writes from before T that a later rewind had brought back.
 
-**Tests.** `TestARepeatedPlainRewindDiscardsNothingTwice`, and the model's totals, to which the simulator holds every preview.
+The warning about chosen writes from before T had the same mistake. If it finds any, it asks again as of the present, for those in force.
+
+**Tests.** `TestEarlierWritesAreThoseInForce`, `TestARepeatedPlainRewindDiscardsNothingTwice`, and the model's totals, to which the simulator holds every preview.

@@ -15,6 +15,9 @@ makes the transaction an exception, or with `cut` has it listed as cut. The ques
 read the jobs' records, and asked only where and when a later rewind had been: 4 of 1,500. In those the history that the rule needs is really gone, so the undo is refused and offers `cut`.
 The checkers accept that refusal only from such an undo (`Job.LacksHistory`).
 
+Reading the change again showed two more mistakes. The account named the prefix of the other write, which the user may have no right to see. And the question inside the fence
+moved the plan on, though an attempt that fails has not had all its spans held up to then.
+
 **Cost.** Such an undo needs every range to answer, and has one more round inside its fence. Two of them can wait for each other's fences until one attempt times out.
 
 **Tests.** `checkUndo` in the model's random histories, `TestRepairsEqualTheEagerModel`, and `TestAnUndoBringsBackNoHalfAtItsCommit`.

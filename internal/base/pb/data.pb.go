@@ -2149,12 +2149,14 @@ func (x *WritesQuery) GetMarked() []byte {
 	return nil
 }
 
-// ChosenQuery counts the writes after from that a filter chooses, whether or not a rewind has taken them back.
+// ChosenQuery counts the writes after from that a filter chooses, even those that a rewind has taken back.
 // With Page.limit it stops at the first.
 type ChosenQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Filter        *Filter                `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Filter *Filter                `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Leaves out those that a rewind has taken back.
+	InForce       bool `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2201,6 +2203,13 @@ func (x *ChosenQuery) GetFilter() *Filter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ChosenQuery) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
 }
 
 // VacantQuery finds the spans, of those in the page, that had a key as of from or a write since.
@@ -3400,10 +3409,11 @@ const file_data_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x03R\x04last\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\bR\x04left\x12\x16\n" +
-	"\x06marked\x18\x05 \x01(\fR\x06marked\"I\n" +
+	"\x06marked\x18\x05 \x01(\fR\x06marked\"d\n" +
 	"\vChosenQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
-	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\"!\n" +
+	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x19\n" +
+	"\bin_force\x18\x03 \x01(\bR\ainForce\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\"\xc7\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +

@@ -41,7 +41,6 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error 
 		}
 		return p.readChains(ctx, r, &pb.ChainsQuery{To: since, Tally: true}, take)
 	}
-	p.switchedRead = max(since, at)
 	return p.parallel(ctx, len(own)+1, readers, func(ctx context.Context, i int) error {
 		if i < len(own) {
 			return read(ctx, own[i], since)
@@ -86,7 +85,11 @@ func (p *Plan) takeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error 
 	for _, head := range page.Chains {
 		for ; next < head.End; next++ {
 			if w := &page.Writes[next]; p.census.found(transaction{w.Txn, w.At}) && !p.cuts {
-				p.link(root, p.unit(w, head.Key), p.prefixes.of(head.Key))
+				var prefix uint32
+				if keys.Has(p.Spans, head.Key) { // the user may have no right to see any other
+					prefix = p.prefixes.of(head.Key)
+				}
+				p.link(root, p.unit(w, head.Key), prefix)
 			}
 		}
 	}

@@ -172,7 +172,9 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if err != nil {
 		return err
 	}
-	return p.readSwitched(route.Evenly(ctx), p.read, at)
+	err = p.readSwitched(route.Evenly(ctx), p.read, at)
+	p.switchedRead = max(at, p.Rule.GetUndoes())
+	return err
 }
 
 // Concerned returns a set that holds every key in which the rewind could switch a write that the plan has read.

@@ -22,18 +22,28 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, first)
 		}
 	}
-	until := q.Filter.GetUntil()
-	whole, err := p.reader.Tally(p.request.Spans, q.From, p.request.At, true, func(first, last int64) bool { return last <= until || until < first }, func(run mvcc.Run) bool {
-		if !run.Rewound {
-			note(&chain.Writer{Tag: string(run.Tag), User: string(run.User)}, run.First, run.Count)
-		}
-		return !enough()
-	})
+	var whole bool
+	var err error
+	if until := q.Filter.GetUntil(); !q.InForce || p.reader.NoRewind(p.request.Spans, q.From, p.request.At) {
+		whole, err = p.reader.Tally(p.request.Spans, q.From, p.request.At, true, func(first, last int64) bool { return last <= until || until < first }, func(run mvcc.Run) bool {
+			if !run.Rewound {
+				note(&chain.Writer{Tag: string(run.Tag), User: string(run.User)}, run.First, run.Count)
+			}
+			return !enough()
+		})
+	}
 	if err == nil && !whole && !enough() {
 		err = p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
 			for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
 				if s := c.Load(v); s.RewoundTo == 0 {
 					note(&chain.Writer{Tag: s.Tag, User: s.User}, v.At, 1)
+				} else if q.InForce {
+					for _, w := range c.Chain(q.From, v.At).Writes {
+						if w.At > q.From && w.On {
+							note(w.By, w.At, 1)
+						}
+					}
+					break
 				}
 			}
 			return !enough()
@@ -47,7 +57,7 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	}
 	deletes, err := p.reader.SpanDeletes(p.request.Spans, q.From, p.request.At)
 	for _, d := range deletes {
-		if w := d.Writes[0]; w.At > q.From && chain.Chooses(q.Filter, w.By, w.At) {
+		if w := d.Writes[0]; w.At > q.From && (w.On || !q.InForce) && chain.Chooses(q.Filter, w.By, w.At) {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
 		}
 	}
