@@ -3,11 +3,13 @@ package drill
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
@@ -84,7 +86,7 @@ func (d *drill) changes(done rewound) question {
 			if !d.team.Leads() {
 				return nil
 			}
-			return d.listChanges(ctx, done.ID, answer)
+			return d.listChanges(ctx, done.ID, done.Only == record.Untagged, answer)
 		},
 	}
 }
@@ -147,7 +149,7 @@ func (d *drill) verify(ctx context.Context, done rewound) (record.Effect, error)
 	return effect, err
 }
 
-func (d *drill) listChanges(ctx context.Context, id uint64, answer *record.Answer) error {
+func (d *drill) listChanges(ctx context.Context, id uint64, plain bool, answer *record.Answer) error {
 	for c, err := range d.Client.RewindChanges(ctx, id, client.ChangeOptions{Discarded: true}).All() {
 		if err != nil {
 			return err
@@ -163,7 +165,7 @@ func (d *drill) listChanges(ctx context.Context, id uint64, answer *record.Answe
 		}
 		answer.Add(record.Fact{Key: k, Kind: kind, Version: d.observe(k, c.Before)})
 		answer.Add(record.Fact{Key: k, Kind: record.Restored, Version: record.Version{Write: d.observe(k, c.After).Write}})
-		rest, err := d.omitted(ctx, c)
+		rest, err := d.omitted(ctx, c, plain)
 		if err != nil {
 			return err
 		}
@@ -175,7 +177,7 @@ func (d *drill) listChanges(ctx context.Context, id uint64, answer *record.Answe
 }
 
 // omitted fetches the discarded versions that a change only counts, as it does past 4 MiB of one key.
-func (d *drill) omitted(ctx context.Context, c client.Change) ([]client.Version, error) {
+func (d *drill) omitted(ctx context.Context, c client.Change, plain bool) ([]client.Version, error) {
 	if c.Omitted == 0 {
 		return nil, nil
 	}
@@ -183,7 +185,19 @@ func (d *drill) omitted(ctx context.Context, c client.Change) ([]client.Version,
 	if len(c.Discarded) > 0 {
 		from = c.Discarded[len(c.Discarded)-1].At - 1
 	}
-	return d.Client.History(ctx, c.Key, client.HistoryOptions{At: from, Limit: int(c.Omitted)}).Collect()
+	var rest []client.Version
+	for v, err := range d.Client.History(ctx, c.Key, client.HistoryOptions{At: from}).All() {
+		if err != nil {
+			return nil, err
+		}
+		if !plain || !strings.HasPrefix(v.Tag, pb.RewindTagPrefix) { // a plain rewind lists only writes
+			rest = append(rest, v)
+		}
+		if uint64(len(rest)) == c.Omitted {
+			break
+		}
+	}
+	return rest, nil
 }
 
 // effect returns what a rewind does, by the records of all workers.

@@ -57,7 +57,7 @@ func (r *Record) Changes(w Rewind) Expected {
 			case len(p.discarded) > 0:
 				emit(Fact{h.key, Replaced, p.newest})
 				emit(Fact{h.key, Restored, Version{Write: p.restored.Write}})
-				for _, e := range slices.Backward(p.discarded) {
+				for _, e := range slices.Backward(w.listed(p)) {
 					emit(Fact{h.key, Discarded, e.Version})
 				}
 			}

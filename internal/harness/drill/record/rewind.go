@@ -34,6 +34,23 @@ func (w Rewind) plan(h history) plan {
 	return p
 }
 
+// listed returns those of a plan's discarded entries that a rewind reports. Without a filter they are only the writes in force.
+// The drill's rewinds of a key take back and put back in turn, so after an odd number of them those are the writes since the last.
+func (w Rewind) listed(p plan) (entries []entry) {
+	if w.Only != Untagged {
+		return p.discarded
+	}
+	rewinds, beneath := 0, 0
+	for _, e := range p.discarded {
+		if e.Tag == Untagged || e.Tag == BadDeploy {
+			entries = append(entries, e)
+		} else {
+			rewinds, beneath = rewinds+1, len(entries)
+		}
+	}
+	return entries[rewinds%2*beneath:]
+}
+
 // Hold puts off judging reads of the damaged spans. Call it before a rewind is requested: reads
 // may show the rewind before its timestamp is known.
 func (r *Record) Hold() { r.held.Store(true) }
@@ -85,7 +102,7 @@ func (r *Record) Effect(w Rewind) Effect {
 		} else if len(p.discarded) > 0 {
 			effect.Changed++
 		}
-		for _, e := range p.discarded {
+		for _, e := range w.listed(p) {
 			switch e.Tag {
 			case Untagged:
 				effect.GoodDiscarded++
