@@ -14,7 +14,7 @@ func TestScansAndOneTenantCannotUseUpThePins(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, _ := l.cluster(1, client.Settings{})
 		pin := func(user, name string) error {
-			put := &pb.PutPin{Pin: &pb.Pin{Name: name, Spans: []*pb.Span{keys.All()}}, NoWait: true}
+			put := &pb.PutPin{Pin: &pb.Pin{Name: name, Spans: []*pb.Span{keys.All()}, At: machines[0].node.Router().Seen()}, NoWait: true}
 			_, err := machines[0].node.Router().Any(ctx, &pb.Request{User: user, Op: &pb.Request_PutPin{PutPin: put}})
 			return err
 		}
