@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options with their numbers, and what went wrong on the way. An entry describes the code
 as it was when it was written, and may use older names. [The manual](../README.md#documentation) describes the product as it is.
 
+[bugs](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)".
+
 ## Rewinds and repairs
 
 - [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.
