@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -112,10 +113,12 @@ func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error
 	default:
 		err = usagef("%s; add --yes to go ahead", warning)
 	}
-	if err == nil {
-		err = a.client.SetNodeState(ctx, node.ID, client.Lost)
-	}
 	if err != nil {
+		return err
+	}
+	if err := a.client.SetNodeState(ctx, node.ID, client.Lost); errors.Is(err, client.ErrUnavailable) && len(waiting) > 0 {
+		return fmt.Errorf("%w. Node %d waits for node %d: %s, and then repeat this", err, waiting[0].Node, node.ID, text.TrustAdvice(waiting[0].Node))
+	} else if err != nil {
 		return err
 	}
 	a.done()

@@ -70,17 +70,17 @@ func (w Walls) Start() (by time.Duration, ok bool) {
 	return atLeast, ok && (atMost-atLeast <= precision || len(w.Ahead) == w.Asked)
 }
 
-// StartAnyway is Start for when the silent nodes have been waited for long enough. It takes the earliest
-// clock, since time that is behind can be stepped later and time that is ahead cannot. It passes over a
-// minority that is behind what the disks have already seen. One clock is enough only for a node that is
-// alone, in that no other has a vote.
+// StartAnyway is Start for when the silent nodes have been waited for long enough. The clocks must be within
+// Tolerance of each other, since those that are silent could side with any of them. It takes the earliest, since time
+// that is behind can be stepped later and time that is ahead cannot. It passes over a minority that is behind what
+// the disks have already seen. One clock is enough only for a node that is alone, in that no other has a vote.
 func (w Walls) StartAnyway(alone bool) (by time.Duration, ok bool) {
 	if len(w.Ahead) < 2 && !alone {
 		return 0, false
 	}
 	credible := slices.DeleteFunc(slices.Clone(w.Ahead), func(ahead time.Duration) bool { return ahead < -Tolerance })
 	if 2*len(credible) <= len(w.Ahead) {
-		return 0, true
+		return 0, len(credible) == 0
 	}
-	return slices.Min(credible), true
+	return slices.Min(credible), slices.Max(credible)-slices.Min(credible) <= Tolerance
 }

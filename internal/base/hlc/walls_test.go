@@ -43,16 +43,19 @@ func TestTimeAfterAFullStop(t *testing.T) {
 		Walls
 		atOnce, anyway time.Duration
 	}{
-		"a cluster of one":                 {walls(1, down), down, waits},
-		"one node of three":                {walls(3, down), waits, waits},
-		"two of three":                     {walls(3, down, down), down, down},
-		"two of three that differ":         {walls(3, down, day), waits, down},
-		"all three, and one is wrong":      {walls(3, down, down, day), down, down},
-		"all three, and all differ":        {walls(3, down, 2*down, day), 2 * down, down},
-		"three of seven":                   {walls(7, down, down, down), waits, down},
-		"three of five, and two are ahead": {walls(5, down, day, day), waits, down},
-		"three of seven, and one is reset": {walls(7, down, down, -day), waits, down},
-		"two behind the disks, one ahead":  {walls(7, -down, -down, day), waits, 0},
+		"a cluster of one":                   {walls(1, down), down, waits},
+		"one node of three":                  {walls(3, down), waits, waits},
+		"two of three":                       {walls(3, down, down), down, down},
+		"two of three that differ":           {walls(3, down, day), waits, waits},
+		"all three, and one is wrong":        {walls(3, down, down, day), down, waits},
+		"all three, and all differ":          {walls(3, down, 2*down, day), 2 * down, waits},
+		"three of seven":                     {walls(7, down, down, down), waits, down},
+		"three of five, and two are ahead":   {walls(5, down, day, day), waits, waits},
+		"three of five, and one stood still": {walls(5, second, down, down), waits, waits},
+		"two of three, a little apart":       {walls(3, down, down+second), waits, down},
+		"all behind the disks":               {walls(7, -down, -down, -day), waits, 0},
+		"three of seven, and one is reset":   {walls(7, down, down, -day), waits, down},
+		"two behind the disks, one ahead":    {walls(7, -down, -down, day), waits, waits},
 	} {
 		verdict := func(by time.Duration, ok bool) time.Duration {
 			if ok {

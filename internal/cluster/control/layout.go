@@ -44,10 +44,10 @@ func (t zoneTally) count(rg *pb.Range) {
 	}
 }
 
-func (d *diagnosis) fragile(nodes []*pb.Node, zones zoneTally) {
-	if len(nodes) < meta.Replicas {
+func (d *diagnosis) fragile(members int, zones zoneTally) {
+	if members < meta.Replicas {
 		d.addf(pb.Problem_FRAGILE, 0, 0, "the cluster has %s, so no range can spare one; it takes %d to survive a failure",
-			text.Count(len(nodes), "node"), meta.Replicas)
+			text.Count(members, "node"), meta.Replicas)
 		return
 	}
 	for _, zone := range slices.Sorted(maps.Keys(zones.majorities)) {

@@ -38,9 +38,10 @@ type Facts struct {
 
 // diagnose sums up the picture, worst problems first.
 func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
+	members := len(slices.DeleteFunc(slices.Clone(f.Nodes), (*pb.Node).Gone))
 	d := &diagnosis{
 		status: &pb.Status{Policy: f.Policy, Now: f.Now, Earliest: meta.Earliest(f.Policy, f.Now)},
-		live:   map[uint32]bool{}, wanted: min(meta.Replicas, len(f.Nodes)),
+		live:   map[uint32]bool{}, wanted: min(meta.Replicas, members),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
 	}
 	for _, n := range f.Nodes {
@@ -69,7 +70,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	d.standIns(f.Nodes)
 	d.stores()
 	d.decommissions()
-	d.fragile(f.Nodes, zones)
+	d.fragile(members, zones)
 	d.history(f)
 	d.version(f)
 	for _, problem := range f.Problems {

@@ -57,11 +57,15 @@ func (m *member) keepTime() {
 //
 // It makes do without a majority of those only when a range waits for it, and no more nodes have come up for
 // a while. Until then nothing is lost by waiting, and the first few machines to boot may be the wrong ones.
+// A node that takes itself for the whole cluster may be an old copy, so it goes by no wall clock until it has been elected.
 func (m *member) setClock() {
 	most, grew := 0, m.rt.Mono() // the most clocks that have answered, and since when
+	complained := m.rt.Mono()
 	for limit := firstAsk; !m.clock.IsSet() && m.ctx.Err() == nil; limit = min(2*limit, 2*callTimeout) {
 		nodes, meta := m.activeNodes(), m.router.Directory().Meta().GetRange()
 		anyway := m.rt.Mono()-grew >= startPatience && m.hasBeenElected()
+		alone := m.votesAlone(meta)
+		believed := !alone && len(nodes) > 1 || m.hasBeenElected()
 		walls := m.askTime(m.sampleNodes(), limit)
 		// Some node's sample is always unlucky, so a sample decides nothing. A few nodes go on to ask all.
 		if _, likely := walls.Start(); walls.Asked < len(nodes) && (anyway || likely && meta.Member(m.id) != nil) {
@@ -72,9 +76,12 @@ func (m *member) setClock() {
 		}
 		by, ok := walls.Start()
 		if !ok && anyway {
-			by, ok = walls.StartAnyway(m.votesAlone(meta))
+			if by, ok = walls.StartAnyway(alone); !ok && len(walls.Ahead) > 1 && m.rt.Mono()-complained > complainEvery {
+				complained = m.rt.Mono()
+				m.log.Warn("the wall clocks of the nodes that are up disagree, so none serves; mend the wrong ones, or start more nodes")
+			}
 		}
-		if ok && walls.Asked >= len(nodes) && !m.clock.IsSet() {
+		if ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet() {
 			m.clock.Set(walls.At + by.Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {

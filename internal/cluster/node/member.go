@@ -64,8 +64,8 @@ type member struct {
 	waiting []*waiter
 	// stranger is the last node to have sent a packet without being known, or 0.
 	stranger atomic.Uint32
-	// accounted says that neither --join nor any known node leads to a member that this one does not know of.
-	accounted atomic.Bool
+	// accounted is how many nodes were known when neither they nor --join led to any more, or 0. None is ever forgotten.
+	accounted atomic.Int64
 	// soleAsks is notified while a sole voter waits for that.
 	soleAsks sched.Signal
 
@@ -136,6 +136,7 @@ func (m *member) run() {
 	beside.Go(m.keepTime)
 	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)
+	beside.Go(m.keepCallingFirst)
 	newReporter(m).run()
 	beside.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))

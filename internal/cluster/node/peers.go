@@ -75,7 +75,10 @@ func (m *member) hear(meet *pb.Control_Meet) {
 			news[i].Revision++
 		}
 	}
-	m.learn(func(k *pb.Known) *pb.Known { return told(k, news) })
+	before := len(m.known.Load().Nodes)
+	if m.learn(func(k *pb.Known) *pb.Known { return told(k, news) }); len(m.known.Load().Nodes) > before {
+		m.noteGrowth(meet)
+	}
 }
 
 // findPeers swaps news with a few nodes. It is how a node finds a meta range that has moved, and

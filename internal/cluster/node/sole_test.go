@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -45,5 +46,88 @@ func TestSoleVoterAsksForNewsOfLaterNodes(t *testing.T) {
 		l.start(later...)
 		l.healthy(c, active(4)...)
 		l.expect(c, "k", "newest")
+	})
+}
+
+// The first node has no --join, and by the time that its copy is put back it shares no range with anyone.
+func TestCopyOfTheFirstNodeIsCalled(t *testing.T) {
+	for _, state := range []client.NodeState{client.Active, client.Lost} {
+		t.Run(fmt.Sprint(state), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, _ := l.cluster(1, client.Settings{RepairAfter: time.Second}, "k")
+				first := machines[0]
+				l.stop(first)
+				old := l.copyDisk(first)
+				l.start(first)
+				later := l.add(4, first.address)
+				c := l.client(later...)
+				l.healthy(c, active(5)...)
+				l.put(c, "k", "newest")
+				l.stop(first)
+				l.driver.Sleep(20 * time.Second)
+				l.must(c.SetNodeState(ctx, 1, state))
+
+				// Only the meta leader's own calls are lost, as when those wait for some other node.
+				l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+					req, _ := message.(*pb.Request)
+					return 0, req.GetControl().GetMeet() != nil && req.Node == 1
+				}
+				first.disk = old
+				l.start(first)
+				v, err := l.client(first).Get(ctx, []byte("k"))
+				l.check(err != nil || string(v.Value) == "newest", "the copy answers %q", v.Value)
+			})
+		})
+	}
+}
+
+// The copy has begun to serve behind a partition. Only one node's calls get through it, and none of the ranges' packets.
+func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(1, client.Settings{RepairAfter: time.Second}, "k")
+		first := machines[0]
+		l.stop(first)
+		old := l.copyDisk(first)
+		l.start(first)
+		c := l.client(l.add(3, first.address)...)
+		l.healthy(c, active(4)...)
+		l.put(c, "k", "newest")
+		l.stop(first)
+		l.driver.Sleep(20 * time.Second)
+
+		heal := l.isolate(first)
+		first.disk = old
+		l.start(first)
+		alone := l.client(first)
+		l.expect(alone, "k", "k")
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			_, packet := message.(*pb.Packet)
+			return 0, packet && (from == first.address || to == first.address)
+		}
+		heal()
+		l.driver.Sleep(4 * time.Second)
+		v, err := alone.Get(ctx, []byte("k"))
+		l.check(err != nil || string(v.Value) == "newest", "the copy still answers %q", v.Value)
+	})
+}
+
+func TestClusterOfOnePassesItsCheckOnceAJoinerIsLost(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(1, client.Settings{}, "k")
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			_, packet := message.(*pb.Packet)
+			return 0, packet
+		}
+		joiner := l.add(1, machines[0].address)[0]
+		l.driver.Sleep(2 * time.Second)
+		l.stop(joiner)
+		l.must(c.SetNodeState(ctx, 2, client.Lost))
+		l.names(c, "fragile", "has 1 node")
+		l.within(30*time.Second, func() error {
+			if harmful := slices.DeleteFunc(l.status(c).Problems, client.Problem.Harmless); len(harmful) > 0 {
+				return fmt.Errorf("%v", harmful)
+			}
+			return nil
+		})
 	})
 }

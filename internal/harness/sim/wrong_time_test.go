@@ -43,3 +43,36 @@ func TestWritesAreStampedEarlyAfterEveryMachineWasPaused(t *testing.T) {
 		knownbug.Shows(t, `^a write is stamped (1m0s|59s) early`, c.stampIsTrue())
 	})
 }
+
+func TestWrongClockOfACopyFromOneNodeDoesNotMoveTime(t *testing.T) {
+	play(t, steady(1), func(c *cluster) {
+		first, restore := c.growPastACopy()
+		c.nodes = len(c.machines) // which puts them in --join
+		defer c.step(first, time.Hour)()
+		restore()
+		c.driver.Sleep(5 * time.Second)
+		if err := c.stampIsTrue(); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
+	})
+}
+
+// Three of five return, and the wall clock of one has stood still. The other two follow later.
+func TestClockThatStoodStillDoesNotSetTheTime(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		holders := c.replicasOf("a")
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(40 * time.Second)
+		defer c.step(holders[0], -38*time.Second)()
+		for _, m := range holders {
+			c.start(m)
+		}
+		c.driver.Sleep(8 * time.Second)
+		for _, m := range c.machines {
+			c.start(m)
+		}
+		if err := c.stampIsTrue(); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
+	})
+}

@@ -53,7 +53,7 @@ var (
 )
 
 // ErrTimeUnknown is the answer of a node whose clock is not set yet.
-var ErrTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has yet to reach enough other nodes to know the time")
+var ErrTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has yet to reach enough other nodes to know the time, or their wall clocks disagree")
 
 // Admit returns nil if the router's node may serve a request that has just arrived.
 func (r *Router) Admit(req *pb.Request) error {
