@@ -24,7 +24,7 @@ A majority that is over 5 s away is not followed while any clock still agrees wi
 mislabel history by 30 s, with nothing to show for it afterwards. If none agrees, as after a pause of every machine, time slews, and an operator may step it.
 
 **Starting.** A node holds no lease until it knows the time. It takes it from any node that does. Otherwise it needs a majority of the clocks to within 100 ms.
-Once a range has elected it and no further clock has answered for 3 s, it makes do with the earliest of two or more, because time that is behind can be stepped and time
+Once a range has elected it and no further clock has answered for 3 s, it makes do with the earliest of two or more [that agree](bugs/one-slow-clock-sets-the-time.md), because time that is behind can be stepped and time
 that is ahead cannot. Waiting for ever would assume nothing, but three nodes of seven could then not serve the range that they hold. Its ceiling is passed by cluster time, or by waiting 2.3 s.
 
 A review broke the first form of this in four ways, each now a scenario.

@@ -340,6 +340,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 		return elsewhere
 	case pb.Code_INTERRUPTED, pb.Code_UNKNOWN_OUTCOME, pb.Code_UNAVAILABLE:
 		c.timeouts++
+		c.stales = 0 // each node refuses the first date that it sees, so only a run of refusals says that the call is too old
 		if e.Code != pb.Code_UNAVAILABLE && c.hasEffect() {
 			c.doubts, c.doubt = c.doubts+1, cause{from, e}
 		}
