@@ -8,4 +8,4 @@
 
 **Fix.** Status counts members. `nodes lost` still fails there, and says to run `ebb nodes trust` first. If it succeeded it would admit a folder that may be an old copy, and that is the word which `trust` asks for.
 
-**Test.** `TestClusterOfOnePassesItsCheckOnceAJoinerIsLost`.
+**Tests.** `TestClusterOfOnePassesItsCheckOnceAJoinerIsLost`. `TestSoleVoterThatWaitsCannotGiveUpTheJoiner` is expected to fail.

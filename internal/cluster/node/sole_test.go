@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // The copy knows of node 2, which never gets a replica and truly says so. Only its news tells of the nodes that have.
@@ -129,5 +130,23 @@ func TestClusterOfOnePassesItsCheckOnceAJoinerIsLost(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// The node cannot take a dated request until it has been elected, and that waits for the joiner or for an operator's trust.
+func TestSoleVoterThatWaitsCannotGiveUpTheJoiner(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(1, client.Settings{}, "k")
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			_, packet := message.(*pb.Packet)
+			return 0, packet
+		}
+		joiner := l.add(1, machines[0].address)[0]
+		l.driver.Sleep(2 * time.Second)
+		l.stop(joiner, machines[0])
+		l.start(machines[0])
+		knownbug.Shows(t, "to know the time", c.SetNodeState(ctx, 2, client.Lost))
+		l.trust(c, 1)
+		l.must(c.SetNodeState(ctx, 2, client.Lost))
 	})
 }
