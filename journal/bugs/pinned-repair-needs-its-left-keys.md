@@ -22,3 +22,7 @@ Nothing can show any more that their other writes were all in the left keys, so 
 
 The first try went on whenever the left keys were too old. The simulator then showed, in one seed of a thousand, a rewind that had been whole being listed later with cuts, as its history expired range by range.
 So the plan goes on only if pins cover its spans, and the listing of a rewind that cut nothing is too old as before (`TestWholeRepairIsNeverListedAsCut`).
+
+The second try broke `TestUnderFaults`, which had not been run first: its rewinds of the pinned keys leave an unpinned prefix. It also gave up on all the left keys when only some had lost their history, and took a passing scan's pin for enough.
+The plan reads those left keys that are pinned, and only named pins count. That test and its checker are unchanged. The simulator's checker, which knew only "too old" here, accepts the extra cuts for a rewind outside the window whose spans are pinned, and demands the same data.
+One more seed had a left key inside the spans and outside the pin. The job was recorded, and failed as it looked there for a match. So all of the spans must be pinned.

@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -12,10 +11,7 @@ import (
 )
 
 // RewindPinPrefix starts the name of the pin that a rewind holds while it runs.
-const RewindPinPrefix = "rewind/"
-
-// scanPinPrefix starts the name of the pin that a reader takes by itself.
-const scanPinPrefix = "scan/"
+const RewindPinPrefix = keys.RewindPin + "/"
 
 // PutPin adds or replaces a pin. It fails with TOO_OLD if the timestamp has left the window and
 // other pins do not cover the spans.
@@ -87,7 +83,7 @@ func (tx *Tx) readableFrom(w window, spans []*pb.Span, name string) (int64, erro
 // edgeFor returns the oldest time that a pin of some name may hold without the cover of others. The horizon trails
 // the window by up to a tick. A reader's pin must not reach into that, or a read outside the window would be answered.
 func (w window) edgeFor(name string) int64 {
-	if strings.HasPrefix(name, scanPinPrefix) {
+	if keys.PinKind(name) == keys.ScanPin {
 		return Earliest(&pb.Policy{Settings: w.settings, Horizon: w.horizon}, w.now)
 	}
 	return w.horizon

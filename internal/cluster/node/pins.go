@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -19,23 +20,14 @@ const (
 	pinShare       = 20
 )
 
-func pinKind(name string) string {
-	switch kind, _, found := strings.Cut(name, "/"); {
-	case found && (kind == "scan" || kind == "preview" || kind+"/" == meta.RewindPinPrefix):
-		return kind
-	default:
-		return "named"
-	}
-}
-
 // checkRoomForPin refuses a new pin that is past both the cluster's limit and its owner's share.
 func checkRoomForPin(pins []*pb.Pin, pin *pb.Pin) error {
-	kind, all, own := pinKind(pin.Name), 0, 0
+	kind, all, own := keys.PinKind(pin.Name), 0, 0
 	for _, p := range pins {
 		if p.Name == pin.Name {
 			return nil
 		}
-		if pinKind(p.Name) == kind {
+		if keys.PinKind(p.Name) == kind {
 			if all++; p.Owner == pin.Owner {
 				own++
 			}

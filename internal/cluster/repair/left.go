@@ -13,7 +13,7 @@ import (
 
 // left is what a plan knows of the keys that it leaves.
 type left struct {
-	// leftRead is how far they have been read, unless leftGone says that their history is too old.
+	// leftRead is how far they have been read. leftGone says that some have lost their history, and have been taken out of Leave.
 	leftRead int64
 	leftGone bool
 	// pinnedRead is how far the pinned keys have been searched instead.
@@ -25,18 +25,27 @@ type left struct {
 
 func (p *Plan) readLeft(ctx context.Context, at int64) error {
 	since := p.leftRead
-	if len(p.Leave) == 0 || p.Rule.GetUndoes() != 0 || at <= since || p.leftGone {
+	if len(p.Leave) == 0 || p.Rule.GetUndoes() != 0 || at <= since {
 		return nil
 	}
 	p.leftRead = at
-	err := p.readChains(ctx, Reading{p.Leave, at}, &pb.ChainsQuery{Since: since, Tally: true}, p.take)
-	if !pb.Is(err, pb.Code_TOO_OLD) || len(keys.Subtract(p.Spans, p.pinnedAt(p.To))) > 0 { // then the spans' history is going too
+	read := func(spans []*pb.Span) error {
+		if len(spans) == 0 {
+			return nil
+		}
+		return p.readChains(ctx, Reading{spans, at}, &pb.ChainsQuery{Since: since, Tally: true}, p.take)
+	}
+	pinned := p.pinnedAt(p.To)
+	if len(keys.Subtract(p.Spans, pinned)) > 0 { // if the left keys' history is going, so is that of the spans
+		return read(p.Leave)
+	}
+	kept := keys.Common(p.Leave, pinned)
+	if err := read(keys.Subtract(p.Leave, pinned)); pb.Is(err, pb.Code_TOO_OLD) {
+		p.Leave, p.leftGone = kept, true
+	} else if err != nil {
 		return err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.leftGone, p.leftParts = true, nil
-	return nil
+	return read(kept)
 }
 
 // countUnchecked adds to the account the transactions whose other writes may be in left keys that cannot be read.
@@ -65,16 +74,9 @@ func (p *Plan) countUnchecked(ctx context.Context) error {
 	return nil
 }
 
-// pinnedAt returns the keys that pins keep readable at a timestamp.
 func (p *Plan) pinnedAt(at int64) []*pb.Span {
 	if p.env.Policy == nil {
 		return nil
 	}
-	var spans []*pb.Span
-	for _, pin := range p.env.Policy().GetPins() {
-		if pin.At <= at {
-			spans = append(spans, pin.Spans...)
-		}
-	}
-	return keys.Normalize(spans)
+	return keys.PinnedByName(p.env.Policy().GetPins(), at)
 }

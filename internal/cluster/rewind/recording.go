@@ -42,9 +42,13 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
 	}
 	pin := &pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User}
-	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 { // it can do without the history of those
-		pin.Spans = keys.Subtract(plan.Spans, job.Leave)
-		err = tx.PutPin(pin)
+	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 {
+		// Someone who has pinned the spans can do without the history of the left keys outside them.
+		named := keys.PinnedByName(j.cfg.Policy().GetPins(), job.To)
+		if len(keys.Subtract(plan.Spans, named)) == 0 {
+			pin.Spans = keys.Common(pinned, named)
+			err = tx.PutPin(pin)
+		}
 	}
 	return job, err
 }

@@ -150,6 +150,7 @@ func (a *actor) pin(spans []check.Span, at int64, ttl time.Duration) *pin {
 	ctx, cancel := a.context()
 	defer cancel()
 	p := &pin{check.Pin{Spans: spans, At: at}}
+	a.record.Pins = append(a.record.Pins, &p.Pin)
 	a.begin(&p.Call)
 	held, err := a.client.Pin(ctx, p.Name, spansOf(spans), client.Timestamp(at), ttl)
 	if a.finish(&p.Call, err); err == nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,5 +46,27 @@ func TestPinHoldsOnlyItsOwnKeys(t *testing.T) {
 		c.driver.Sleep(2 * c.settings.Retention)
 		c.admin.unpin(p)
 		c.awaitStore(c.machines[1], "the pinned keys to be collected", func(s *pb.StoreState) bool { return s.CollectedBytes > before+32<<10 })
+	})
+}
+
+// Of the two keys that are left, one is pinned with the damage and the other has lost its history.
+func TestRepairUnderAPinOfOnlyTheDamage(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		to := c.write("a", "b", "f", "k")
+		c.require("the pin", &c.admin.pin(points("a", "b", "f"), to, time.Hour).Call, check.OK)
+		for _, keys := range [][]string{{"a", "f"}, {"b", "k"}} {
+			c.require("a bad write", &c.admin.put("bad", keys...).Call, check.OK)
+		}
+		for _, m := range c.machines {
+			c.eventually("the history to go", func() error { return c.collectedPast(m, "k", to) })
+		}
+		r := rewindOf(points("a", "b"), to, "bad")
+		r.Leave = []string{"f", "k"}
+		c.admin.preview(r)
+		c.require("the repair", &c.admin.rewind(r).Call, check.OK)
+		job, err := c.admin.client.GetRewind(context.Background(), r.id)
+		if a := job.Account; err != nil || a.Undone != 1 || a.Cut != 1 {
+			c.fail("scenario", "it counts %+v: %v", a, err)
+		}
 	})
 }

@@ -24,6 +24,7 @@ type Record struct {
 	Reads    []*Read
 	Instants []*Instant
 	Freezes  []*Freeze
+	Pins     []*Pin
 
 	// Retention is in microseconds, like timestamps.
 	Retention int64

@@ -47,12 +47,26 @@ func (j *judge) preview(r *Rewind) *eager.Job {
 	return job
 }
 
+// verify compares a report with a job. One whose spans are pinned may have had to do without the history of the keys that it leaves.
+func (j *judge) verify(job *eager.Job, c *Call, r eager.Report, same func(got, want Version) bool) error {
+	err := job.Verify(r, same)
+	if err == nil || len(job.Leave) == 0 || job.Undoes != nil || job.To > j.horizon(c) {
+		return err
+	}
+	for _, key := range j.store.Reach(job.Plan) {
+		if !slices.ContainsFunc(j.Pins, func(p *Pin) bool { return p.At <= job.To && eager.Covers(p.Spans, key) }) {
+			return err
+		}
+	}
+	return job.VerifyUnchecked(r, same)
+}
+
 func (j *judge) applyRewind(r *Rewind) error {
 	if _, to := r.Target(); to >= r.At {
 		return violation("rewind outcome", "%v to %d committed earlier, at %d", r, to, r.At)
 	}
 	job := j.preview(r)
-	if err := errors.Join(job.Verify(eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
+	if err := errors.Join(j.verify(job, &r.Call, eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
 		return violation("wrong account", "%v, %+v, committed at %d: %v", r, r.Plan, r.At, err)
 	}
 	op := j.serialize(&r.Call, r.At-1, j.store.Reach(job.Plan))
@@ -157,7 +171,7 @@ func (j *judge) checkReport(r *Read) error {
 	if r.Report.Preview {
 		job = j.preview(r.Of)
 	}
-	if err := job.Verify(r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
+	if err := j.verify(job, &r.Call, r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
 		return violation("wrong account", "%v, of %v, %+v, at %d: %v", r, r.Of, job.Plan, r.At, err)
 	}
 	return nil

@@ -1,0 +1,34 @@
+package keys
+
+import (
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// The kinds of pin. Scans, previews and rewinds take their own, whose names start with the kind and a slash.
+const (
+	ScanPin    = "scan"
+	PreviewPin = "preview"
+	RewindPin  = "rewind"
+	NamedPin   = "named"
+)
+
+// PinKind returns the kind of the pin with some name.
+func PinKind(name string) string {
+	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin) {
+		return kind
+	}
+	return NamedPin
+}
+
+// PinnedByName returns the keys that people's pins keep readable at a timestamp. The other kinds may let go at any moment.
+func PinnedByName(pins []*pb.Pin, at int64) []*pb.Span {
+	var spans []*pb.Span
+	for _, pin := range pins {
+		if pin.At <= at && PinKind(pin.Name) == NamedPin {
+			spans = append(spans, pin.Spans...)
+		}
+	}
+	return Normalize(spans)
+}
