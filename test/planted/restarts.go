@@ -22,7 +22,7 @@ func excusing(condition string) []edit {
 func init() {
 	faults = append(faults, []fault{
 		// Rules that Ebb once had.
-		{name: "restart: a sole voter asks nobody", scenario: "TestCopyFromWhenTheClusterHadOneNode", edits: []edit{
+		{name: "restart: a sole voter asks nobody", unit: "TestSoleVoterWaitsForEveryNodeThatItKnowsOf", edits: []edit{
 			{recallFile, "nodes, _ = g.env.Others()", "return nil"},
 		}},
 		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing("n.Gone()")},
