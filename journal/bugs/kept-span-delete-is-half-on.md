@@ -9,4 +9,4 @@ And the count of cuts ignored the record.
 
 **Fix.** A key's own deletion stands for the span delete there, however the two are switched. The record counts as one more write of its transaction, so one that ends otherwise than its deletions is listed as cut.
 
-**Tests.** `TestRepairsEqualTheEagerModel`, with the model corrected. The model's own invariant that a write rests on what it read leaves out the record at such a key, where the deletion is checked in its place.
+**Tests.** `TestASpanDeleteHoldsNothingWhereItsDeletionIsOff`. The model is corrected too, but the planted fault survived the property test. The model's own invariant that a write rests on what it read leaves out the record at such a key, where the deletion is checked in its place.

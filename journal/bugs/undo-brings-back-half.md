@@ -20,4 +20,4 @@ moved the plan on, though an attempt that fails has not had all its spans held u
 
 **Cost.** Such an undo needs every range to answer, and has one more round inside its fence. Two of them can wait for each other's fences until one attempt times out.
 
-**Tests.** `checkUndo` in the model's random histories, `TestRepairsEqualTheEagerModel`, and `TestAnUndoBringsBackNoHalfAtItsCommit`.
+**Tests.** `checkUndo` in the model's random histories, `TestAnUndoBringsBackNoHalf` and `TestAnUndoBringsBackNoHalfAtItsCommit`. With the fix taken out, the planted fault survived the property test, so it cannot be relied on here.

@@ -33,9 +33,9 @@ func init() {
 		inRule("an undo leaves on what a plain rewind brought back", rule, "if w := &c.Writes[i]; w.Moved {", "if w := &c.Writes[i]; w.Moved && !w.On {"),
 		inRule("a plain rewind brings nothing back", rule, "case w.was && !w.On:", "case false:"),
 		inRule("a repeated undo reverses a later rewind", "storage/chain/later.go", "w.Moved = authors[i] != then[i]", "_ = then"),
-		inRule("an undo brings back half", "cluster/repair/later.go", "if !p.straddles() {", "if true {"),
-		inRule("a span delete builds where its deletion is off", "storage/query/span_deletes.go", "return found && (!s.byKey || s.found[i].Role != pass.Role)",
-			"return found && !s.byKey && s.found[i].Role == pass.Role"),
+		inPlan("an undo brings back half", "TestAnUndoBringsBackNoHalf", "cluster/repair/later.go", "if !p.straddles() {", "if true {"),
+		inPlan("a span delete builds where its deletion is off", "TestASpanDeleteHoldsNothingWhereItsDeletionIsOff", "storage/query/span_deletes.go",
+			"return found && (!s.byKey || s.found[i].Role != pass.Role)", "return found && !s.byKey && s.found[i].Role == pass.Role"),
 		fault{name: "repair: an undo looks for later rewinds only before its fence", scenario: "TestAnUndoBringsBackNoHalfAtItsCommit", edits: []edit{
 			{"cluster/repair/plan.go", "return p.readSwitched(ctx, fenced, commit-1)", "return nil"},
 		}},

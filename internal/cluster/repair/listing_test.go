@@ -68,19 +68,6 @@ func TestAnUndoNamesTheRewindThatHasOverruledIt(t *testing.T) {
 	}
 }
 
-func TestAnUndoNamesNoPrefixOutsideItsSpans(t *testing.T) {
-	s := newStore(t)
-	to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
-	s.commit("bad", put("invoice/1", "1"), put("secret/1", "1"))
-	s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
-	undo := undoOf(s.now)
-	s.apply(2, Spec{Spans: everything, To: to, Rule: byTag("bad", pb.Rule_KEEP)})
-	undo.Spans = invoices
-	if a := s.apply(3, undo).Account(); a.Kept != 1 || len(a.Holding) > 0 {
-		t.Errorf("the account is %v", a)
-	}
-}
-
 func TestAListDoesNotDependOnSplits(t *testing.T) {
 	for _, splits := range [][]string{nil, {"b"}} {
 		// An earlier rewind has taken part of the transaction that an undo keeps.

@@ -88,6 +88,6 @@ func (p *Plan) checkRuleSize(ctx context.Context) error {
 	if err != nil || division.Ranges*size <= maxRuleBytes {
 		return err
 	}
-	return pb.Errorf(pb.Code_LIMIT, "each of %s would have to log the filter's %s, and the limit is %s in all: "+
+	return pb.Errorf(pb.Code_REFUSED, "each of %s would have to log the filter's %s, and the limit is %s in all: "+
 		"choose the tags by a prefix, or rewind the spans in parts", text.Count(division.Ranges, "range"), text.Bytes(uint64(size)), text.Bytes(maxRuleBytes))
 }

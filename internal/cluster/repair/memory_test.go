@@ -95,7 +95,7 @@ func TestALongFilterIsRefusedOverManyRanges(t *testing.T) {
 		for range 2000 {
 			p.parts = append(p.parts, &part{span: keys.All()})
 		}
-		if err := p.Solve(t.Context()); pb.Is(err, pb.Code_LIMIT) != refused || !refused && err != nil {
+		if err := p.Solve(t.Context()); pb.Is(err, pb.Code_REFUSED) != refused || !refused && err != nil {
 			t.Errorf("over %d ranges: %v", ranges, err)
 		}
 	}
