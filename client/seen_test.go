@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -40,5 +41,28 @@ func TestAConfirmedPlainRewindDoesLittleMoreThanItsPreview(t *testing.T) {
 			s.rewind(p.Confirmed())
 			s.same(s.rows(client.Current), "[0=good]")
 		})
+	}
+}
+
+func TestNoBurstSlipsInBeforeAConfirmedRewindCommits(t *testing.T) {
+	s := newSpace(t, c, 100)
+	burst := make([]client.Write, 200)
+	for i := range burst {
+		burst[i] = s.putOf(1+i, "good")
+	}
+	for round := range 60 {
+		to := s.set("app", map[int]string{0: "good"})
+		s.set("bad", map[int]string{0: "bad"})
+		p := s.preview(client.RewindPlan{Spans: s.all(), To: to})
+		job, err := s.StartRewind(ctx, p.Confirmed())
+		s.ok(err)
+		time.Sleep(time.Duration(round) * 100 * time.Microsecond)
+		written := s.txn("app", burst...)
+		if job, err = s.WaitRewind(ctx, job.ID, nil); err != nil {
+			s.fails(err, client.ErrRefused)
+		} else if written < job.At {
+			t.Fatalf("rewind %d discarded 200 writes that its preview had not shown: they were written at %d, and it committed at %d", job.ID, written, job.At)
+		}
+		p.Close()
 	}
 }

@@ -13,8 +13,11 @@ are more than the preview discarded. If the preview warned that a tag was still 
 have been simpler, and would have missed whatever is written while the job waits for a range. With `--yes` nobody has read the preview, and
 the command means "as it was at T", so there is no bound.
 
+The first try passed with fake ranges, and on real nodes lost a burst in its first round. A node that divides a request among its ranges copies it field by
+field, and left out the one that asks a fence about writes.
+
 **Cost.** One more pass over the spans' recent writes, which the index answers, and a round trip inside the fence. A rewind of over 100,000 listed keys is
 checked only just before its fence. A coordinator of the earlier release passes over the bound.
 
-**Tests.** `TestWritesUpToTheFenceCountAgainstThePreview` in `rewind`, `TestAConfirmedPlainRewindDoesLittleMoreThanItsPreview` in `client`, `TestThePromptBoundsAPlainRewind` in `cmd/ebb`, and "refuses a
+**Tests.** `TestWritesUpToTheFenceCountAgainstThePreview` in `rewind`, `TestAConfirmedPlainRewindDoesLittleMoreThanItsPreview` and `TestNoBurstSlipsInBeforeAConfirmedRewindCommits` in `client`, `TestThePromptBoundsAPlainRewind` in `cmd/ebb`, and "refuses a
 confirmed rewind that has outgrown its preview" in `test/console/truth.test.js`.

@@ -421,7 +421,9 @@ type Prepare struct {
 	// For a fence: the rewind has read its spans as of since. The answer has the fence's stamp in Response.at.
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// For a fence that only the ranges which the rewind could change need to log.
-	Spare         *Spare `protobuf:"bytes,5,opt,name=spare,proto3" json:"spare,omitempty"`
+	Spare *Spare `protobuf:"bytes,5,opt,name=spare,proto3" json:"spare,omitempty"`
+	// For a plain rewind's fence: if set, the answer says whether the range may have been written after this timestamp.
+	Watched       int64 `protobuf:"varint,14,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *Prepare) GetSpare() *Spare {
 		return x.Spare
 	}
 	return nil
+}
+
+func (x *Prepare) GetWatched() int64 {
+	if x != nil {
+		return x.Watched
+	}
+	return 0
 }
 
 // Spare lets a range in which a rewind would change nothing do without a fence. It then answers with nothing.
@@ -1505,14 +1514,15 @@ const file_commit_proto_rawDesc = "" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12\x10\n" +
 	"\x03job\x18\x05 \x01(\x04R\x03job\x12 \n" +
 	"\x04rule\x18\x06 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
-	"\aattempt\x18\a \x01(\x04R\aattempt\"\xc2\x01\n" +
+	"\aattempt\x18\a \x01(\x04R\aattempt\"\xdc\x01\n" +
 	"\aPrepare\x12 \n" +
 	"\x04lock\x18\x01 \x01(\v2\f.ebb.v1.LockR\x04lock\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x1b\n" +
 	"\tfail_fast\x18\x03 \x01(\bR\bfailFast\x12#\n" +
 	"\x05group\x18\x0f \x01(\v2\r.ebb.v1.GroupR\x05group\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12#\n" +
-	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\"Y\n" +
+	"\x05spare\x18\x05 \x01(\v2\r.ebb.v1.SpareR\x05spare\x12\x18\n" +
+	"\awatched\x18\x0e \x01(\x03R\awatched\"Y\n" +
 	"\x05Spare\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12*\n" +
 	"\tconcerned\x18\x02 \x03(\v2\f.ebb.v1.SpanR\tconcerned\x12\x14\n" +

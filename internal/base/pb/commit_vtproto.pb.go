@@ -152,6 +152,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Group = m.Group.CloneVT()
 	r.Since = m.Since
 	r.Spare = m.Spare.CloneVT()
+	r.Watched = m.Watched
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +891,11 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.Watched != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Watched))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Spare != nil {
 		size, err := m.Spare.MarshalToSizedBufferVT(dAtA[:i])
@@ -2061,6 +2067,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.Spare != nil {
 		l = m.Spare.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Watched != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Watched))
 	}
 	if m.Group != nil {
 		l = m.Group.SizeVT()
@@ -3528,6 +3537,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
+			}
+			m.Watched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Watched |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
@@ -7049,6 +7077,25 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
+			}
+			m.Watched = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Watched |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)

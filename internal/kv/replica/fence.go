@@ -14,7 +14,7 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 		return q.wait("a write in flight")
 	}
 	if l := r.lock(asked.Id); l != nil {
-		return q.reply(fenced(p, l.Stamp, r.applied.LastWrite > p.Since))
+		return q.reply(fenced(p, l.Stamp, r.applied.LastWrite > max(p.Since, p.Watched)))
 	}
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
@@ -33,15 +33,15 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	if err := r.checkFence(l); err != nil {
 		return q.fail(err)
 	}
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, fenced(p, l.Stamp, r.applied.LastWrite > p.Since || len(r.lead.inflight) > 0))
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, fenced(p, l.Stamp, r.applied.LastWrite > max(p.Since, p.Watched) || len(r.lead.inflight) > 0))
 	return true
 }
 
-// fenced returns the answer of a range that has a fence. A rewind with a plan must know which ranges to read again.
+// fenced returns the answer of a range that has a fence. A rewind with a plan, or a bound, must know which ranges to read again.
 // They are usually few of all, so as it confirms the others it also learns which will need the outcome.
 func fenced(p *pb.Prepare, stamp int64, written bool) *pb.Response {
 	response := &pb.Response{At: stamp}
-	if p.Lock.Fence.Rule.Selective() && (written || p.Spare.GetAt() != 0) {
+	if (p.Lock.Fence.Rule.Selective() || p.Watched != 0) && (written || p.Spare.GetAt() != 0) {
 		response.Result = &pb.Response_Prepare{Prepare: &pb.PrepareResult{Written: written}}
 	}
 	return response

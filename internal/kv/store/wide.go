@@ -43,7 +43,7 @@ func narrowed(req *pb.Request, spans []*pb.Span) *pb.Request {
 	case prepare.GetLock().GetFence() != nil:
 		l := prepare.Lock
 		lock := &pb.Lock{Id: l.Id, Deadline: l.Deadline, Age: l.Age, Spans: spans, Fence: l.Fence}
-		part.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: prepare.Holding, Since: prepare.Since, Spare: prepare.Spare}}
+		part.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: prepare.Holding, Since: prepare.Since, Spare: prepare.Spare, Watched: prepare.Watched}}
 	case req.GetResolve() != nil:
 		part.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: req.GetResolve().Id, Spans: spans, Outcome: req.GetResolve().Outcome}}
 	case f != nil:
