@@ -24,7 +24,9 @@ func TestTakingBackOnlyOne(t *testing.T) {
 	s.write("rows.csv", "key,value\na,due\nb,due\n")
 	s.run("ebb import rows.csv --tag bad; ebb put a paid; ebb put b paid; ebb rewind --all --only-tag bad --yes")
 	listed := s.run("ebb rewinds 1 --transactions --json | grep '\"key\":\"a\"'")
-	s.exits(2, "ebb rewind --all --only-tag bad --dependents undo --until %s --to $((%[1]s - 1)) --yes", listed.field("at")).says("share the timestamp")
+	for _, how := range []string{"--yes", "--yes --no-preview"} {
+		s.exits(2, "ebb rewind --all --only-tag bad --dependents undo --until %s --to $((%[1]s - 1)) %s", listed.field("at"), how).says("share the timestamp")
+	}
 	s.exits(2, "ebb rewind --all --only-transaction %s --yes", listed.field("at")).says("not the id of a transaction")
 	preview := s.run("ebb rewind --all --only-transaction %s --dry-run", listed.field("id")).says("only the transaction " + listed.field("id"))
 	s.run("%s --yes", strings.TrimSuffix(preview.suggested("ebb rewind --all"), "--dry-run"))
