@@ -18,7 +18,7 @@ requires that refusal, and then makes the same demand of the id.
 | Leave the other transactions' keys | A balance that both add to would keep the bad add |
 | Make timestamps unique | It would not part a batch's rows |
 
-**Cost.** A marker stores the id, so such a rewind needs cluster version 3. The client checks that too, since an older node would pass over the field.
+**Cost.** A marker stores the id, so such a rewind needs cluster version 3. The client checks that too, so that the refusal names the upgrade.
 
 **Tests.** `TestOneOfSeveralTransactionsWithATimestampIsTakenBack` in `client`, `TestTakingBackOnlyOne` in `cmd/ebb`, and "takes back one transaction
 of several" in `test/console/truth.test.js`. That one also covers a ticked conflict whose advice grew to all of them, and a link that outlived its transaction.
