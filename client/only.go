@@ -1,12 +1,10 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"strconv"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -45,18 +43,6 @@ func (id *TransactionID) UnmarshalText(b []byte) error {
 func (p RewindPlan) Only(id TransactionID) RewindPlan {
 	p.To, p.Filter.Until, p.Filter.Transaction = id.at-1, id.at, id
 	return p
-}
-
-// checkOnly keeps a filter that names a transaction from a node that would pass over the name, and take all of that timestamp.
-func (c *Client) checkOnly(ctx context.Context, f *pb.Filter) error {
-	if f.GetTransaction() == 0 {
-		return nil
-	}
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	if err != nil {
-		return err
-	}
-	return failure(ctx, resp.GetPolicy().Require(pb.Version3, "a rewind of one transaction"))
 }
 
 // checkOne refuses a plan that takes a timestamp for the name of a transaction, where several have it.

@@ -80,7 +80,7 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 
 // askPreview waits for as long as the node is at work.
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
-	if err := c.checkOnly(ctx, question.Rule.GetFilter()); err != nil {
+	if err := c.fitRewind(ctx, &pb.StartRewind{Filter: question.Rule.GetFilter()}); err != nil {
 		return nil, err
 	}
 	for {
@@ -111,7 +111,7 @@ func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 
 // Confirmed returns Plan for someone who has read the preview and agrees to it. A rewind without a filter is then refused if
 // another rewind changes its spans first, or if by its commit it would discard more than twice the writes that the preview
-// does. If the preview has warned of StillWriting, it may discard 100 more.
+// does. If the preview has warned of StillWriting, it may discard 100 more. The bound needs cluster version 3.
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {

@@ -181,7 +181,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 }
 
 func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
-	if err := c.checkOnly(ctx, start.Filter); err != nil {
+	if err := c.fitRewind(ctx, start); err != nil {
 		return Rewind{}, err
 	}
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -32,4 +33,27 @@ func (n *versioned) Send(address string, req *pb.Request, done func(*pb.Response
 		}
 		done(resp)
 	})
+}
+
+// fitRewind makes sure that every node can read a request about a rewind. A bound is too important to go on a guess, so it asks for the version.
+func (c *Client) fitRewind(ctx context.Context, start *pb.StartRewind) error {
+	if start.Seen == nil && !start.FoundTo && start.Filter.GetTransaction() == 0 {
+		return nil
+	}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return err
+	}
+	return failure(ctx, fitRewindTo(resp.GetPolicy(), start))
+}
+
+// fitRewindTo refuses a rewind of one transaction below version 3. Any other goes without the newer fields, since an upgrade must not hold it up.
+func fitRewindTo(policy *pb.Policy, start *pb.StartRewind) error {
+	if start.Filter.GetTransaction() != 0 {
+		return policy.Require(pb.Version3, "a rewind of one transaction")
+	}
+	if policy.ClusterVersion() < pb.Version3 {
+		start.Seen, start.FoundTo = nil, false
+	}
+	return nil
 }

@@ -42,3 +42,15 @@ func TestOlderNodesAreSentNoFieldThatTheyLack(t *testing.T) {
 		}
 	}
 }
+
+func TestRewindsFitTheClustersVersion(t *testing.T) {
+	for version, current := range map[uint32]bool{pb.Version2: false, pb.Version3: true} {
+		policy, start := &pb.Policy{Settings: &pb.Settings{Version: version}}, &pb.StartRewind{Seen: &pb.Seen{At: 1}, FoundTo: true}
+		if err := fitRewindTo(policy, start); err != nil || start.Seen != nil != current || start.FoundTo != current {
+			t.Errorf("at version %d, the request is %v, with the error %v", version, start, err)
+		}
+		if err := fitRewindTo(policy, &pb.StartRewind{Filter: &pb.Filter{Until: 2, Transaction: 2}}); err == nil != current {
+			t.Errorf("at version %d, a rewind of one transaction has the error %v", version, err)
+		}
+	}
+}

@@ -17,7 +17,8 @@ The first try passed with fake ranges, and on real nodes lost a burst in its fir
 field, and left out the one that asks a fence about writes.
 
 **Cost.** One more pass over the spans' recent writes, which the index answers, and a round trip inside the fence. A rewind of over 100,000 listed keys is
-checked only just before its fence. A coordinator of the earlier release passes over the bound.
+checked only just before its fence. Below cluster version 3 the client leaves the bound out. I had taken it that an older node would pass over the field, but it refuses
+the request, which stopped confirmed rewinds during an upgrade. `TestRewindsFitTheClustersVersion` covers that.
 
 **Tests.** `TestWritesUpToTheFenceCountAgainstThePreview` in `rewind`, `TestAConfirmedPlainRewindDoesLittleMoreThanItsPreview` and `TestNoBurstSlipsInBeforeAConfirmedRewindCommits` in `client`, `TestThePromptBoundsAPlainRewind` in `cmd/ebb`, and "refuses a
 confirmed rewind that has outgrown its preview" in `test/console/truth.test.js`.

@@ -13,7 +13,7 @@ func TestWritesUpToTheFenceCountAgainstThePreview(t *testing.T) {
 		writes  uint64
 		refusal string
 	}{{"app", 2, ""}, {"app", 3, "6 writes made since"}, {pb.RewindTag(7), 1, "rewind 7 has changed"}} {
-		simulate(t, 1, 3, func(c *cluster) {
+		simulateAt(t, pb.Version3, 1, 3, func(c *cluster) {
 			previewed := c.now() - 1000
 			c.ranges[0].written = []*pb.Bucket{{Tag: "app", Writes: 3, FirstWrite: previewed + 1}}
 			c.when(isPrepare, func() { c.ranges[1].written = []*pb.Bucket{{Tag: late.tag, Writes: late.writes, FirstWrite: c.now()}} })
