@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
@@ -39,8 +38,8 @@ func TestConditionsThatReadTheSameKeysOverAndOver(t *testing.T) {
 	}
 }
 
-// A lock lists its keys three times, and the keys of a deleted span come on top. No packet could carry that.
-func TestTransactionTooLargeToReplicate(t *testing.T) {
+// A lock lists its keys three times. No packet could carry the keys of a deleted span on top of that.
+func TestLargestTransactionThatAlsoDeletesASpan(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it moves 100 MiB")
 	}
@@ -56,12 +55,8 @@ func TestTransactionTooLargeToReplicate(t *testing.T) {
 	_, err := s.Txn(ctx, fill)
 	s.ok(err)
 	_, err = s.Txn(ctx, large)
-	s.fails(err, client.ErrLimit)
-	s.set("", map[int]string{0: "v", 1: "v"})
-
-	large.Then = slices.Delete(large.Then, 1, 2)
-	_, err = s.Txn(ctx, large)
 	s.ok(err)
+	s.same(s.rows(client.Current), []string{"0="})
 }
 
 func TestRewindOfFewLongKeys(t *testing.T) {
@@ -89,4 +84,7 @@ func TestConditionsOnLongKeysAreRefusedWithinTheLimits(t *testing.T) {
 	}
 	_, err := s.Txn(ctx, txn)
 	knownbug.Shows(t, "too many bytes for one range", err)
+	// A command that no packet could carry must not enter the log, where it would stop every later one.
+	s.fails(err, client.ErrLimit)
+	s.set("", map[int]string{0: "v", 1: "v"})
 }

@@ -1027,6 +1027,7 @@ type Command struct {
 	Sequence  uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Lock      *Lock                  `protobuf:"bytes,6,opt,name=lock,proto3" json:"lock,omitempty"`
 	Resolve   *Resolve               `protobuf:"bytes,7,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	Deletion  *Deletion              `protobuf:"bytes,17,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	Decision  *Decision              `protobuf:"bytes,8,opt,name=decision,proto3" json:"decision,omitempty"`
 	Forget    []*LockID              `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Threshold int64                  `protobuf:"varint,10,opt,name=threshold,proto3" json:"threshold,omitempty"`
@@ -1124,6 +1125,13 @@ func (x *Command) GetResolve() *Resolve {
 	return nil
 }
 
+func (x *Command) GetDeletion() *Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
 func (x *Command) GetDecision() *Decision {
 	if x != nil {
 		return x.Decision
@@ -1208,6 +1216,68 @@ func (x *Command) GetStage() *Stage {
 	return nil
 }
 
+// Deletion carries out a part of a committed transaction whose lock lists none of the keys in its deleted spans.
+// The lock stays until its resolve. From cluster version 3.
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome       *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_replication_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Deletion) GetId() *LockID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Deletion) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Deletion) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Applied is the record that a replica rewrites with every batch.
 type Applied struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,7 +1300,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1312,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1325,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -1347,7 +1417,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1429,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1442,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetStream() uint64 {
@@ -1530,7 +1600,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xeb\x04\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\x99\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1539,6 +1609,7 @@ const file_replication_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12 \n" +
 	"\x04lock\x18\x06 \x01(\v2\f.ebb.v1.LockR\x04lock\x12)\n" +
 	"\aresolve\x18\a \x01(\v2\x0f.ebb.v1.ResolveR\aresolve\x12,\n" +
+	"\bdeletion\x18\x11 \x01(\v2\x10.ebb.v1.DeletionR\bdeletion\x12,\n" +
 	"\bdecision\x18\b \x01(\v2\x10.ebb.v1.DecisionR\bdecision\x12&\n" +
 	"\x06forget\x18\t \x03(\v2\x0e.ebb.v1.LockIDR\x06forget\x12\x1c\n" +
 	"\tthreshold\x18\n" +
@@ -1552,7 +1623,11 @@ const file_replication_proto_rawDesc = "" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
-	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"\x95\x02\n" +
+	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"i\n" +
+	"\bDeletion\x12\x1e\n" +
+	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x95\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1595,7 +1670,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_replication_proto_goTypes = []any{
 	(Room)(0),              // 0: ebb.v1.Room
 	(RangeMessage_Kind)(0), // 1: ebb.v1.RangeMessage.Kind
@@ -1608,17 +1683,19 @@ var file_replication_proto_goTypes = []any{
 	(*LogEntry)(nil),       // 8: ebb.v1.LogEntry
 	(*Commands)(nil),       // 9: ebb.v1.Commands
 	(*Command)(nil),        // 10: ebb.v1.Command
-	(*Applied)(nil),        // 11: ebb.v1.Applied
-	(*SnapshotChunk)(nil),  // 12: ebb.v1.SnapshotChunk
-	(*Range)(nil),          // 13: ebb.v1.Range
-	(*Write)(nil),          // 14: ebb.v1.Write
-	(*Lock)(nil),           // 15: ebb.v1.Lock
-	(*Resolve)(nil),        // 16: ebb.v1.Resolve
-	(*Decision)(nil),       // 17: ebb.v1.Decision
-	(*LockID)(nil),         // 18: ebb.v1.LockID
-	(*Pinned)(nil),         // 19: ebb.v1.Pinned
-	(*Freeze)(nil),         // 20: ebb.v1.Freeze
-	(*Stage)(nil),          // 21: ebb.v1.Stage
+	(*Deletion)(nil),       // 11: ebb.v1.Deletion
+	(*Applied)(nil),        // 12: ebb.v1.Applied
+	(*SnapshotChunk)(nil),  // 13: ebb.v1.SnapshotChunk
+	(*Range)(nil),          // 14: ebb.v1.Range
+	(*Write)(nil),          // 15: ebb.v1.Write
+	(*Lock)(nil),           // 16: ebb.v1.Lock
+	(*Resolve)(nil),        // 17: ebb.v1.Resolve
+	(*Decision)(nil),       // 18: ebb.v1.Decision
+	(*LockID)(nil),         // 19: ebb.v1.LockID
+	(*Pinned)(nil),         // 20: ebb.v1.Pinned
+	(*Freeze)(nil),         // 21: ebb.v1.Freeze
+	(*Stage)(nil),          // 22: ebb.v1.Stage
+	(*Outcome)(nil),        // 23: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1629,24 +1706,27 @@ var file_replication_proto_depIdxs = []int32{
 	6,  // 5: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
 	1,  // 6: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
 	8,  // 7: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
-	13, // 8: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
+	14, // 8: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
 	10, // 9: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
-	14, // 10: ebb.v1.Command.writes:type_name -> ebb.v1.Write
-	15, // 11: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
-	16, // 12: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
-	17, // 13: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
-	18, // 14: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
-	19, // 15: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
-	13, // 16: ebb.v1.Command.range:type_name -> ebb.v1.Range
-	13, // 17: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	20, // 18: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	21, // 19: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	13, // 20: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 10: ebb.v1.Command.writes:type_name -> ebb.v1.Write
+	16, // 11: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
+	17, // 12: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
+	11, // 13: ebb.v1.Command.deletion:type_name -> ebb.v1.Deletion
+	18, // 14: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
+	19, // 15: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
+	20, // 16: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
+	14, // 17: ebb.v1.Command.range:type_name -> ebb.v1.Range
+	14, // 18: ebb.v1.Command.right:type_name -> ebb.v1.Range
+	21, // 19: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	22, // 20: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	19, // 21: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	23, // 22: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	14, // 23: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1665,7 +1745,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

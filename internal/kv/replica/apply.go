@@ -29,6 +29,9 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 	if own {
 		for _, p := range r.lead.land() {
 			r.applyCommand(p.command, change)
+			if p.takes != nil && p.request.listed {
+				r.lock(p.takes.Id).unlisted = false
+			}
 			p.answer()
 		}
 		return
@@ -70,6 +73,8 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.addLock(b, c.Lock)
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
+	case c.Deletion != nil:
+		r.applyDeletion(c.Deletion)
 	case len(c.Forget) > 0:
 		r.dropDecisions(b, c.Forget)
 	case c.Stage != nil:

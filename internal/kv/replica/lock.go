@@ -25,6 +25,9 @@ type lock struct {
 	freedBy *leadership
 	// dropped tells the requests that wait for the lock that it has gone.
 	dropped bool
+	// unlisted says that it may lack the keys in the spans that it deletes.
+	unlisted bool
+	deleting deleting
 	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
 	pushed  time.Duration
 	pushing bool
@@ -35,7 +38,7 @@ func newLock(l *pb.Lock) *lock {
 	if len(l.Shared) > 0 {
 		exclusive = keys.Subtract(l.Spans, l.Shared)
 	}
-	return &lock{Lock: l, sketch: sketchOf(l.Spans), exclusive: exclusive}
+	return &lock{Lock: l, sketch: sketchOf(l.Spans), exclusive: exclusive, unlisted: listsNone(l.Txn)}
 }
 
 // mayWrite reports whether a lock's owner may write any of a request's keys.

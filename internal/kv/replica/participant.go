@@ -17,7 +17,9 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	if l := r.lock(asked.Id); l != nil {
+	if l := r.lock(asked.Id); l != nil && l.unlisted {
+		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", r.desc.Id))
+	} else if l != nil {
 		return q.reply(r.prepared(q, l.Lock))
 	}
 	if err := cmp.Or(r.checkWanted(asked.Id), r.checkSinceRewind(asked.Txn)); err != nil {
@@ -47,7 +49,9 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		l.Txn.Then, l.ThenError = v.then.writes, v.then.err
 	}
 	l.Shared = keys.Subtract(l.Spans, q.written())
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, r.prepared(q, l))
+	response := r.prepared(q, l)
+	q.listed = !r.unlist(l)
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
 	return true
 }
 
@@ -87,6 +91,9 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	}
 	if l := r.lock(res.Id); l != nil && l.Fence != nil {
 		r.turnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
+	}
+	if ok, answered := r.deleteUnlisted(q, r.lock(res.Id), res.Outcome); !ok {
+		return answered
 	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	r.env.Clock.Forward(res.Outcome.GetAt())

@@ -100,6 +100,9 @@ func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
 		}
 		sets := []writeSet{writeSetOf(next.command)}
 		if l := next.frees; l != nil && l.commitsBy(next.command.Resolve.Outcome) && keys.Has(l.exclusive, key) {
+			if l.unlisted {
+				return nil, nil, errNotInMemory
+			}
 			sets = l.writeSets(next.command.Resolve.Outcome)
 		}
 		for j := len(sets) - 1; j >= 0; j-- {

@@ -42,6 +42,8 @@ type Env struct {
 	PageLimits query.Limits
 	// ChunkBytes is the size of the changes that make a chunk of the index.
 	ChunkBytes int
+	// ListedBytes is the most memory that a lock gives to the keys in the spans that it deletes. If they need more, they are deleted in steps of DeletionBytes.
+	ListedBytes, DeletionBytes int
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
 	// Overloaded makes leaders refuse users' writes.
@@ -56,6 +58,8 @@ type Env struct {
 	epochs  uint64
 	heat    heat
 	rewinds recentRewinds
+	// deletions counts the steps under way of locks that do not list their keys.
+	deletions int
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 }

@@ -44,6 +44,8 @@ type Request struct {
 	exclusive    bool
 	behindClaim  bool
 	awaitsLeader bool
+	// listed says that a prepare's lock has all its keys. Its own leader then need not look for more.
+	listed bool
 	// dismissed says that a claim is to leave the queue without a turn.
 	dismissed bool
 	// behind is a request that must leave the queue before this one is worth trying again.
@@ -390,9 +392,7 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	if r.lead.bytes >= bulkInFlight && q.GetCommit() == nil && q.isBulk() {
 		return q.wait("earlier large writes to replicate")
 	}
-	// Even a member that the quorum can do without would have to keep the write in memory. And this
-	// node's next promise is logged behind the large writes of all its ranges.
-	if (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && q.isBulk() && r.group.Room() == pb.Room_AMPLE {
+	if r.storingBulk() && q.isBulk() {
 		return q.wait("earlier writes to be stored")
 	}
 	switch op := q.Op.(type) {
@@ -426,6 +426,12 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	default:
 		return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", op))
 	}
+}
+
+// storingBulk reports whether large writes must wait. Even a member that the quorum can do without would have to keep
+// one in memory. And this node's next promise is logged behind the large writes of all its ranges.
+func (r *Replica) storingBulk() bool {
+	return (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && r.group.Room() == pb.Room_AMPLE
 }
 
 // withoutLease keeps a request if this replica is about to get a lease or to learn who has it.

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A transaction's locks all stand at once, in every replica's memory, and one that deletes a span may find 100,000 keys in
+// each of hundreds of ranges. So a lock does not list the keys when they are many. It keeps them as they are, and
+// once the transaction has committed the leader finds them again, and deletes them in small steps before it logs the resolve.
+
+const (
+	// writeOverhead is about the memory that a write takes besides its key.
+	writeOverhead = 128
+	// maxDeletions bounds the steps that a node's leaders have under way.
+	maxDeletions = 4
+)
+
+// unlist takes the keys that were found in deleted spans out of a lock, if they are many, and reports whether it did.
+func (r *Replica) unlist(l *pb.Lock) bool {
+	if r.env.Window.Policy.Require(pb.Version3, "a lock without its keys") != nil {
+		return false
+	}
+	size := 0
+	withoutFound := func(branch []*pb.Write) (kept []*pb.Write) {
+		spans := deletedSpans(branch)
+		if len(spans) == 0 {
+			return branch
+		}
+		for _, w := range branch {
+			if wasFound(w, spans) {
+				size += len(w.Key) + writeOverhead
+			} else {
+				kept = append(kept, w)
+			}
+		}
+		return kept
+	}
+	if then, otherwise := withoutFound(l.Txn.Then), withoutFound(l.Txn.Otherwise); size > r.env.ListedBytes {
+		l.Txn.Then, l.Txn.Otherwise = then, otherwise
+	}
+	return size > r.env.ListedBytes
+}
+
+func wasFound(w *pb.Write, deleted []*pb.Span) bool {
+	return !keys.DeletesSpan(w) && keys.Has(deleted, w.Key)
+}
+
+// listsNone reports whether a lock's part deletes spans, and has none of their keys. A lock lists all or none,
+// so either they have been left out or the spans are empty, and then looking again does no harm.
+func listsNone(t *pb.Txn) (none bool) {
+	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
+		if spans := deletedSpans(branch); len(spans) > 0 {
+			if slices.ContainsFunc(branch, func(w *pb.Write) bool { return wasFound(w, spans) }) {
+				return false
+			}
+			none = true
+		}
+	}
+	return none
+}
+
+// deletedSpans returns those of a branch that has been evaluated. They are a set, without the keys that it names.
+func deletedSpans(branch []*pb.Write) (spans []*pb.Span) {
+	for _, w := range branch {
+		if keys.DeletesSpan(w) {
+			spans = append(spans, keys.OfWrite(w))
+		}
+	}
+	return spans
+}
+
+// deleting is a leader's progress through the spans that a lock deletes.
+type deleting struct {
+	lead *leadership
+	// left has the keys that no logged step has covered.
+	left []*pb.Span
+	busy bool
+}
+
+// deleteUnlisted reports whether a lock may be resolved. If not, the request waits or has been answered.
+func (r *Replica) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, answered bool) {
+	if l == nil || !l.unlisted || !l.commitsBy(outcome) {
+		return true, false
+	}
+	d := &l.deleting
+	if d.lead != r.lead {
+		d.lead, d.left = r.lead, deletedSpans(keys.Branch(l.Txn, outcome.Succeeded))
+	}
+	if len(d.left) == 0 {
+		return true, false
+	}
+	if !d.busy && r.env.deletions < maxDeletions && r.mayLog() && !r.storingBulk() && !r.startDeletion(q, l, outcome) {
+		return false, true
+	}
+	return false, q.wait("a transaction's keys to be deleted")
+}
+
+// startDeletion finds a lock's next keys off the loop, and logs their deletion. If not ok, it has refused the request.
+// The step counts until it has applied, so the pace is that of the range's replicas.
+func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bool) {
+	d, lead, left, most := &l.deleting, r.lead, l.deleting.left, r.env.DeletionBytes
+	end := func(*pb.Response) { d.busy, r.env.deletions = false, r.env.deletions-1 }
+	started := r.lookUp(q, true, func(reader *mvcc.Reader, found *lookup) func() {
+		var live [][]byte
+		size := 0
+		_, found.err = reader.Each(mvcc.Walk{Spans: left, UpTo: math.MaxInt64, Live: true, Budget: math.MaxInt}, func(c *mvcc.Cursor) bool {
+			live, size = append(live, bytes.Clone(c.Key())), size+len(c.Key())+writeOverhead
+			return size <= most
+		})
+		var rest []*pb.Span
+		if size > most {
+			rest = keys.Clip(left, &pb.Span{Start: keys.Next(live[len(live)-1])})
+		}
+		return func() {
+			// A split replaces a lock with its parts.
+			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() {
+				end(nil)
+			} else if d.left = rest; len(live) == 0 {
+				end(nil)
+			} else {
+				r.env.Clock.Forward(outcome.At)
+				step := &pb.Deletion{Id: l.Id, Outcome: outcome, Keys: live}
+				r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Deletion: step}, &Request{Request: q.Request, Done: end}, nil)
+			}
+		}
+	})
+	if started != nil {
+		d.busy, r.env.deletions = true, r.env.deletions+1
+	}
+	return started != nil
+}
+
+// applyDeletion writes versions that nobody can read yet, since the lock stands.
+func (r *Replica) applyDeletion(d *pb.Deletion) {
+	l := r.lock(d.Id)
+	if l == nil {
+		return
+	}
+	s := writeSetOfPart(l.Txn, d.Outcome)
+	s.writes = make([]*pb.Write, len(d.Keys))
+	for i, key := range d.Keys {
+		s.writes[i] = &pb.Write{Kind: pb.Write_DELETE, Key: key}
+	}
+	r.write(s)
+}
