@@ -97,7 +97,7 @@ func (u *upkeep) tendBlobs() error {
 	b.allowed.Store(true)
 	m := u.db.Metrics()
 	garbage := m.BlobFiles.ValueSize - min(m.BlobFiles.ValueSize, m.BlobFiles.ReferencedValueSize)
-	if !u.short.Load() || m.Compact.NumInProgress > 0 || garbage < minReclaim || float64(garbage) <= u.blobGarbageRatio()*float64(m.BlobFiles.ValueSize) {
+	if !u.short.Load() || m.Compact.NumInProgress > 0 || float64(garbage) <= u.blobGarbageRatio()*float64(m.BlobFiles.ValueSize) {
 		return nil
 	}
 	// Pebble looks at the files' ages only when its tables change, and a node that is full may get no writes.

@@ -97,13 +97,18 @@ func TestSizeCountsBlobFilesFromBeforeARestart(t *testing.T) {
 	f.must(f.engine.Close())
 }
 
+// A single value is what remains when the files of the others came of age first.
 func TestShortDiskGetsBackTheSpaceOfAFewLargeValues(t *testing.T) {
-	f, _ := openWithBlobs(t, vfs.NewMem())
-	f.dropValues(8)
-	f.engine.SetRoom(0, true)
-	f.await("the space", func() bool { return f.engine.db.Metrics().BlobFiles.LiveSize < (largeValues-2)*largeValue })
-	f.mustHold("k000001", 20)
-	f.must(f.engine.Close())
+	for _, dropped := range []int{1, 3} {
+		t.Run(fmt.Sprint(dropped), func(t *testing.T) {
+			f, _ := openWithBlobs(t, vfs.NewMem())
+			f.dropValues(largeValues / dropped)
+			f.engine.SetRoom(0, true)
+			f.await("the space", func() bool { return f.engine.db.Metrics().BlobFiles.LiveSize/largeValue == uint64(largeValues-dropped) })
+			f.mustHold("k000001", 20)
+			f.must(f.engine.Close())
+		})
+	}
 }
 
 func TestUnreadableBlobFileStopsItsRewriteAndTheEngine(t *testing.T) {
