@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // afterKill returns the disk as the end of the process leaves it, with all that was written.
@@ -56,6 +58,23 @@ func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A replica that is not the only copy does not sync its mark, and is then an old disk without knowing it.
+func TestDamageToTheLastSyncBeforeAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := must(Open(small(fs)))
+	fill(l.Group(1, 1, 0, 0), 2)
+	fs = afterPowerCut(fs)
+	data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))
+	data[bytes.Index(data, payload(2))]++
+	var verdict error
+	if opened, err := Open(small(fs)); err == nil && holdsAll(opened, 1) {
+		verdict = errors.New("the damaged entry was dropped as a torn write")
+	} else if !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+	knownbug.Shows(t, "dropped as a torn write", verdict)
 }
 
 // What a start has found in the log is as good as synced, and may be acknowledged.
