@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -83,7 +84,7 @@ func (c *Client) write(ctx context.Context, kind pb.Write_Kind, key, value []byt
 }
 
 func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
-	if err := keys.CheckTxn(t); err != nil {
+	if err := cmp.Or(keys.CheckTxn(t), keys.CheckOrder(t.Then), keys.CheckOrder(t.Otherwise)); err != nil {
 		return nil, failure(ctx, err)
 	}
 	result, err := c.router.Txn(ctx, t)

@@ -33,6 +33,9 @@ type Preview struct {
 	// To and so would stay. FirstEarlier is the time of the first.
 	Earlier      uint64
 	FirstEarlier Timestamp
+	// pinnedEarlier counts those that only pins still hold, in pinnedSpans.
+	pinnedEarlier uint64
+	pinnedSpans   []Span
 	// Unmatched are those of the plan's spans that had no key at To, and no write since.
 	Unmatched []Span
 	// UnmatchedLeave is the same for Leave, and UnmatchedNames has the filter's tags, prefixes and users that choose no write.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,10 @@ func (p *Preview) slips() (warnings []Warning) {
 	}
 	if p.Earlier > 0 {
 		add(EarlierWrites, "%s that the filter chooses came at or before the time to go back to, and would stay", text.Count(p.Earlier, "write"))
+	}
+	if p.pinnedEarlier > 0 {
+		add(EarlierWrites, "%s that the filter chooses came earlier in %s, which pins hold, and would stay: rewind those keys by themselves",
+			text.Count(p.pinnedEarlier, "write"), listFew(p.pinnedSpans, describeSpan))
 	}
 	if len(p.Unmatched) > 0 {
 		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
@@ -132,24 +137,53 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 	return err
 }
 
-// countEarlier has nothing to count if To was found from the tags, or one transaction is named.
+// countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
+// that pins hold for longer than the rest.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	if !p.givenTo || !p.Filter.namesTags() || p.Filter.Transaction.Given() {
+	if !p.Filter.namesTags() || p.Filter.Transaction.Given() {
 		return nil
 	}
-	return p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) error {
-		q := query{spans: each(p.meant.switched, spanOf), at: p.To}
-		n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
-		if err == nil && first != 0 { // rewinds may have taken them back since
-			earlier := p.meant.Rule.Filter.CloneVT()
-			earlier.Until = rows.Earlier(earlier.Until, int64(p.To))
-			if q.at, err = p.client.instant(ctx, q.spans, AsOfNow, p.To); err == nil {
-				n, first, err = p.client.countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
-			}
-		}
-		if err == nil {
-			p.Earlier, p.FirstEarlier = n, first
-		}
+	policy, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
 		return err
-	})
+	}
+	inForce, searched := policy.GetPolicy().ClusterVersion() >= pb.Version3, p.To
+	if p.givenTo {
+		err = p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) (err error) {
+			searched = min(from, p.To)
+			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To, inForce)
+			return err
+		})
+	}
+	rest := p.meant.switched
+	for _, pin := range slices.SortedFunc(slices.Values(policy.GetPolicy().GetPins()), func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) }) {
+		part := keys.Common(rest, pin.Spans)
+		if err != nil || len(part) == 0 || Timestamp(pin.At) >= searched {
+			continue
+		}
+		var n uint64
+		if n, _, err = p.chosenBetween(ctx, part, Timestamp(pin.At), searched, inForce); errors.Is(err, ErrTooOld) { // it has been released
+			err = nil
+			continue
+		}
+		if rest = keys.Subtract(rest, part); n > 0 {
+			p.pinnedEarlier, p.pinnedSpans = p.pinnedEarlier+n, append(p.pinnedSpans, each(part, spanOf)...)
+		}
+	}
+	return err
+}
+
+// chosenBetween counts the chosen writes after from and up to a time. With inForce, it leaves out those that rewinds have taken back since.
+func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp, inForce bool) (uint64, Timestamp, error) {
+	q := query{spans: each(spans, spanOf), at: upTo}
+	n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
+	if err != nil || first == 0 || !inForce {
+		return n, first, err
+	}
+	earlier := p.meant.Rule.Filter.CloneVT()
+	earlier.Until = rows.Earlier(earlier.Until, int64(upTo))
+	if q.at, err = p.client.instant(ctx, q.spans, AsOfNow, upTo); err != nil {
+		return 0, 0, err
+	}
+	return p.client.countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
 }

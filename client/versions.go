@@ -15,10 +15,32 @@ type versioned struct {
 	current atomic.Bool
 }
 
+// versionedUploader is for a network that times long writes itself.
+type versionedUploader struct {
+	*versioned
+	uploader route.Uploader
+}
+
+func withVersions(network route.Network) route.Network {
+	n := &versioned{Network: network}
+	if uploader, ok := network.(route.Uploader); ok {
+		return versionedUploader{n, uploader}
+	}
+	return n
+}
+
 func (n *versioned) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	n.Network.Send(address, req, n.fit(req, done))
+}
+
+func (n versionedUploader) Upload(address string, req *pb.Request, date func() int64, done func(*pb.Response)) {
+	n.uploader.Upload(address, req, date, n.fit(req, done))
+}
+
+// fit takes the hints out of a request if it must, and returns what to call with the response.
+func (n *versioned) fit(req *pb.Request, done func(*pb.Response)) func(*pb.Response) {
 	if n.current.Load() {
-		n.Network.Send(address, req, done)
-		return
+		return done
 	}
 	// A try has a request and a transaction of its own, but shares any other operation.
 	if t := req.GetTxn(); t != nil {
@@ -27,12 +49,12 @@ func (n *versioned) Send(address string, req *pb.Request, done func(*pb.Response
 		get = get.CloneVT()
 		get.Claim.LifeMs, req.Op = 0, &pb.Request_Get{Get: get}
 	}
-	n.Network.Send(address, req, func(resp *pb.Response) {
+	return func(resp *pb.Response) {
 		if resp.ClusterVersion >= pb.Version3 {
 			n.current.Store(true)
 		}
 		done(resp)
-	})
+	}
 }
 
 // fitRewind makes sure that every node can read a request about a rewind. A bound is too important to go on a guess, so it asks for the version.

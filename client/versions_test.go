@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // recordingNode answers every request alike, and keeps the last.
@@ -52,5 +54,16 @@ func TestRewindsFitTheClustersVersion(t *testing.T) {
 		if err := fitRewindTo(policy, &pb.StartRewind{Filter: &pb.Filter{Until: 2, Transaction: 2}}); err == nil != current {
 			t.Errorf("at version %d, a rewind of one transaction has the error %v", version, err)
 		}
+	}
+}
+
+func TestLongWritesAreStillUploaded(t *testing.T) {
+	pool := transport.NewPool(transport.Config{})
+	defer pool.Close()
+	if _, uploads := withVersions(pool).(route.Uploader); !uploads {
+		t.Error("the pool's Upload is hidden")
+	}
+	if _, uploads := withVersions(&recordingNode{}).(route.Uploader); uploads {
+		t.Error("a network that cannot upload seems to")
 	}
 }

@@ -140,3 +140,29 @@ func TestDamageBeforeTheWindowGoesUnmentioned(t *testing.T) {
 	s.run("ebb get a/old").prints("bad\n")
 	knownbug.Shows(t, "^no warning", verdict)
 }
+
+func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb pin add held --prefix a/; ebb put a/old bad --tag bad")
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
+	s.run("ebb rewind --all --only-tag bad --dry-run").says("1 write that the filter chooses came earlier in", "a/")
+	s.run("ebb rewind --prefix a/ --only-tag bad --yes; ebb put b/new bad --tag bad")
+	if said := s.run("ebb rewind --all --only-tag bad --dry-run --json").stdout; strings.Contains(said, "earlier_writes") {
+		t.Errorf("damage that has been repaired is named: %s", said)
+	}
+}
+
+func TestSpanDeleteActsInOrderOrIsRefused(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put n/a 100")
+	for _, steps := range []string{"del-prefix n/ add n/a 5", "add n/a 5 del-prefix n/", "put n/a 5 del-prefix n/", "if-absent n/a put x 1 else put n/b 1 del-prefix n/"} {
+		s.exits(2, "ebb txn %s", steps).says("twice")
+	}
+	s.run("ebb txn put o 1 del n/c del-prefix n/ put n/b 2")
+	s.run("ebb scan --all").prints("n/b\t2\no\t1\n")
+}

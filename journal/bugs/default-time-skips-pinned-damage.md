@@ -9,3 +9,7 @@
 **Fix.** The client uses the ranges' own function, `keys.PinnedFrom`, over the keys that the rewind changes.
 
 **Test.** `TestRewindByTagFindsPinnedDamage`.
+
+**The first fix was not enough.** With `--all` and a pin on `invoice/`, no pins cover all the spans, so the search began at the window's edge again, in silence. An independent
+model's test of the fixes showed that. One rewind has one time to go back to, so it cannot take those writes. The preview now searches each pin's part of the spans,
+and names the keys to rewind by themselves: `TestWiderSpansNameThePinnedDamageThatStays`.

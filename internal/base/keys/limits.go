@@ -273,15 +273,22 @@ func checkBranch(writes []*pb.Write) error {
 			return invalid("the transaction writes the key %q twice", written[i])
 		}
 	}
-	if len(written) > 0 && len(written) < len(writes) {
-		return checkOrder(writes, written)
-	}
 	return nil
 }
 
-// checkOrder refuses a branch that would not do what its writes say when read in order. The deletion of a span passes
-// over the keys that the branch names, which are given sorted. So a put may follow it, and an add may not meet it.
-func checkOrder(writes []*pb.Write, named [][]byte) error {
+// CheckOrder refuses a branch that would not do what its writes say when read in order. The deletion of a span passes
+// over the keys that the branch names. So a put may follow it, and an add may not meet it. It is for clients: to a node a branch is a set.
+func CheckOrder(writes []*pb.Write) error {
+	if !slices.ContainsFunc(writes, DeletesSpan) {
+		return nil
+	}
+	var named [][]byte
+	for _, w := range writes {
+		if !DeletesSpan(w) {
+			named = append(named, w.Key)
+		}
+	}
+	slices.SortFunc(named, bytes.Compare)
 	find := func(key []byte) int {
 		i, _ := slices.BinarySearchFunc(named, key, bytes.Compare)
 		return i
