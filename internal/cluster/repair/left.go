@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -16,6 +17,8 @@ type left struct {
 	// leftRead is how far they have been read. leftGone says that some have lost their history, and have been taken out of Leave.
 	leftRead int64
 	leftGone bool
+	// leftLost are those. A search for a later time may still read them, and must not take them for outside.
+	leftLost []*pb.Span
 	// pinnedRead is how far the pinned keys have been searched instead.
 	pinnedRead int64
 	// As of the last Solve, unchecked are among the account's Outside, and uncheckedCuts among its Cut.
@@ -41,7 +44,7 @@ func (p *Plan) readLeft(ctx context.Context, at int64) error {
 	}
 	kept := keys.Common(p.Leave, pinned)
 	if err := read(keys.Subtract(p.Leave, pinned)); pb.Is(err, pb.Code_TOO_OLD) {
-		p.Leave, p.leftGone = kept, true
+		p.Leave, p.leftLost, p.leftGone = kept, keys.Normalize(slices.Concat(p.leftLost, keys.Subtract(p.Leave, pinned))), true
 	} else if err != nil {
 		return err
 	}

@@ -114,7 +114,7 @@ func (p *Plan) search(ctx context.Context, when period) error {
 
 // searchIn is search among some spans.
 func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) error {
-	others := keys.Subtract(keys.Subtract(spans, p.Spans), p.Leave)
+	others := keys.Subtract(keys.Subtract(keys.Subtract(spans, p.Spans), p.Leave), p.leftLost)
 	if len(others) == 0 {
 		return nil
 	}

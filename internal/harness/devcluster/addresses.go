@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // addressFile lists the nodes' addresses, one a line.
@@ -44,7 +45,12 @@ func (c *Cluster) planAddresses() (err error) {
 		return fmt.Errorf("the cluster in %s starts at %s, and cannot move to port %d", c.options.Dir, c.addresses[0], c.options.Port)
 	}
 	for _, address := range c.addresses {
-		if err := c.reserve(address); err != nil {
+		// A child that this process was starting as the cluster stopped holds the claims until it has run exec.
+		err := c.reserve(address)
+		for until := time.Now().Add(2 * time.Second); err != nil && time.Now().Before(until); err = c.reserve(address) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if err != nil {
 			return fmt.Errorf("%w; is the cluster in %s already running?", err, c.options.Dir)
 		}
 	}
