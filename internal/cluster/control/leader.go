@@ -204,18 +204,19 @@ func (l *leader) reserve(ctx context.Context, count uint64) (uint64, error) {
 
 // publish returns when the live nodes have the current records, or have had their time to get them.
 func (l *leader) publish(ctx context.Context) error {
-	_, _, err := l.announce(ctx)
+	_, _, err := l.announce(ctx, false)
 	return err
 }
 
 // announce is publish, and returns the records and the members that have not confirmed them.
-func (l *leader) announce(ctx context.Context) (records *meta.Snapshot, silent []*pb.Node, err error) {
+// If durably is set, those include the ones that could not save the users.
+func (l *leader) announce(ctx context.Context, durably bool) (records *meta.Snapshot, silent []*pb.Node, err error) {
 	if records, err = l.refresh(ctx); err != nil {
 		return nil, nil, err
 	}
 	nodes, confirmed := l.likelyLive(records), map[uint32]bool{}
 	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true}) {
-		confirmed[nodes[i].Id] = answer.GetError() == nil
+		confirmed[nodes[i].Id] = answer.GetError() == nil || !durably && answer.GetError().Code == pb.Code_DISK_FULL
 	}
 	return records, slices.DeleteFunc(slices.Clone(records.Nodes), func(n *pb.Node) bool { return n.Gone() || confirmed[n.Id] }), nil
 }
@@ -246,7 +247,7 @@ func (l *leader) askForReports(ctx context.Context, nodes []*pb.Node, full bool)
 	defer cancel()
 	failures := map[uint32]pb.Code{}
 	for i, answer := range l.nudge(ctx, nodes, &pb.Control_Nudge{Wait: true, Full: full}) {
-		if err := answer.GetError(); err != nil {
+		if err := answer.GetError(); err != nil && err.Code != pb.Code_DISK_FULL {
 			failures[nodes[i].Id] = err.Code
 		}
 	}

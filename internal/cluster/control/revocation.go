@@ -14,12 +14,13 @@ import (
 // served while the meta range is down. So a node goes by its users for UsersLease after it has checked them,
 // either with the meta leader or with MaySilent other nodes. A revocation is in force once all nodes have
 // confirmed it, or UsersLease after all but MaySilent have: any check begun since then has met one that knows.
+// That must hold after a restart too, so a node confirms a revocation only once it has saved it.
 
 const (
 	// UsersLease is how long a node goes by its users after it has checked them.
 	UsersLease = 5 * time.Second
-	// UsersCertain is how long it may take it that none has gained a right. A grant waits until each
-	// node has confirmed it, or has been silent for longer than this.
+	// UsersCertain is how long after a report it may take it that none has gained a right. A grant waits until each
+	// node has confirmed it, or has been silent for longer than this. Any number may be, so peers cannot tell.
 	UsersCertain = liveFor - leaseSlack
 	// leaseSlack allows for clocks that run at different rates.
 	leaseSlack = 500 * time.Millisecond
@@ -49,7 +50,7 @@ type spread struct {
 
 // confirm is publish, but fails unless each node has confirmed or has been silent for long.
 func (l *leader) confirm(ctx context.Context) error {
-	_, silent, err := l.announce(ctx)
+	_, silent, err := l.announce(ctx, false)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.Runtime.Mono()
@@ -62,13 +63,13 @@ func (l *leader) confirm(ctx context.Context) error {
 
 // revoke is publish, but fails unless no node can go by earlier users any more. A later call goes on waiting where it left off.
 func (l *leader) revoke(ctx context.Context) error {
-	records, silent, err := l.announce(ctx)
+	records, silent, err := l.announce(ctx, true)
 	if len(silent) == 0 {
 		return err
 	}
 	// A build from before Version3 has no lease.
 	if len(silent) > MaySilent(records.Nodes) || records.Policy.ClusterVersion() < pb.Version3 {
-		return pb.Errorf(pb.Code_CONFLICT, "%s not confirmed it, and may go by the old rights until back in touch or stopped", nodesHave(silent))
+		return pb.Errorf(pb.Code_CONFLICT, "%s not confirmed it, and may go by the old rights until back in touch with room on disk, or stopped", nodesHave(silent))
 	}
 	l.mu.Lock()
 	if l.spread.users != records.Edition.Users {

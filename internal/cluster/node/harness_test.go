@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,10 +39,24 @@ type machine struct {
 	clock   world.Clock
 	// versions stands for another build, if it is set.
 	versions *pb.Versions
+	// full keeps the node from saving what it knows of the cluster.
+	full bool
 
 	node     *node.Node // nil while it is down
 	endpoint *simnet.Endpoint
 	fatal    error
+}
+
+type fillable struct {
+	vfs.FS
+	machine *machine
+}
+
+func (f fillable) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.PathBase(name) == "cluster.new" && f.machine.full {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
 }
 
 var ctx = context.Background()
@@ -149,7 +164,7 @@ func (l *lab) boot(m *machine) (err error) {
 	p := l.world.NewProcess(&m.clock)
 	m.endpoint, m.fatal = l.network.Attach(m.address, p), nil
 	m.node, err = node.Start(node.Config{
-		Runtime: p, FS: m.disk, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
+		Runtime: p, FS: fillable{m.disk, m}, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
 		Versions: m.versions, Zone: m.zone,
 		Network: m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})

@@ -69,8 +69,9 @@ type Node struct {
 	founding, entering sched.Mutex
 	member             atomic.Pointer[member]
 	// stranded is set while nothing in --join leads anywhere.
-	stranded   atomic.Pointer[pb.Error]
-	usersCheck usersCheck
+	stranded atomic.Pointer[pb.Error]
+	// usersCheck counts every check of the users, and leaderCheck only those with the meta leader.
+	usersCheck, leaderCheck usersCheck
 }
 
 // Start opens a node's folder and returns at once. An empty node waits for Init, or joins through cfg.Join.

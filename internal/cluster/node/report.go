@@ -118,7 +118,7 @@ func (r *reporter) round() {
 	}
 	r.save()
 	for _, w := range waiting {
-		w.err = err
+		w.err, w.usersUnsaved = err, r.saveFailed && r.saved.Edition.GetUsers() != r.known.Load().Edition.GetUsers()
 		w.ended.Notify()
 	}
 	if err != nil {
@@ -203,6 +203,7 @@ func (r *reporter) report() (again bool, err error) {
 		return next
 	})
 	r.node.usersCheck.passed(sent)
+	r.node.leaderCheck.passed(sent)
 	if len(result.Orders) > 0 {
 		r.store.Order(result.Orders)
 		r.busyUntil = r.rt.Mono() + busyFor
@@ -266,11 +267,13 @@ func (r *reporter) save() {
 
 // waiter is told how a report that has yet to start ends.
 type waiter struct {
-	ended sched.Signal
-	err   error
+	ended        sched.Signal
+	err          error
+	usersUnsaved bool
 }
 
 // awaitReport makes the node report, and returns when the answer is in force.
+// DISK_FULL says that it is, but that a restart would bring earlier users back.
 func (m *member) awaitReport(ctx context.Context) error {
 	w := &waiter{ended: m.rt.NewSignal()}
 	m.mu.Lock()
@@ -279,6 +282,9 @@ func (m *member) awaitReport(ctx context.Context) error {
 	m.wake.Notify()
 	if !w.ended.Wait(ctx, callTimeout) || w.err != nil {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "node %d has not managed to report", m.id)
+	}
+	if w.usersUnsaved {
+		return pb.Errorf(pb.Code_DISK_FULL, "node %d cannot save its users", m.id)
 	}
 	return nil
 }

@@ -18,5 +18,6 @@ func (m *member) newLife() {
 	m.router.NewLife()
 	m.reverted.Store(true)
 	m.node.usersCheck.began.Store(nil)
+	m.node.leaderCheck.began.Store(nil)
 	m.wake.Notify()
 }

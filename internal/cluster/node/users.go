@@ -33,19 +33,20 @@ func (c *usersCheck) passed(began time.Duration) {
 	}
 }
 
-// usersAge returns how long ago the node checked its users, or Forever if it has not in this life.
-func (n *Node) usersAge() time.Duration {
-	if began := n.usersCheck.began.Load(); began != nil {
-		return n.cfg.Runtime.Mono() - *began
+// age returns how long ago that was, or Forever if there has been none in this life.
+func (c *usersCheck) age(rt sched.Runtime) time.Duration {
+	if began := c.began.Load(); began != nil {
+		return rt.Mono() - *began
 	}
 	return sched.Forever
 }
 
+func (n *Node) usersAge() time.Duration { return n.usersCheck.age(n.cfg.Runtime) }
+
 // UsersStanding says whether the node may grant what its users allow, and whether it may deny what they do not.
 // One that has left may grant, for all that it then serves is the addresses of the others.
 func (n *Node) UsersStanding() (grants, denies bool) {
-	age := n.usersAge()
-	return age < control.UsersLease || n.Left() != nil, age < control.UsersCertain
+	return n.usersAge() < control.UsersLease || n.Left() != nil, n.leaderCheck.age(n.cfg.Runtime) < control.UsersCertain
 }
 
 // Left returns why the node serves nothing, if it has left its cluster or is stopping.

@@ -97,3 +97,51 @@ func TestNoNodeDeniesANewUser(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesThatAreCutOffTogetherDoNotDenyANewUser(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(5, client.Settings{}, "k")
+		heal := l.part(machines[3:], machines[:3])
+		l.driver.Sleep(6 * time.Second)
+		l.must(l.client(machines[:3]...).AddUser(ctx, client.User{Name: "ann"}, client.NewToken()))
+		for i, m := range machines {
+			grants, denies := m.node.UsersStanding()
+			l.check(grants && denies == (i < 3), "%s grants: %t, and denies: %t, by %v", m.address, grants, denies, m.node.Users())
+		}
+		heal()
+		l.asSoonAs(func() bool {
+			_, denies := machines[4].node.UsersStanding()
+			return denies
+		})
+		l.check(len(machines[4].node.Users()) == 1, "it denies before it has heard of the user")
+	})
+}
+
+// After a restart, it and the stopped node would vouch for each other's old users.
+func TestANodeDoesNotConfirmARemovalThatItCannotSave(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(3, client.Settings{}, "k")
+		c, full := l.client(machines[0]), machines[1]
+		for _, name := range []string{"eve", "ivy"} {
+			l.must(c.AddUser(ctx, client.User{Name: name}, client.NewToken()))
+		}
+		full.full = true
+		l.must(c.AddUser(ctx, client.User{Name: "ann"}, client.NewToken()))
+		l.healthy(c, active(3)...)
+		l.must(c.DropUser(ctx, "ivy")) // it can do without one node
+
+		l.stop(machines[2])
+		err := c.DropUser(ctx, "eve")
+		l.refused(err, client.ErrUnknownOutcome)
+		l.check(strings.Contains(err.Error(), full.address+")"), "%v", err)
+
+		full.full = false
+		l.must(c.DropUser(ctx, "ann"))
+		l.stop(machines...)
+		l.start(machines[1:]...)
+		for _, m := range machines[1:] {
+			l.asSoonAs(m.grants)
+			l.check(len(m.node.Users()) == 0, "%s goes by %v", m.address, m.node.Users())
+		}
+	})
+}
