@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 as it was when it was written, and may use older names. [The manual](../README.md#documentation) describes the product as it is.
 
 [bugs](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)".
+[cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed, availability and formats.
 
 ## Rewinds and repairs
 
