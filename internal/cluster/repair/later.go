@@ -16,8 +16,8 @@ import (
 //	invoice/1   bad put (A)   off by rewind 1, of invoice/
 //	acct/1      bad add (A)   off by rewind 2, of the bad tag     so undoing 1 keeps A off
 //
-// If it has not seen all of some transaction, an undo therefore asks every range what has been switched since. Nearly all
-// know at once that nothing has.
+// If it has not seen all of some transaction, an undo therefore asks what has been switched since, wherever the rest may be.
+// Nearly all ranges know at once that nothing has.
 
 // straddles reports whether the plan is an undo's, and may switch only part of a transaction.
 func (p *Plan) straddles() bool {
@@ -25,11 +25,38 @@ func (p *Plan) straddles() bool {
 	return p.Rule.GetUndoes() != 0 && (all.short > 0 || all.uncounted.last != 0)
 }
 
-// readSwitched finds what other rewinds have switched, in some readings of the spans and in all other keys as of a timestamp.
+// extentOf returns keys that hold every write of the transactions that the rewind at a timestamp switched. They are
+// its spans and what it left, if it is a repair whose account says so. Otherwise they are all keys.
+func (p *Plan) extentOf(ctx context.Context, at int64) ([]*pb.Span, error) {
+	all := []*pb.Span{keys.All()}
+	if p.Later == nil || p.census.totals().uncounted.last != 0 {
+		return all, nil
+	}
+	jobs, err := p.Later(ctx, at-1, at)
+	if jobs = slices.DeleteFunc(jobs, func(job *pb.Job) bool { return job.At != at }); err != nil || len(jobs) != 1 {
+		return all, err
+	}
+	switch job := jobs[0]; {
+	case job.Rule.GetUndoes() != 0: // it switched only what that one had
+		return p.extentOf(ctx, job.Rule.Undoes)
+	case !job.Rule.GetFilter().Empty() && job.Account != nil && job.Account.Outside == 0:
+		return keys.Normalize(slices.Concat(job.Spans, job.Leave)), nil
+	}
+	return all, nil
+}
+
+// readSwitched finds what other rewinds have switched, in some readings of the spans and in the rest of the extent as of a timestamp.
 // Once it has done so, any news of the undo's transactions makes the plan stale.
 func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error {
 	if !p.straddles() {
 		return nil
+	}
+	if p.extent == nil {
+		extent, err := p.extentOf(ctx, p.Rule.Undoes)
+		if err != nil {
+			return err
+		}
+		p.extent = extent
 	}
 	since, take := p.switchedRead, p.noticeSwitched
 	if since == 0 {
@@ -45,7 +72,7 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error 
 		if i < len(own) {
 			return read(ctx, own[i], since)
 		}
-		others := keys.Subtract([]*pb.Span{keys.All()}, p.Spans)
+		others := keys.Subtract(p.extent, p.Spans)
 		err := read(ctx, Reading{others, at}, since)
 		// Only the spans need be pinned. History that is gone elsewhere matters only where a rewind has been.
 		if pb.Is(err, pb.Code_TOO_OLD) && p.Later != nil {

@@ -101,6 +101,8 @@ type Plan struct {
 	// read tiles Spans with how far they have been read. switchedRead is the same for readSwitched.
 	read         []Reading
 	switchedRead int64
+	// extent is where an undo's transactions may have written, once readSwitched has needed it.
+	extent []*pb.Span
 	left
 
 	census census
