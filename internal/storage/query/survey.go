@@ -24,7 +24,11 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	}
 	var whole bool
 	var err error
-	if until := q.Filter.GetUntil(); !q.InForce || p.reader.NoRewind(p.request.Spans, q.From, p.request.At) {
+	named := q.Filter.GetTransaction() != 0 // only a chain tells apart the transactions of one timestamp
+	counts := func(w *chain.Write) bool {
+		return w.At > q.From && (w.On || !q.InForce) && q.Filter.Names(w.Txn&^chain.Returning)
+	}
+	if until := q.Filter.GetUntil(); !named && (!q.InForce || p.reader.NoRewind(p.request.Spans, q.From, p.request.At)) {
 		whole, err = p.reader.Tally(p.request.Spans, q.From, p.request.At, true, func(first, last int64) bool { return last <= until || until < first }, func(run mvcc.Run) bool {
 			if !run.Rewound {
 				note(&chain.Writer{Tag: string(run.Tag), User: string(run.User)}, run.First, run.Count)
@@ -35,11 +39,11 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	if err == nil && !whole && !enough() {
 		err = p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
 			for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
-				if s := c.Load(v); s.RewoundTo == 0 {
+				if s := c.Load(v); s.RewoundTo == 0 && !named {
 					note(&chain.Writer{Tag: s.Tag, User: s.User}, v.At, 1)
-				} else if q.InForce {
+				} else if q.InForce || named {
 					for _, w := range c.Chain(q.From, v.At).Writes {
-						if w.At > q.From && w.On {
+						if counts(&w) {
 							note(w.By, w.At, 1)
 						}
 					}
@@ -57,7 +61,7 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	}
 	deletes, err := p.reader.SpanDeletes(p.request.Spans, q.From, p.request.At)
 	for _, d := range deletes {
-		if w := d.Writes[0]; w.At > q.From && (w.On || !q.InForce) && chain.Chooses(q.Filter, w.By, w.At) {
+		if w := d.Writes[0]; counts(&w) && chain.Chooses(q.Filter, w.By, w.At) {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
 		}
 	}
