@@ -36,6 +36,12 @@ func (m *Memory) Held() int64 {
 	return m.requests.used.Load() + m.responses.used.Load() + m.clientGate.held.Load() + m.nodeGate.held.Load() + m.packetGate.held.Load()
 }
 
+// ShortForRequests reports whether clients' requests hold over half of the room for their size, or one waits for room.
+func (m *Memory) ShortForRequests() bool {
+	large := m.clientGate
+	return m.requests.used.Load() > m.requests.limit/2 || large.held.Load() > large.limit/2 || large.waiting.used.Load() > 0
+}
+
 // Refused returns how many requests have been refused for want of memory.
 func (m *Memory) Refused() uint64 { return m.refused.Load() }
 

@@ -79,7 +79,7 @@ func (l *loan) readSize(ctx context.Context, stream rawStream, loggedIn bool) (i
 		}
 		defer l.memory.Release(grant)
 	}
-	defer l.conn.watchRequest(ctx, new(atomic.Uint64))()
+	defer l.conn.watchRequest(ctx, l.memory, new(atomic.Uint64))()
 	var prefix [5]byte
 	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
 		return 0, unreceived(err)
@@ -92,7 +92,7 @@ func (l *loan) readSize(ctx context.Context, stream rawStream, loggedIn bool) (i
 
 func (l *loan) readBody(ctx context.Context, stream rawStream, size int) (data mem.BufferSlice, _ error) {
 	var pieces atomic.Uint64
-	defer l.conn.watchRequest(ctx, &pieces)()
+	defer l.conn.watchRequest(ctx, l.memory, &pieces)()
 	for ; size > 0; size -= pieceBytes {
 		piece, err := stream.Read(min(size, pieceBytes))
 		if err != nil {

@@ -108,6 +108,23 @@ func TestARequestThatStopsArrivingLosesItsMemory(t *testing.T) {
 	}
 }
 
+func TestARequestWaitsForItsTurnUnlessMemoryIsShort(t *testing.T) {
+	for size, want := range map[uint32]time.Duration{0: time.Minute, 20 << 10: time.Minute, 12 << 20: 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, began := new(acceptedConn), time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			defer watch(func() { conn.reads.Add(1) })() // other calls' bytes
+			ctx = Begin(grpcpeer.NewContext(ctx, &grpcpeer.Peer{Addr: acceptedAddr{conn: conn}}))
+			stream := silentStream{ctx: ctx, size: size}
+			loan, _ := receive(grpc.NewContextWithServerTransportStream(ctx, stream), transport.NewMemory(64<<20), new(etcd.PutRequest), true)
+			if loan.Repay(); time.Since(began).Round(5*time.Second) != want {
+				t.Errorf("%d bytes were awaited for %v, want %v", size, time.Since(began), want)
+			}
+		})
+	}
+}
+
 func nested(depth int) []byte {
 	txn := new(etcd.TxnRequest)
 	for range depth {

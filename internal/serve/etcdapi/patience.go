@@ -34,10 +34,15 @@ func watch(look func()) (stop func()) {
 }
 
 // watchRequest interrupts a call whose request stops arriving. pieces counts its progress.
-func (c *acceptedConn) watchRequest(ctx context.Context, pieces *atomic.Uint64) (stop func()) {
+// While the connection delivers, the call may only be waiting for its turn, so it stays unless others need its memory.
+func (c *acceptedConn) watchRequest(ctx context.Context, memory *transport.Memory, pieces *atomic.Uint64) (stop func()) {
 	var silence, withholding transport.Stillness
 	return watch(func() {
-		if transport.Stalled(silence.Look(&c.reads, true), withholding.Look(pieces, true)) {
+		silent, withheld := silence.Look(&c.reads, true), withholding.Look(pieces, true)
+		if !memory.ShortForRequests() {
+			withheld = min(withheld, silent)
+		}
+		if transport.Stalled(silent, withheld) {
 			ctx.Value(interruptKey{}).(context.CancelFunc)()
 		}
 	})
