@@ -85,6 +85,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	}
 	f.port = newPort(listener, secure, f.native, f.stalls, f.memory, f.logger)
 	f.contact.Store(newEpoch(time.Now()))
+	f.port.welcome = func() context.Context { return f.contact.Load().closing }
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)

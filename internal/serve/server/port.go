@@ -38,6 +38,8 @@ type port struct {
 	rpc, web *queue
 	seats    *seats
 	warned   atomic.Int64 // when, in Unix seconds
+	// welcome returns a context that ends when etcd's clients should go elsewhere.
+	welcome func() context.Context
 }
 
 func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, memory int64, logger *slog.Logger) *port {
@@ -91,6 +93,8 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		p.native.Serve(tcp, conn.secure, seat)
 	case string(conn.head) == http2Preface && p.tls == nil && seat.LoggedIn(false) != nil: // there are no logins to wait for
 		_ = raw.Close()
+	case string(conn.head) == http2Preface && conn.tls != nil && seat.park():
+		go p.awaitCall(conn) // without the stack that TLS has grown
 	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
 	default:
@@ -148,6 +152,14 @@ func (c *sortedConn) Read(buf []byte) (int, error) {
 type seatedConn struct {
 	net.Conn
 	seat *seat
+}
+
+func (c *seatedConn) Read(buf []byte) (int, error) {
+	n, err := c.Conn.Read(buf)
+	if !c.seat.receive(n) {
+		return 0, errEvicted
+	}
+	return n, err
 }
 
 func (c *seatedConn) Close() error {

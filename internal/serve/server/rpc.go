@@ -67,7 +67,7 @@ var rpcRules = map[string]audience{
 const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
-	security := newSortedCredentials(func() context.Context { return f.contact.Load().closing })
+	security := newSortedCredentials(f.port.welcome)
 	server := etcdapi.NewServer(grpc.Creds(security), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
 	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{})
 	return server

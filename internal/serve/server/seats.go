@@ -17,6 +17,8 @@ import (
 const (
 	// strangerBytes is about the most that a stranger's connection holds.
 	strangerBytes = 128 << 10
+	// parkedBytes is the same for one that is parked, which it may be only until it has sent quietBytes in all.
+	parkedBytes, quietBytes = 32 << 10, 8 << 10
 	// strangerGrace is how long a stranger keeps its seat against others from its own address. Without it, no
 	// handshake would ever finish when more clients connect at once than there are seats for.
 	strangerGrace = time.Second
@@ -31,19 +33,21 @@ var (
 
 // seats shares out the room for connections.
 type seats struct {
-	limit, strangerLimit, userLimit int
+	limit, strangerLimit, parkedLimit, userLimit int
 
 	mu               sync.Mutex
 	taken, strangers int
 	// waiting has the strangers' seats by their address, oldest first.
 	waiting map[netip.Addr]*list.List
+	// parked has the seats of idle etcd clients, oldest first. They are taken, but do not count as strangers'.
+	parked list.List
 }
 
 // newSeats returns seats for a node that may have so many connections, and has so much memory for requests.
 func newSeats(connections int, memory int64) *seats {
 	return &seats{
 		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
-		waiting: map[netip.Addr]*list.List{},
+		parkedLimit: int(memory / parkedBytes), waiting: map[netip.Addr]*list.List{},
 	}
 }
 
@@ -56,10 +60,12 @@ type seat struct {
 	// known is set once the connection has logged in, and logins counts its attempts until then.
 	known  atomic.Bool
 	logins atomic.Int32
+	// received counts the bytes that have come until then.
+	received atomic.Int64
 
-	// The lock of seats guards these. place is nil unless it is a stranger's.
-	place *list.Element
-	left  bool
+	// The lock of seats guards these. place is nil unless it is a stranger's, and parking unless it is parked.
+	place, parking *list.Element
+	left           bool
 }
 
 func (s *seats) open() int {
@@ -70,12 +76,23 @@ func (s *seats) open() int {
 
 // take seats a new connection, as a stranger, or returns nil. It may close another stranger's.
 func (s *seats) take(conn io.Closer, from netip.Addr) *seat {
+	t := &seat{seats: s, conn: conn, from: from}
 	s.mu.Lock()
+	if !t.sitAndUnlock() {
+		return nil
+	}
+	return t
+}
+
+// sitAndUnlock gives a stranger's seat to a connection that has none, if there is one to be had.
+func (t *seat) sitAndUnlock() bool {
+	s, from := t.seats, t.from
 	if s.taken >= s.limit || s.strangers >= s.strangerLimit {
 		victim := s.victimOf(from)
 		if victim == nil {
+			t.left = true
 			s.mu.Unlock()
-			return nil
+			return false
 		}
 		victim.free()
 		defer func() { _ = victim.conn.Close() }()
@@ -84,14 +101,47 @@ func (s *seats) take(conn io.Closer, from netip.Addr) *seat {
 	if s.waiting[from] == nil {
 		s.waiting[from] = list.New()
 	}
-	t := &seat{seats: s, conn: conn, from: from, since: time.Now()}
-	t.place = s.waiting[from].PushBack(t)
+	t.place, t.since = s.waiting[from].PushBack(t), time.Now()
 	s.taken, s.strangers = s.taken+1, s.strangers+1
-	return t
+	return true
+}
+
+// park frees a stranger's seat for others, if those are growing scarce and the connection has sent little.
+func (t *seat) park() bool {
+	s := t.seats
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.place == nil || s.strangers <= s.strangerLimit/4 || s.parked.Len() >= s.parkedLimit || t.received.Load() > quietBytes {
+		return false
+	}
+	t.stopWaiting()
+	t.parking = s.parked.PushBack(t)
+	return true
+}
+
+// wake makes a parked connection a stranger again, and reports whether it still has a seat.
+func (t *seat) wake() bool {
+	t.seats.mu.Lock()
+	if t.parking == nil {
+		defer t.seats.mu.Unlock()
+		return !t.left
+	}
+	t.stopWaiting()
+	t.seats.taken--
+	return t.sitAndUnlock()
+}
+
+// receive counts bytes that have come, and reports whether the connection may go on.
+func (t *seat) receive(n int) bool {
+	return t.known.Load() || t.received.Add(int64(n)) <= quietBytes || t.wake()
 }
 
 // victimOf returns the stranger that must give way to a newcomer: the oldest from the address that has the most.
+// If it is only the port that is full, the parked go first.
 func (s *seats) victimOf(newcomer netip.Addr) *seat {
+	if s.strangers < s.strangerLimit && s.parked.Len() > 0 {
+		return s.parked.Front().Value.(*seat)
+	}
 	var victim *seat
 	most, own := 0, 0
 	for from, waiting := range s.waiting {
@@ -119,7 +169,7 @@ func (t *seat) LoggedIn(node bool) error {
 	switch {
 	case t.left:
 		return errEvicted
-	case t.place != nil && !node && s.taken-s.strangers >= s.userLimit:
+	case t.place != nil && !node && s.taken-s.strangers-s.parked.Len() >= s.userLimit:
 		return errPortFull
 	}
 	t.stopWaiting()
@@ -145,6 +195,10 @@ func (t *seat) free() {
 }
 
 func (t *seat) stopWaiting() {
+	if t.parking != nil {
+		t.seats.parked.Remove(t.parking)
+		t.parking = nil
+	}
 	if s := t.seats; t.place != nil {
 		if s.waiting[t.from].Remove(t.place); s.waiting[t.from].Len() == 0 {
 			delete(s.waiting, t.from)

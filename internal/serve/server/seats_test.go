@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
@@ -98,6 +100,59 @@ func dialRPC(t *testing.T, address string, config *tls.Config) *grpc.ClientConn 
 	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config))))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
+}
+
+func TestIdleEtcdClientsDoNotDisplaceEachOther(t *testing.T) {
+	ours := issue(t)
+	f := startFront(t, ours.certs)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	conns := make([]*grpc.ClientConn, f.port.seats.strangerLimit+50)
+	for i := range conns {
+		conns[i] = dialRPC(t, f.address, ours.client)
+		for state := connectivity.Idle; state != connectivity.Ready; state = conns[i].GetState() {
+			if conns[i].Connect(); !conns[i].WaitForStateChange(ctx, state) {
+				t.Fatalf("client %d cannot connect", i)
+			}
+		}
+	}
+	if open := f.port.seats.open(); open != len(conns) {
+		t.Fatalf("%d of %d connections are open", open, len(conns))
+	}
+	for i, conn := range conns {
+		// The stub has joined no cluster, which the service says once it has read the request.
+		_, err := etcd.NewAuthClient(conn).Authenticate(ctx, &etcd.AuthenticateRequest{Name: "ann", Password: "reader"})
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Fatalf("client %d: %v", i, err)
+		}
+	}
+}
+
+func TestTheParkedAreBoundedAndGiveWay(t *testing.T) {
+	from := netip.MustParseAddr("10.0.0.1")
+	s := newSeats(32, 4*strangerBytes)
+	s.take(new(closable), from)
+	conns := make([]closable, s.parkedLimit)
+	var last *seat
+	for i := range conns {
+		if last = s.take(&conns[i], from); !last.park() {
+			t.Fatalf("connection %d was not parked", i)
+		}
+	}
+	if s.take(new(closable), from).park() {
+		t.Error("too many are parked")
+	}
+	if !last.receive(quietBytes+1) || s.strangers != 3 || last.park() {
+		t.Error("one that has sent much must count as a stranger")
+	}
+	for range s.limit - s.open() + 1 {
+		if seat := s.take(new(closable), from); seat == nil || seat.LoggedIn(false) != nil {
+			t.Fatal("the parked kept a user out")
+		}
+	}
+	if !conns[0].closed || conns[1].closed || s.open() != s.limit {
+		t.Errorf("only the oldest must give way: %v, with %d open", conns, s.open())
+	}
 }
 
 func TestAStrangerMayBeginFewLogins(t *testing.T) {

@@ -1,0 +1,26 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/serve/etcdapi"
+)
+
+// An etcd client connects to every node, logs in at each only by its first call there, and dials again at once if it is
+// evicted. So when strangers' seats grow scarce, its connection is parked until that call, without gRPC and its buffers.
+
+// awaitCall hands a parked connection to gRPC once it is used.
+func (p *port) awaitCall(conn *sortedConn) {
+	hangUp := func() { _ = conn.Close() }
+	defer context.AfterFunc(p.rpc.ctx, hangUp)()
+	defer context.AfterFunc(p.welcome(), hangUp)()
+	_ = conn.SetDeadline(time.Time{})
+	head, err := etcdapi.AwaitCall(conn)
+	if err != nil || !conn.seat.wake() {
+		hangUp()
+		return
+	}
+	conn.head = head
+	p.rpc.push(conn)
+}
