@@ -11,14 +11,31 @@ import (
 
 const slowLink = 1 << 20 // bytes a second
 
+// connect waits for a connection, since one made while all the tests start at once may be taken for a dead node's.
+func connect(t *testing.T, pool *Pool, address string) {
+	t.Helper()
+	for began := time.Now(); ; time.Sleep(redialAfter) {
+		err := do(pool, address, get([]byte("hello"))).Error
+		if err == nil {
+			return
+		} else if time.Since(began) > 10*time.Second {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAnswersThatKeepArrivingDoNotTimeOut(t *testing.T) {
 	t.Parallel()
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		if string(req.GetGet().Keys[0]) != "stuck" {
+		switch string(req.GetGet().Keys[0]) {
+		case "hello":
+			done(valueResponse(req.Id, nil))
+		case "k":
 			done(valueResponse(req.Id, make([]byte, slowLink)))
 		}
 	}})
 	link, pool := newRoute(t, address, slowLink), newPool(t)
+	connect(t, pool, link.address)
 	read := func(key string) *pb.Response {
 		req := get([]byte(key))
 		req.TimeoutMs = 1500
@@ -49,10 +66,13 @@ func TestALongWriteIsTimedAndDatedFromItsEnd(t *testing.T) {
 	t.Parallel()
 	served := make(chan *pb.Request, 2)
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		served <- req.CloneVT()
+		if req.GetTxn() != nil {
+			served <- req.CloneVT()
+		}
 		done(&pb.Response{Id: req.Id})
 	}})
 	link, pool := newRoute(t, address, slowLink), newPool(t)
+	connect(t, pool, link.address)
 	put := func(date func() int64) *pb.Error {
 		answer := make(chan *pb.Response, 1)
 		txn := &pb.Txn{Sent: 1, Tag: "kept", Then: []*pb.Write{{Key: []byte("k"), Value: make([]byte, 4*slowLink)}}}
