@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
@@ -35,4 +36,23 @@ func TestExpiredLeaveLetsARepairHalveATransaction(t *testing.T) {
 		verdict = errors.New("half of the payment is taken back")
 	}
 	knownbug.Shows(t, "^half of the payment", verdict)
+}
+
+// Without cut, the same undo is refused, since it cannot see what the second rewind switched.
+func TestUndoThatCutsCallsAHalfWhole(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before := s.now()
+	s.run("ebb pin add held --prefix a/; ebb txn put a/1 paid put b/1 paid")
+	s.run("ebb rewind --prefix a/ --to %s --yes; ebb rewind --prefix b/ --to %[1]s --yes", before)
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.eventually("(ebb undo 1 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	var verdict error
+	if cut := s.run("ebb undo 1 --dependents cut --yes --json").field("transactions_cut"); cut != "1" {
+		verdict = fmt.Errorf("%s transactions are said to be cut", cut)
+	}
+	s.run("ebb scan --all").prints("a/1\tpaid\n")
+	knownbug.Shows(t, "^0 transactions", verdict)
 }
