@@ -13,3 +13,6 @@ A minimum age of zero would have spared the flush. But after a snapshot has cut 
 At first the flush waited for 1 MiB of garbage, which is more than one large value. The test failed once under the race detector, most likely because two files came of age a second before the third. That timing did not repeat in sixteen tries, but deleting a single value showed the same stall every time.
 
 **What is left.** A node that is left behind needs one of its ranges to have shrunk to half of its free space. Dropping the replica before copying it would lift that, but leaves the range on two copies meanwhile, and was not tried.
+
+**The third is still open.** Its case passed after the fix, and failed in a later run on a busy machine. The full node had 21 MiB free and was two minutes behind in one
+range, and the other nodes still held 157 MiB each. That fits what is left above, but I did not trace it, and it has no test.
