@@ -14,9 +14,9 @@ func init() {
 		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // the pass", "// the pass"),
 		inRule("a crash's gap is taken to have its writes", index, "x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed", "x.onlyRewinds = true"),
 		inPlan("a chain that is continued loses a page", "TestAChainThatWasBegunIsFinished", chains, "case q.Skip > 0 || len(", "case len("),
-		inRule("a chain that is continued loses a round", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),
+		inPlan("a chain that is continued loses a round", "TestALongChainGetsEveryRound", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),
 		inPlan("a span delete returns over keys that nobody read", "TestASpanDeleteDoesNotReturnOverAKeyRevivedSince", chains, "c.passes != nil && c.passes.returning", "false"),
-		inRule("the count of left keys stops early", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
+		inPlan("the count of left keys stops early", "TestEveryWriteToALeftKeyIsCounted", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
 		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
 		inPlan("a planner takes a long chain to be short", "TestAChainIsRepairedOnEitherSideOfLong", chains, "len(writes.Writes) > c.LongChain &&", "len(writes.Writes) > c.LongChain+1 &&"),
@@ -25,7 +25,7 @@ func init() {
 		// The census.
 		inRule("a put over a bad write is inert", census, "on && moving && w.Kind != Add", "false"),
 		inRule("a key that may fall below zero is inert", census, "return safe && (falls", "return safe || (falls"),
-		inRule("a key that has become inert keeps its old value", chains, "case q.Since != 0 && len(part.Writes) > 1:", "case false:"),
+		inPlan("a key that has become inert keeps its old value", "TestALateDepositCoversAnOverdraft", chains, "case q.Since != 0 && len(part.Writes) > 1:", "case false:"),
 		inRule("a batch's writes are not counted", census, "c.Concerned+concerned,", "c.Concerned,"),
 		inRule("a batch's exceptions are not told", "cluster/repair/census.go", "page.GetAlone()...)", "[]uint32{}...)"),
 

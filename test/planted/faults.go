@@ -104,7 +104,7 @@ var faults = []fault{
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
 		{"kv/replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
 	}},
-	{name: "reading below the last applied stamp", edits: []edit{
+	{name: "reading below the last applied stamp", script: true, edits: []edit{
 		{"kv/replica/closed.go", "return max(safe, r.applied.Stamp), true", "return safe, true"},
 	}},
 	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
