@@ -83,7 +83,7 @@ func (t *trial) doubts() (all []*doubt) {
 		case op.Kind == record.Rewind && failed[record.Mark(op.ID, true)]:
 			// A client that did not wait for the end cannot tell a refusal from a job that found nothing.
 			d.right = func(job *eager.Job) bool {
-				return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(math.MaxInt64)
+				return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(int64(t.horizon(op)))
 			}
 		default:
 			continue

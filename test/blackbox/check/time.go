@@ -53,6 +53,16 @@ func (t *trial) overdue(op *record.Op) time.Duration {
 	return time.Duration(t.edges[known-1].at-op.AsOf) * time.Microsecond
 }
 
+// horizon returns the latest timestamp that can have left the window by the time a rewind ended.
+func (t *trial) horizon(op *record.Op) record.Timestamp {
+	now, pulses := t.round.End, t.round.Pulses
+	// The first pulse to end after the call may have read the time before it. A job whose client has gone ends within the round.
+	if i := 1 + sort.Search(len(pulses), func(i int) bool { return pulses[i].When > op.Return }); i < len(pulses) && op.Outcome != record.Unknown {
+		now = pulses[i].Now
+	}
+	return now - record.Timestamp((t.round.Retention - slip).Microseconds())
+}
+
 // checkWindow checks that a time is refused once it has left the window, and not before or under a pin.
 // A refusal is judged by the test's monotonic clock, since a step of the wall clocks must not erase history.
 func (t *trial) checkWindow(op *record.Op) {
