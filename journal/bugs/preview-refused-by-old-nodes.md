@@ -9,3 +9,6 @@
 **Fix.** Below version 3 the earlier writes are counted as the released build counts them.
 
 **Test.** None in the project, which runs no node of an earlier release. The finder's script passes against the released build.
+
+**Since then** `TestRollingUpgrade` builds the second release from the repository's history, and runs both builds' commands and this build's client against
+every mix of nodes. It fails if either guard in `client/versions.go` is taken out. Its first form missed one of the two, since `--yes` confirms no preview.
