@@ -29,6 +29,7 @@ var faults = []fault{
 	}},
 	{name: "letting a node go while it is still a learner", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
 		{"cluster/control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
+		{"cluster/control/duties.go", " || l.countsReplicas(n)", ""}, // a second guard against the same
 	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
 		{"replication/consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
