@@ -59,6 +59,10 @@ func TestOneOfSeveralTransactionsWithATimestampIsTakenBack(t *testing.T) {
 	byTime := plan
 	byTime.To, byTime.Filter.Until = second.At-1, second.At
 	s.fails(s.preview(byTime).Refusal, client.ErrRefused)
+	_, err = s.Rewind(ctx, byTime)
+	s.fails(err, client.ErrRefused)
+	byTime.To = 0
+	s.ok(s.preview(s.preview(byTime).Plan).Refusal)
 
 	var id client.TransactionID
 	s.ok(id.UnmarshalText([]byte(second.ID.String())))

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-
-	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 // TransactionID names one transaction, or one row of a batch. A timestamp does not, since ranges can issue the same one.
@@ -43,13 +41,4 @@ func (id *TransactionID) UnmarshalText(b []byte) error {
 func (p RewindPlan) Only(id TransactionID) RewindPlan {
 	p.To, p.Filter.Until, p.Filter.Transaction = id.at-1, id.at, id
 	return p
-}
-
-// checkOne refuses a plan that takes a timestamp for the name of a transaction, where several have it.
-func (p *Preview) checkOne() {
-	f, a := p.Filter, p.Account
-	if n := a.Undone + a.Kept + a.Cut; n > 1 && p.givenTo && f.Until == p.To+1 && p.Plan.Dependents == UndoDependents {
-		p.Refusal = errorf(ErrRefused, "%s share the timestamp %d: to take back one, name it by the id that the list of transactions gives it; "+
-			"to take back all, go back a microsecond further", text.Count(n, "chosen transaction"), int64(f.Until))
-	}
 }

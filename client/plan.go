@@ -109,10 +109,11 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 	if err != nil || !find {
 		return plan, start, nil, failure(ctx, err)
 	}
-	var first Timestamp
+	var first, searched Timestamp
 	switched := keys.Subtract(start.Spans, start.Leave)
 	err = c.fromEarliest(ctx, switched, func(from Timestamp, pinned bool) (err error) {
 		pin.Release()
+		searched = from
 		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
 		if pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) && !pinned {
 			return failure(ctx, err)
@@ -130,7 +131,11 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 	if err == nil && first == 0 {
 		err = errorf(ErrNotFound, "the spans have had no write %s within the retention window", keys.FormatFilter(start.Filter))
 	}
-	plan.To, start.To, start.FoundTo = first-1, int64(first-1), true
+	// A window of one timestamp would be taken for the name of one transaction.
+	if plan.To = first - 1; first == plan.Filter.Until && plan.To > searched && plan.Dependents == UndoDependents {
+		plan.To--
+	}
+	start.To, start.FoundTo = int64(plan.To), true
 	return plan, start, pin, err
 }
 

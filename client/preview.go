@@ -182,7 +182,6 @@ func (p *Preview) compute(ctx context.Context) error {
 		err = p.findUnmatchedNames(ctx, at)
 	}
 	if err == nil {
-		p.checkOne()
 		p.warn(ctx, uncounted)
 	}
 	return err

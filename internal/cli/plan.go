@@ -57,10 +57,6 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	}
 	plan.Reason = f.reason
 	given, result := plan, object{}
-	// Only a preview can tell that a timestamp which is meant for one transaction is shared.
-	if plan.Dependents == client.UndoDependents && plan.Filter.Until == plan.To+1 && !plan.Filter.Transaction.Given() {
-		f.noPreview = false
-	}
 	if !f.noPreview {
 		progress := a.busy("Counting what would change")
 		preview, err := a.client.Preview(ctx, plan)

@@ -8,8 +8,8 @@ back both, and discarded another tenant's payment. The console's link did the sa
 **Cause.** A timestamp is unique only within a range, and a batch's rows all have one. The list of transactions had no other name for them.
 
 **Fix.** The list gives each an id: its timestamp, and the hash by which chains already know it. A filter can name that (`--only-transaction`,
-`RewindPlan.Only`), and `Chain.Assign` tests it. The indexes do not, and so only read a little more. A preview of the old recipe is refused if it
-chooses several transactions. The reproducing script follows the old recipe, which cannot say which of the two it means, so a copy was run that
+`RewindPlan.Only`), and `Chain.Assign` tests it. The indexes do not, and so only read a little more. The nodes refuse the old recipe if it
+chooses several transactions. At first only the client's preview did, so `Client.Rewind` and older clients still took them all. The reproducing script follows the old recipe, which cannot say which of the two it means, so a copy was run that
 requires that refusal, and then makes the same demand of the id.
 
 | Option | Why not |

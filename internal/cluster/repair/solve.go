@@ -184,6 +184,9 @@ func (p *Plan) goes(t transaction) bool {
 func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	switch a := p.account; {
 	case p.Rule.GetDependents() == pb.Rule_CUT || !p.Rule.Selective():
+	case p.namesByTime() && a.Undone+a.Kept+a.Cut > 1:
+		return pb.Errorf(pb.Code_REFUSED, "%s share the timestamp %d: to take back one, name it by the id that the list of transactions gives it; "+
+			"to take back all, go back a microsecond further", text.Count(a.Undone+a.Kept+a.Cut, "chosen transaction"), p.To+1)
 	case a.Cut > uint64(len(p.uncheckedCuts)):
 		return pb.Errorf(pb.Code_REFUSED, "some of the rewind's keys have been written since, and it was made before Ebb recorded what is needed "+
 			"to keep transactions whole: let the undo cut them, to put back the other keys")
@@ -199,4 +202,10 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 		return pb.Errorf(pb.Code_REFUSED, "%s would be discarded, and the limit is %d", text.Count(a.Discarded, "good transaction"), *maxDiscards)
 	}
 	return nil
+}
+
+// namesByTime reports whether the rewind asks for "the transaction at" a timestamp, with all that builds on it.
+func (p *Plan) namesByTime() bool {
+	f := p.Rule.GetFilter()
+	return p.discards() && f.GetUntil() == p.To+1 && f.GetTransaction() == 0
 }
