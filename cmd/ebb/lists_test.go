@@ -21,3 +21,18 @@ func TestListsAreReadExactlyOrRefused(t *testing.T) {
 		s.exits(2, "ebb scan --spans-from spans").says("line 1")
 	}
 }
+
+func TestOneColumnOfKeys(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put key v; ebb put 'x,y' Key")
+	for _, ambiguous := range []string{"key\nz\n", "\ufeff\"Key\"\r\n\"z\"\r\n", "\nkey_base64\neg==\n", "\"key\"\t\"value\"\n\"z\"\t\"v\"\n"} {
+		s.write("keys", ambiguous)
+		s.exits(2, "ebb scan --keys-from keys").says("header or a key")
+	}
+	s.write("keys", "key,\n\"x,y\"\n")
+	s.run("ebb scan --keys-from keys --keys-only").prints("x,y\n")
+	for _, list := range []string{"scan --prefix x", "scan --prefix k", "scan --prefix k --keys-only"} {
+		s.run("ebb %s | ebb scan --keys-from - --count", list).prints("1\n")
+	}
+}

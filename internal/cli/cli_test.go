@@ -149,3 +149,31 @@ func TestFailedReadIsNotAnAbsentKey(t *testing.T) {
 		t.Errorf("it printed %q, with the error %v", out, err)
 	}
 }
+
+func TestEveryListingReadsBack(t *testing.T) {
+	cell := rapid.Custom(func(t *rapid.T) []byte {
+		piece := rapid.SampledFrom([]string{"a", "key", "Key", "\u212aEY", "_base64", "value", ",", ";", "|", `"`, " ", "\t", "\n", "\ufeff", "{"})
+		return []byte(strings.Join(rapid.SliceOfN(piece, 1, 3).Draw(t, "pieces"), ""))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		var listing []byte
+		a, want := &app{}, rapid.SliceOfN(cell, 1, 3).Draw(t, "keys")
+		form := rapid.IntRange(0, 2).Draw(t, "form")
+		for _, key := range want {
+			v := client.Version{Exists: true, Value: cell.Draw(t, "value")}
+			switch form {
+			case 0:
+				listing = a.appendRowKey(listing, client.Row{Key: key})
+			case 1:
+				listing = a.appendRow(listing, client.Row{Key: key, Value: v.Value})
+			default:
+				listing = appendConflict(listing, view.Conflict{Change: client.Change{Key: key}, Holds: v})
+			}
+			listing = append(listing, '\n')
+		}
+		a.stdin = bytes.NewReader(listing)
+		if got, err := a.readKeys([]string{"-"}, false); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("%q read back as %q, %v", listing, got, err)
+		}
+	})
+}

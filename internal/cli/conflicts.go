@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -33,13 +34,14 @@ func (a *app) listConflicts(all iter.Seq2[view.Conflict, error]) error {
 }
 
 func appendConflict(dst []byte, c view.Conflict) []byte {
+	start := len(dst)
 	dst = append(append(appendKey(dst, c.Key), '\t'), rewindStyle.Kind(c.Change)...)
 	if dst = append(appendVersionValue(append(dst, '\t'), c.Holds), "\t->\t"...); c.Repaired != nil {
 		dst = appendVersionValue(dst, *c.Repaired)
 	} else {
 		dst = append(dst, "(not known)"...)
 	}
-	return append(append(dst, '\t'), view.Tag(rewindStyle.Tag(c.Change))...)
+	return bulk.Unmistakable(append(append(dst, '\t'), view.Tag(rewindStyle.Tag(c.Change))...), start)
 }
 
 func appendConflictJSON(dst []byte, c view.Conflict) []byte {

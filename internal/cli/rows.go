@@ -63,14 +63,14 @@ func (a *app) appendRow(dst []byte, row client.Row) []byte {
 	if a.json {
 		return append(appendTagJSON(bulk.AppendJSON(dst, row), row.Tag), '}')
 	}
-	return text.AppendValue(append(appendKey(dst, row.Key), '\t'), row.Value)
+	return bulk.Unmistakable(text.AppendValue(append(appendKey(dst, row.Key), '\t'), row.Value), len(dst))
 }
 
 func (a *app) appendRowKey(dst []byte, row client.Row) []byte {
 	if a.json {
 		return append(appendAtJSON(text.AppendJSONField(append(dst, '{'), "key", row.Key), row.At), '}')
 	}
-	return appendKey(dst, row.Key)
+	return bulk.Unmistakable(appendKey(dst, row.Key), len(dst))
 }
 
 func appendAtJSON(dst []byte, at client.Timestamp) []byte {
@@ -160,10 +160,11 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 		return list(a, changes, changeSize, style.appendJSON)
 	}
 	return list(a, changes, changeSize, func(dst []byte, c client.Change) []byte {
+		start := len(dst)
 		dst = append(append(appendKey(dst, c.Key), '\t'), style.Kind(c)...)
 		dst = appendVersionValue(append(dst, '\t'), c.Before)
 		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)
-		dst = append(append(dst, '\t'), view.Tag(style.Tag(c))...)
+		dst = bulk.Unmistakable(append(append(dst, '\t'), view.Tag(style.Tag(c))...), start)
 		for _, v := range c.Discarded {
 			dst = appendAmount(appendVersionValue(append(dst, "\n"+discardedPrefix...), v), v)
 			dst = append(append(dst, '\t'), a.showTime(v.At)...)

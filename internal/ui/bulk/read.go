@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strconv"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
@@ -149,8 +150,12 @@ func IsTable(in *bufio.Reader) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if first := bytes.TrimSpace(head); bytes.HasPrefix(first, []byte("{")) {
-		return bytes.HasPrefix(first, []byte(`{"`+sealName+`"`)) || bytes.Contains(first, []byte("\n{\""+sealName+`"`)), nil
+	start := bytes.TrimSpace(head)
+	if bytes.HasPrefix(start, []byte("{")) {
+		return bytes.HasPrefix(start, []byte(`{"`+sealName+`"`)) || bytes.Contains(start, []byte("\n{\""+sealName+`"`)), nil
+	}
+	if line, _, _ := bytes.Cut(start, []byte("\n")); !bytes.ContainsRune(line, '\t') && namesKeys(line) {
+		return false, mayBeHeader(head[:bytes.Index(head, line)])
 	}
 	p, above, line := findHeader(head, keyColumn)
 	first, tabs := p != nil && len(bytes.Trim(above, " \r\n"+string(p.delimiter))) == 0, bytes.ContainsRune(line, '\t')
@@ -159,19 +164,69 @@ func IsTable(in *bufio.Reader) (bool, error) {
 		return false, nil
 	case p.seal >= 0 || first && !tabs:
 		return true, nil
-	case tabs && (!first || p.delimiter != '\t' || p.key.last() == 0 && bytes.HasPrefix(line, []byte(`"`))):
+	case tabs && (!first || p.delimiter != '\t' || isListed(line)):
 		return false, nil // a value or a quoted key of a listing
 	}
-	return false, &InputError{bytes.Count(above, []byte("\n")) + 1, errors.New("this may be a table's header or a key: " +
-		"start a table with its header and divide it by commas, or put the key in double quotes")}
+	return false, mayBeHeader(above)
 }
 
-// LooksLikeHeader reports whether a key must be quoted in a listing, lest IsTable take its line for a header.
-func LooksLikeHeader(key []byte) bool {
-	if !bytes.ContainsAny(key, ",;|") {
-		return len(key) <= 2*len("key_base64") && findColumn([]string{headerName(string(key))}, "key").last() == 0
+func mayBeHeader(above []byte) error {
+	return &InputError{bytes.Count(above, []byte("\n")) + 1, errors.New("this may be a table's header or a key: " +
+		`start a table with its header and divide it by commas, as in "key," for one column; or write the key in double quotes and key as "k\x65y"`)}
+}
+
+// namesKeys reports whether a cell, quoted or not, could be the name of a table's column of keys.
+func namesKeys(cell []byte) bool {
+	cell = bytes.Trim(cell, "\" \r\n")
+	return bytes.EqualFold(cell, []byte("key")) || bytes.EqualFold(cell, []byte("key_base64"))
+}
+
+// isListed reports whether a line of tabs has the name only in quotes, beside a cell without any. Programs that
+// write tables quote all of a header, or only the cells that need it.
+func isListed(line []byte) (listed bool) {
+	for cell := range bytes.SplitSeq(bytes.TrimRight(line, "\r\n"), []byte("\t")) {
+		if len(cell) > 0 && cell[0] != '"' {
+			if listed = true; namesKeys(cell) {
+				return false
+			}
+		}
 	}
-	if !bytes.Contains(bytes.ToLower(key), []byte("key")) {
+	return listed
+}
+
+// Unmistakable rewrites the line of a listing that begins at dst[start], if IsTable could take it for a header of tabs or of one column.
+// It quotes each cell that could name the column of keys. If no cell is then left bare, it escapes a letter of each.
+func Unmistakable(dst []byte, start int) []byte {
+	var named, bare bool
+	for cell := range bytes.SplitSeq(dst[start:], []byte("\t")) {
+		if namesKeys(cell) {
+			named = true
+		} else if len(cell) > 0 && cell[0] != '"' {
+			bare = true
+		}
+	}
+	if !named {
+		return dst
+	}
+	cells := bytes.Split(dst[start:], []byte("\t"))
+	for i, cell := range cells {
+		if !namesKeys(cell) {
+			continue
+		}
+		if cell[0] != '"' {
+			cell = strconv.AppendQuote(nil, string(cell))
+		}
+		if at := bytes.IndexAny(cell, "eE"); !bare {
+			cell = fmt.Appendf(nil, `%s\x%x%s`, cell[:at], cell[at], cell[at+1:])
+		}
+		cells[i] = cell
+	}
+	return append(dst[:start], bytes.Join(cells, []byte("\t"))...)
+}
+
+// LooksLikeHeader reports whether a key must be quoted in a listing, lest IsTable divide it into a header's cells.
+func LooksLikeHeader(key []byte) bool {
+	if !bytes.ContainsAny(key, ",;|") || !bytes.Contains(bytes.ToLower(key), []byte("key")) {
 		return false
 	}
 	p, _, _ := findHeader(key, keyColumn)
