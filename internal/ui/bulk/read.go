@@ -155,7 +155,8 @@ func IsTable(in *bufio.Reader) (bool, error) {
 		return bytes.HasPrefix(start, []byte(`{"`+sealName+`"`)) || bytes.Contains(start, []byte("\n{\""+sealName+`"`)), nil
 	}
 	if line, _, _ := bytes.Cut(start, []byte("\n")); !bytes.ContainsRune(line, '\t') && namesKeys(line) {
-		return false, mayBeHeader(head[:bytes.Index(head, line)])
+		blank, _, _ := bytes.Cut(head, line)
+		return false, mayBeHeader(blank)
 	}
 	p, above, line := findHeader(head, keyColumn)
 	first, tabs := p != nil && len(bytes.Trim(above, " \r\n"+string(p.delimiter))) == 0, bytes.ContainsRune(line, '\t')
