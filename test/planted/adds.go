@@ -61,7 +61,7 @@ func init() {
 			{"kv/replica/lock.go", "len(l.Shared) > 0 && l.mayMeet", "false && l.mayMeet"},
 		}},
 		{name: "locks share nothing", script: true, edits: []edit{
-			{"kv/replica/participant.go", "l.Shared = keys.Subtract(l.Spans, q.written())", ""},
+			{"kv/replica/participant.go", "l.Shared = keys.Subtract(l.Spans, q.written())", "_ = keys.Subtract"},
 		}},
 		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
 			{"kv/replica/conflict.go", "(w.excludes || !fleeting)", "(true || fleeting)"},
