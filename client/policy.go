@@ -15,10 +15,12 @@ type Pin struct {
 	Owner string
 	// Expires is 0 for a pin that lasts until it is released.
 	Expires Timestamp
+	// Partial says that it also covers keys whose history the user may not read, and that Spans leaves them out.
+	Partial bool
 }
 
 func pinOf(p *pb.Pin) Pin {
-	return Pin{Name: p.GetName(), Spans: each(p.GetSpans(), spanOf), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires())}
+	return Pin{Name: p.GetName(), Spans: each(p.GetSpans(), spanOf), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires()), Partial: p.GetPartial()}
 }
 
 // Pin adds a pin, and returns it. An at of 0 means the earliest readable time, and AsOfNow the present.

@@ -100,7 +100,7 @@ func (a *app) spansToPin(ctx context.Context, name string, selected *spanFlags) 
 }
 
 func pinJSON(p client.Pin) object {
-	return object{"name": p.Name, "at": p.At, "expires": p.Expires, "owner": p.Owner, "spans": spansJSON(p.Spans)}
+	return object{"name": p.Name, "at": p.At, "expires": p.Expires, "owner": p.Owner, "spans": spansJSON(p.Spans), "partial": p.Partial}
 }
 
 func (a *app) listPins(ctx context.Context) error {
@@ -118,6 +118,6 @@ func (a *app) listPins(ctx context.Context) error {
 		if p.Expires != 0 {
 			expires = a.showSecond(p.Expires)
 		}
-		return []any{text.Value(p.Name), a.showTime(max(p.At, policy.Began)), expires, cmp.Or(p.Owner, "-"), view.Spans(p.Spans, len(p.Spans))}
+		return []any{text.Value(p.Name), a.showTime(max(p.At, policy.Began)), expires, cmp.Or(p.Owner, "-"), view.PinScope(p)}
 	})
 }

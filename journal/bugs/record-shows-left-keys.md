@@ -9,3 +9,6 @@
 **Fix.** It is trimmed if any span or any key left is hidden.
 
 **Test.** `TestRecordHidesKeysLeftOutsideTheRights`.
+
+**A second way in.** An independent model's test of the clients then found the same keys in the answer to `rewinds cancel`, and to the start of an undo.
+Those two trimmed only the account. Every answer with a job in it now goes through `shown`. `TestNoAnswerAboutAJobNamesLeftKeysOutsideTheRights` shows it.

@@ -422,12 +422,14 @@ func (x *Versions) GetNewest() uint32 {
 
 // Pin keeps spans readable from at onward.
 type Pin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Owner         string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	Expires       int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Spans   []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	At      int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Expires int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	// Not stored: it also covers keys whose history the user may not read, which spans leaves out.
+	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *Pin) GetExpires() int64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *Pin) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // Pinned has the spans of a range whose thresholds pins keep below the range's own. They are disjoint and in order.
@@ -2395,13 +2404,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
-	"\x06newest\x18\x02 \x01(\rR\x06newest\"}\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\"\x97\x01\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
-	"\aexpires\x18\x05 \x01(\x03R\aexpires\"{\n" +
+	"\aexpires\x18\x05 \x01(\x03R\aexpires\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\"{\n" +
 	"\x06Pinned\x12)\n" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +

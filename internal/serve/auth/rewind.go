@@ -69,11 +69,14 @@ func vetPreview(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	return u.withoutOutside(node.pass())
 }
 
-// withoutOutside applies hideOutside to an answer. A start or a cancellation has an account if it finds a job that has ended.
+// withoutOutside hides what an answer says of keys outside its rewind's spans, over all of which u has a right.
 func (u *User) withoutOutside(resp *pb.Response, err error) (*pb.Response, error) {
-	if resp.GetJob().GetAccount() != nil || resp.GetPreview().GetAccount() != nil {
+	if job := resp.GetJob(); job != nil {
 		resp = resp.CloneVT()
-		u.hideOutside(cmp.Or(resp.GetJob().GetAccount(), resp.GetPreview().GetAccount()))
+		resp.Result = &pb.Response_Job{Job: u.shown(job, job.Spans, true)}
+	} else if resp.GetPreview().GetAccount() != nil {
+		resp = resp.CloneVT()
+		u.hideOutside(resp.GetPreview().Account)
 	}
 	return resp, err
 }
@@ -101,11 +104,14 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	if len(hidden) == 0 && len(keys.Subtract(job.Leave, visible)) == 0 {
 		return job
 	}
+	// The account is of all the keys, and what went wrong may name any.
+	job.Partial, job.Leave, job.Account, job.Detail, job.Setbacks = true, keys.Common(job.Leave, visible), nil, "", nil
+	if len(hidden) == 0 {
+		return job
+	}
 	job.Spans = keys.Subtract(spans, hidden)
 	job.List = nil // it counts keys that u may not see
-	// The account is of all the keys, and what went wrong may name any.
-	job.Partial, job.SpanCount, job.Account, job.Detail, job.Setbacks = true, uint64(len(job.Spans)), nil, "", nil
-	if job.Leave = keys.Common(job.Leave, visible); !allSpans {
+	if job.SpanCount = uint64(len(job.Spans)); !allSpans {
 		job.Spans = job.Spans[:min(len(job.Spans), listedSpans)]
 	}
 	return job

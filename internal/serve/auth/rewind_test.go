@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/tls"
+	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -38,5 +39,33 @@ func TestLeavingKeysNeedsARightOverThem(t *testing.T) {
 		if want := right != read && right != write; (err == nil) != want {
 			t.Errorf("with %v over the left keys: %v, want allowed=%t", right, err, want)
 		}
+	}
+}
+
+func TestNoAnswerAboutAJobNamesLeftKeysOutsideTheRights(t *testing.T) {
+	c := newCluster(t)
+	c.users = []*pb.User{record("u", "a/", rewind)}
+	session, err := c.guard.Login(new(tls.ConnectionState), "u")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := session.Restrict(func(_ *pb.Request, done func(*pb.Response)) {
+		job := &pb.Job{Spans: prefixes("a/1"), SpanCount: 1, Leave: prefixes("a/2", "b/secret"), Detail: "b/secret is locked"}
+		done(&pb.Response{Result: &pb.Response_Job{Job: job}})
+	})
+	for _, req := range []*pb.Request{request(&pb.StartRewind{Undoes: 1}), request(&pb.GetRewind{Id: 1}), request(&pb.CancelRewind{Id: 1})} {
+		answer := make(chan *pb.Response, 1)
+		node(req, func(resp *pb.Response) { answer <- resp })
+		if job := (<-answer).GetJob(); !job.GetPartial() || len(job.Leave) != 1 || strings.Contains(job.String(), "secret") {
+			t.Errorf("%v is answered with %v", req, job)
+		}
+	}
+}
+
+// Support's rewind by tag starts at the earliest pin that support knows of, and root pins all keys.
+func TestAWiderPinIsShownAsFarAsTheRightsGo(t *testing.T) {
+	pins := newCluster(t).as(record("support", "a/1", history))(request(new(pb.GetPolicy))).GetPolicy().GetPins()
+	if len(pins) != 2 || pins[0].Name != "theirs" || !pins[0].Partial || len(pins[0].Spans) != 1 || string(pins[0].Spans[0].End) != "a/2" {
+		t.Errorf("the user sees the pins %v", pins)
 	}
 }

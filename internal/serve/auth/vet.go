@@ -3,6 +3,7 @@ package auth
 import (
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -36,15 +37,19 @@ func (a asker) policy() (*pb.Response, error) {
 	return a.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: new(pb.GetPolicy)}})
 }
 
-// vetPolicy hides other users' pins over keys whose history u may not read.
+// vetPolicy shows other users' pins as far as u may read their history. A repair looks for damage in what they hold.
 func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp, err := node.policy()
 	if err != nil {
 		return nil, err
 	}
 	resp = resp.CloneVT()
-	resp.GetPolicy().Pins = slices.DeleteFunc(resp.GetPolicy().Pins, func(pin *pb.Pin) bool {
-		return pin.Owner != u.Name && !u.Can(pb.Grant_HISTORY, pin.Spans...)
-	})
+	policy := resp.GetPolicy()
+	for _, pin := range policy.Pins {
+		if pin.Partial = pin.Owner != u.Name && !u.Can(pb.Grant_HISTORY, pin.Spans...); pin.Partial {
+			pin.Spans = keys.Common(pin.Spans, u.spans[pb.Grant_HISTORY])
+		}
+	}
+	policy.Pins = slices.DeleteFunc(policy.Pins, func(pin *pb.Pin) bool { return len(pin.Spans) == 0 })
 	return resp, nil
 }

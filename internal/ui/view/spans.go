@@ -73,11 +73,16 @@ func AllSpans(spans []client.Span) string {
 }
 
 // FreezeScope names the keys of a freeze.
-func FreezeScope(f client.Freeze) string {
-	if f.Partial {
-		return Spans(f.Spans, len(f.Spans)) + ", and keys that you may not see"
+func FreezeScope(f client.Freeze) string { return scope(f.Spans, f.Partial) }
+
+// PinScope names the keys of a pin.
+func PinScope(p client.Pin) string { return scope(p.Spans, p.Partial) }
+
+func scope(spans []client.Span, partial bool) string {
+	if partial {
+		return Spans(spans, len(spans)) + ", and keys that you may not see"
 	}
-	return Spans(f.Spans, len(f.Spans))
+	return Spans(spans, len(spans))
 }
 
 // How many things a sentence names. A repair often has four or five prefixes.
