@@ -40,3 +40,13 @@ func TestHeaderWithACommaInQuotes(t *testing.T) {
 	s.write("rows", "key,value,\"Amount, EUR\"\nk,v,1\n")
 	s.run("ebb import rows; ebb get k")
 }
+
+func TestImportsRewindSparesItsTagsLaterWrites(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows", "key,value\ninvoice/1,x\ninvoice/9,x\n")
+	rewind := s.run("EBB_TAG=anna ebb import rows --json").field("rewind")
+	s.run("EBB_TAG=anna ebb put invoice/5 later")
+	s.run("%s --yes", rewind)
+	s.run("ebb scan --all --keys-only").prints("invoice/5\n")
+}

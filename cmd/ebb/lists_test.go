@@ -12,11 +12,11 @@ func TestListsAreReadExactlyOrRefused(t *testing.T) {
 			t.Errorf("of the %s keys of scan %s, %s were read back", want, list, got)
 		}
 	}
-	for _, ambiguous := range []string{"z\nacct|1|key\nacct|1|email\n", "name\tkey\nada\tz\n"} {
+	for _, ambiguous := range []string{"z\nacct|1|key\nacct|1|email\n", "name\tkey\nada\tz\n", "Damaged rows\nname\tkey\nada\tz\n"} {
 		s.write("keys", ambiguous)
 		s.exits(2, "ebb scan --keys-from keys").says("header or a key")
 	}
-	for _, mistyped := range []string{"Range y..zz\n", "range\ty..zz\n", "# so far..\n"} {
+	for _, mistyped := range []string{"Range y..zz\n", "range\ty..zz\n", "# so far..\n", "range 'y..zz'\n", "range a..“b”\n"} {
 		s.write("spans", mistyped)
 		s.exits(2, "ebb scan --spans-from spans").says("line 1")
 	}
@@ -35,4 +35,20 @@ func TestOneColumnOfKeys(t *testing.T) {
 	for _, list := range []string{"scan --prefix x", "scan --prefix k", "scan --prefix k --keys-only"} {
 		s.run("ebb %s | ebb scan --keys-from - --count", list).prints("1\n")
 	}
+}
+
+func TestDiscardedValuesPassForNoHeader(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a 1; ebb now >before; ebb put a key; ebb put a 2 --tag Key")
+	s.run("ebb rewind --key a --to $(cat before) --dry-run --changes | ebb scan --keys-from - --keys-only").prints("a\n")
+}
+
+func TestBoundsThatStartWithAQuotationMark(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows", "key,value\n'a,1\n“b,2\n")
+	s.exits(2, "ebb scan --range a..“b”").says("quotation mark")
+	s.run("%s --yes", s.run("ebb import rows").suggested("ebb rewind"))
+	s.run("ebb scan --all --count").prints("0\n")
 }

@@ -188,7 +188,7 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewindTries())
 	}
 	written := client.Filter{Tags: []string{loader.Tag}}
-	if loader.File == nil && loader.Tries != "" { // a later pipe that begins alike gets the same tag
+	if loader.File == nil || loader.Tries == "" { // only a whole file's checksum is a tag that no other rows will get
 		written.Until = loader.At
 	}
 	a.done()
@@ -220,5 +220,9 @@ func importFailure(err error, l *bulk.Loader, rewind string) error {
 	default:
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
 	}
-	return unfinished("%w\n%s Importing again is safe. To take them back, now or after that:\n  %s", err, written, rewind)
+	what := "them back, now or after that"
+	if l.Tries == "" { // nothing tells a second try from the tag's other writes
+		what = "back all that has the tag " + view.Tag(l.Tag) + " from this import on"
+	}
+	return unfinished("%w\n%s Importing again is safe. To take %s:\n  %s", err, written, what, rewind)
 }

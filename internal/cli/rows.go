@@ -166,9 +166,10 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 		dst = appendVersionValue(append(dst, "\t->\t"...), c.After)
 		dst = bulk.Unmistakable(append(append(dst, '\t'), view.Tag(style.Tag(c))...), start)
 		for _, v := range c.Discarded {
+			start = len(dst) + 1
 			dst = appendAmount(appendVersionValue(append(dst, "\n"+discardedPrefix...), v), v)
 			dst = append(append(dst, '\t'), a.showTime(v.At)...)
-			dst = append(append(dst, '\t'), view.Tag(v.Tag)...)
+			dst = bulk.Unmistakable(append(append(dst, '\t'), view.Tag(v.Tag)...), start)
 		}
 		if c.Omitted > 0 {
 			dst = fmt.Appendf(dst, "\n%s(%d older, which ebb history lists)", discardedPrefix, c.Omitted)

@@ -227,3 +227,10 @@ test("tells a user with some rights that there is more", async (t) => {
   await support.goto(`${secure.url}console/rewinds/1?keys=1`);
   await see(support, "only part of what it did");
 });
+
+test("pins the keys to leave too, since confirming reads their history", async (t) => {
+  txn("held", "put held/invoice 1 add held-counter/n 1");
+  const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=held/&tag=held&leave=held-counter/`);
+  await see(page, "Its history is pinned until");
+  assert.match(cluster.ebb(["pin"]), /preview\/console-.*held-counter\//);
+});

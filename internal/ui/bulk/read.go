@@ -165,7 +165,7 @@ func IsTable(in *bufio.Reader) (bool, error) {
 		return false, nil
 	case p.seal >= 0 || first && !tabs:
 		return true, nil
-	case tabs && (!first || p.delimiter != '\t' || isListed(line)):
+	case tabs && (p.delimiter != '\t' || isListed(line)):
 		return false, nil // a value or a quoted key of a listing
 	}
 	return false, mayBeHeader(above)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"iter"
 	"strconv"
 	"strings"
@@ -139,7 +140,7 @@ func (v *visit) pinName(plan client.RewindPlan) string {
 func (v *visit) hold(p *client.Preview) *moment {
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
-	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), p.Spans, p.To, previewLife)
+	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), slices.Concat(p.Spans, p.Plan.Leave), p.To, previewLife)
 	if err != nil {
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -50,10 +52,10 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 	if cut < 0 || !strings.HasPrefix(arg[cut:], "..") {
 		return span, fmt.Errorf("%q has no two dots; type START..END, or START.. to go to the last key", arg)
 	}
-	if span.Start, err = Unquote(quoted, arg[:cut]); err != nil {
+	if span.Start, err = parseBound(quoted, arg[:cut]); err != nil {
 		return span, err
 	}
-	if span.End, err = Unquote(quoted, arg[cut+2:]); err != nil {
+	if span.End, err = parseBound(quoted, arg[cut+2:]); err != nil {
 		return span, err
 	}
 	switch {
@@ -63,4 +65,17 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 		return span, fmt.Errorf("%q holds no key, since END is left out and must sort after START, byte by byte", arg)
 	}
 	return span, nil
+}
+
+// parseBound refuses quotation marks that would be read as part of a key. They sort far from letters, so the range would be far wider than meant.
+func parseBound(quoted bool, s string) ([]byte, error) {
+	if startsWithQuote(s) && (!quoted || s[0] != '"') {
+		return nil, fmt.Errorf(`%s starts with a quotation mark; remove it, or if it is part of the key type --quoted --range '"START".."END"'`, s)
+	}
+	return Unquote(quoted, s)
+}
+
+func startsWithQuote(s string) bool {
+	first, _ := utf8.DecodeRuneInString(s)
+	return first == '`' || unicode.Is(unicode.Quotation_Mark, first)
 }

@@ -1,0 +1,16 @@
+# `--keys-from` read a table under a title as a listing, and a range took quotation marks for keys
+
+**Found by** an independent model's test of the clients, with files as people save them.
+
+**How it showed.** A spreadsheet saved with tabs had a title above its header. The rewind took its first column for the keys, so it discarded good writes and left the damage.
+`range 'a..b'` with its shell quotes, or with an editor's curly ones, covered everything below or above the keys meant.
+
+**Cause.** A header below the first line, in a file of tabs, was assumed to be a listing's value. That was a guess from data, kept for listings that printed `key` bare.
+Ebb's listings now quote such a cell, but the lines of discarded values did not. A range's bound could be any bytes.
+
+**Fix.** Such a file is refused, as it already was without the title, and discarded values are quoted like the rest. A bound that starts with a quotation mark is
+refused unless it is in double quotes under `--quoted`, and Ebb prints such a bound that way. Keys and prefixes are left alone: a stray mark there matches nothing, and the preview says so.
+
+**Cost.** A listing that the second release printed is refused if one of its first values is `key`.
+
+**Tests.** `TestListsAreReadExactlyOrRefused`, `TestDiscardedValuesPassForNoHeader` and `TestBoundsThatStartWithAQuotationMark`.
