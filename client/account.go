@@ -29,6 +29,8 @@ type Account struct {
 	// says where some of them did. They are transactions after To: Summary.BroughtBack counts the earlier writes that come back.
 	Outside         uint64
 	OutsidePrefixes []PrefixCount
+	// Unchecked are those of Outside, or for an undo of Cut, that may be whole after all: the history that would show it is gone.
+	Unchecked uint64
 	// Holding has the prefixes through which most transactions are kept or discarded, the worst first.
 	// They are the ones to consider for Leave.
 	Holding []PrefixCount
@@ -48,7 +50,7 @@ func prefixCountOf(p *pb.PrefixCount) PrefixCount { return PrefixCount{p.GetPref
 
 func accountOf(a *pb.Account) Account {
 	return Account{
-		Undone: a.GetUndone(), Kept: a.GetKept(), Cut: a.GetCut(), Discarded: a.GetDiscarded(),
+		Undone: a.GetUndone(), Kept: a.GetKept(), Cut: a.GetCut(), Discarded: a.GetDiscarded(), Unchecked: a.GetUnchecked(),
 		Outside: a.GetOutside(), OutsidePrefixes: each(a.GetOutsidePrefixes(), prefixCountOf), Holding: each(a.GetHolding(), prefixCountOf),
 		Negative: a.GetNegative(), NegativeKeys: a.GetNegativeKeys(), AddsOnly: a.GetAddsOnly(), AddsOnlyKeys: a.GetAddsOnlyKeys(),
 	}

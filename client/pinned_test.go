@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -35,42 +34,49 @@ func TestPinningARewindsCommitKeepsItsUndo(t *testing.T) {
 	s.same(s.rows(client.Current), "[0=paid]")
 }
 
-// previewOnceCut waits for the range to raise its threshold, until when a plan can still read the left keys.
-func (s space) previewOnceCut(plan client.RewindPlan) (preview *client.Preview) {
+// previewOnceUnchecked waits for the range to raise its threshold, until when a plan can still read the left keys.
+func (s space) previewOnceUnchecked(plan client.RewindPlan) *client.Preview {
 	s.Helper()
-	for deadline := time.Now().Add(time.Minute); preview == nil || preview.Account.Cut == 0; time.Sleep(250 * time.Millisecond) {
-		if preview = s.preview(plan); preview.Refusal != nil || time.Now().After(deadline) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(250 * time.Millisecond) {
+		if preview := s.preview(plan); preview.Account.Unchecked > 0 {
+			return preview
+		} else if time.Now().After(deadline) {
 			s.Fatalf("the preview has %+v, and the refusal %v", preview.Account, preview.Refusal)
 		}
 	}
-	return preview
 }
 
 func TestPinningTheDamageIsEnoughToRepairIt(t *testing.T) {
 	s, _ := ownCluster(t, nil)
-	const invoice, account, counter = 0, 1, 2
+	const invoice, account, counter, receipt = 0, 1, 2, 3
 	one := func(i int) client.Span { return client.Key(s.key(i)) }
 	to := s.txn("app", s.putOf(invoice, "due"), client.Add(s.key(account), 10), client.Add(s.key(counter), 1))
-	bad := s.txn("bad", s.putOf(invoice, "wrong"), client.Add(s.key(account), 5000), client.Add(s.key(counter), 1))
+	s.txn("bad", s.putOf(invoice, "wrong"), client.Add(s.key(account), 5000), client.Add(s.key(counter), 1))
+	last := s.txn("worse", client.Add(s.key(account), 100), client.Add(s.key(counter), 1), s.putOf(receipt, "sent"))
 	plan := s.repairOf(to, "bad")
-	plan.Spans, plan.Leave = []client.Span{one(invoice), one(account)}, []client.Span{one(counter)}
+	plan.Spans, plan.Leave = []client.Span{one(invoice), one(account)}, []client.Span{one(counter), one(receipt)}
 	_, err := s.Pin(ctx, "damage", plan.Spans, to, time.Hour)
 	s.ok(err)
-	s.outliveWindow(s.key(counter), bad)
-	preview := s.previewOnceCut(plan)
-	s.same(slices.ContainsFunc(preview.Warnings, func(w client.Warning) bool { return w.Kind == client.CutsTransactions }), true)
-	s.same(s.transactions(preview.Transactions(ctx, client.TransactionOptions{})), "[cut:bad:-0,-1]")
+	s.outliveWindow(s.key(counter), last)
+	preview := s.previewOnceUnchecked(plan)
+	s.fails(preview.Refusal, client.ErrRefused)
 
+	remaining := plan // this one's writes to the left keys are still in force
+	remaining.Filter.Tags = []string{"worse"}
+	done := s.rewind(remaining)
+	s.same([]any{done.Account.Undone, done.Account.Cut, s.rows(client.Current)}, []any{1, 0, "[0=wrong 1=5010 2=3 3=sent]"})
+
+	plan.Leave = preview.Unpinned
 	half := plan
 	half.Spans = plan.Spans[:1]
 	_, err = s.Rewind(ctx, half)
 	s.fails(err, client.ErrRefused)
 
-	done := s.rewind(plan)
-	s.same([]any{done.Account.Undone, done.Account.Cut, s.rows(client.Current)}, []any{0, 1, "[0=due 1=10 2=2]"})
-	s.same(s.transactions(s.RewindTransactions(ctx, done.ID, client.TransactionOptions{})), "[cut:bad:-0,-1]")
+	done = s.rewind(plan)
+	s.same([]any{done.Account.Undone, done.Account.Cut, s.rows(client.Current)}, []any{1, 0, "[0=due 1=10 2=3 3=sent]"})
+	s.same(s.transactions(s.RewindTransactions(ctx, done.ID, client.TransactionOptions{})), "[]")
 	s.rewind(client.RewindPlan{Undo: done.ID})
-	s.same(s.rows(client.Current), "[0=wrong 1=5010 2=2]")
+	s.same(s.rows(client.Current), "[0=wrong 1=5010 2=3 3=sent]")
 }
 
 func TestWholeRepairIsNeverListedAsCut(t *testing.T) {
@@ -78,13 +84,14 @@ func TestWholeRepairIsNeverListedAsCut(t *testing.T) {
 	to := s.txn("app", s.putOf(0, "due"))
 	s.txn("bad", s.putOf(0, "wrong"), client.Add(s.key(1), 1))
 	plan := s.repairOf(to, "bad")
-	plan.Spans, plan.Leave = []client.Span{client.Key(s.key(0))}, []client.Span{client.Key(s.key(1))}
+	plan.Spans, plan.Leave, plan.Dependents = []client.Span{client.Key(s.key(0))}, []client.Span{client.Key(s.key(1))}, client.CutTransactions
 	_, err := s.Pin(ctx, "damage", plan.Spans, to, time.Hour)
 	s.ok(err)
 	done := s.rewind(plan)
 	plan.Filter.Tags = []string{"worse"}
-	s.outliveWindow(s.key(1), s.txn("worse", s.putOf(0, "wrong"), client.Add(s.key(1), 1)))
-	s.previewOnceCut(plan)
+	s.txn("worse", s.putOf(0, "wrong"), client.Add(s.key(1), 1))
+	s.outliveWindow(s.key(1), s.txn("app", client.Add(s.key(1), 1)))
+	s.previewOnceUnchecked(plan)
 	for _, err = range s.RewindTransactions(ctx, done.ID, client.TransactionOptions{}) {
 		s.fails(err, client.ErrTooOld)
 	}

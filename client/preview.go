@@ -41,7 +41,10 @@ type Preview struct {
 	// UnmatchedLeave is the same for Leave, and UnmatchedNames has the filter's tags, prefixes and users that choose no write.
 	UnmatchedLeave []Span
 	UnmatchedNames Filter
-	Warnings       []Warning
+	// Unpinned is set if the rewind would be refused for Account.Unchecked. It is the keys outside the spans that no pin
+	// holds back to To. Adding them to Leave ends the doubt: whatever the transactions wrote there stays.
+	Unpinned []Span
+	Warnings []Warning
 
 	client     *Client
 	meant      rewinding
@@ -180,6 +183,9 @@ func (p *Preview) compute(ctx context.Context) error {
 	}
 	if err == nil {
 		err = p.findUnmatchedNames(ctx, at)
+	}
+	if err == nil {
+		err = p.findUnpinned(ctx)
 	}
 	if err == nil {
 		p.warn(ctx, uncounted)

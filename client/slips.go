@@ -187,3 +187,13 @@ func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upT
 	}
 	return p.client.countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
 }
+
+func (p *Preview) findUnpinned(ctx context.Context) error {
+	if p.Refusal == nil || p.Account.Unchecked == 0 {
+		return nil
+	}
+	resp, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	pinned := keys.Normalize(slices.Concat(keys.PinnedByName(resp.GetPolicy().GetPins(), p.meant.To), p.meant.Spans))
+	p.Unpinned = each(keys.Subtract([]*pb.Span{keys.All()}, pinned), spanOf)
+	return err
+}

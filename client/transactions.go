@@ -15,53 +15,41 @@ type TransactionOptions struct {
 
 // Transactions lists the transactions that the rewind would keep, discard or cut, in commit order.
 func (p *Preview) Transactions(ctx context.Context, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return p.client.transactions(ctx, opts, func() (*pb.PreviewRewind, error) { return p.meant.question(p.At), nil })
+	return p.client.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) { return p.meant.question(p.At), nil, nil })
 }
 
 // PlanTransactions is Preview.Transactions for a preview that has been closed, given its Plan and its At.
 // An at of 0 means AsOfNow.
 func (c *Client) PlanTransactions(ctx context.Context, plan RewindPlan, at Timestamp, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, error) {
+	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
 		meant, at, err := c.reopen(ctx, plan, at)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return meant.question(at), c.checkWindow(ctx, meant, at)
+		return meant.question(at), nil, c.checkWindow(ctx, meant, at)
 	})
 }
 
 // RewindTransactions lists the transactions that a committed rewind kept, discarded or cut, in commit
 // order. It needs the same history as RewindChanges.
 func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	var leftWhole bool // it left some keys, and cut nothing
-	listing := c.transactions(ctx, opts, func() (*pb.PreviewRewind, error) {
+	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
 		r, err := c.whole(ctx, id)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		leftWhole = len(r.Leave) > 0 && r.Account != nil && r.Account.Cut == 0
 		if r.Rule == nil && r.OnlyTag != "" {
-			return nil, errorf(ErrInvalid, "rewind %d went key by key, before Ebb recorded which transactions that cut; list its conflicts instead", id)
+			return nil, nil, errorf(ErrInvalid, "rewind %d went key by key, before Ebb recorded which transactions that cut; list its conflicts instead", id)
 		}
 		// The rule held at the commit, so a plan made as of just before it is the one that was carried out.
-		return r.question(Timestamp(r.At - 1)), c.checkWindow(ctx, r, Timestamp(r.At-1))
+		return r.question(Timestamp(r.At - 1)), r.Account, c.checkWindow(ctx, r, Timestamp(r.At-1))
 	})
-	return func(yield func(Transaction, error) bool) {
-		for t, err := range listing {
-			if leftWhole && t.Fate == Cut { // the plan can no longer see that it was whole
-				yield(Transaction{}, errorf(ErrTooOld, "the keys that rewind %d left have lost their history, so its transactions cannot be listed", id))
-				return
-			}
-			if !yield(t, err) {
-				return
-			}
-		}
-	}
 }
 
-func (c *Client) transactions(ctx context.Context, opts TransactionOptions, which func() (*pb.PreviewRewind, error)) iter.Seq2[Transaction, error] {
+// transactions is given the question to ask and, for a rewind that has committed, its account.
+func (c *Client) transactions(ctx context.Context, opts TransactionOptions, which func() (*pb.PreviewRewind, *pb.Account, error)) iter.Seq2[Transaction, error] {
 	return func(yield func(Transaction, error) bool) {
-		question, err := which()
+		question, recorded, err := which()
 		if opts.Skip < 0 || opts.Limit < 0 {
 			err = errorf(ErrInvalid, "a number of transactions to skip or list is negative")
 		}
@@ -70,6 +58,10 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			question.Listing = &pb.PreviewRewind_Transactions{Transactions: &pb.TransactionsQuery{Skip: skip, Limit: left}}
 			var page *pb.PreviewResult
 			page, err = c.askPreview(ctx, question)
+			if made := page.GetAccount(); recorded != nil && made != nil && made.Cut != recorded.Cut {
+				err = errorf(ErrTooOld, "the history that showed which transactions the rewind cut is gone, so they cannot be listed")
+				break
+			}
 			for _, t := range page.GetTransactions() {
 				if !yield(transactionOf(t), nil) || left == 1 {
 					return

@@ -88,8 +88,8 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	switch a := p.Account; {
 	case uncounted:
 		add(CutsTransactions, "the spans have too many transactions to check whether any also wrote outside them, and would be undone only in part")
-	case a.Cut > 0 && a.Outside > 0 && p.Plan.Undo == 0 && p.Plan.Dependents != CutTransactions:
-		add(CutsTransactions, "%s may be undone only in part: the keys to leave have no history from then, so nothing shows that the writes outside the spans were all in those", text.Count(a.Cut, "transaction"))
+	case a.Unchecked > 0 && p.Refusal == nil:
+		add(CutsTransactions, "%s may be undone only in part%s: for %d, the history that would tell is gone", text.Count(max(a.Cut, a.Outside), "transaction"), outsideIn(a), a.Unchecked)
 	case a.Cut > 0:
 		add(CutsTransactions, "%s would be undone only in part%s", text.Count(a.Cut, "transaction"), outsideIn(a))
 	case a.Outside > 0 && p.Refusal == nil:

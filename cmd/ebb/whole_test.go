@@ -1,12 +1,6 @@
 package main
 
-import (
-	"errors"
-	"fmt"
-	"testing"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
-)
+import "testing"
 
 func TestNamedTransactionOutsideTheSpansIsNotFound(t *testing.T) {
 	t.Parallel()
@@ -20,39 +14,42 @@ func TestNamedTransactionOutsideTheSpansIsNotFound(t *testing.T) {
 	s.run("ebb rewind --prefix a/ --only-transaction %s --dependents undo --yes --json", id).has("transactions_undone", "1")
 }
 
-func TestExpiredLeaveLetsARepairHalveATransaction(t *testing.T) {
+func TestExpiredLeaveHalvesNoTransaction(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run("ebb txn put account/1 100 put ledger/1 0; ebb pin add damage --prefix account/")
 	to := s.now()
 	s.run("ebb txn --tag bad add account/1 -30 add ledger/1 30")
+	s.run("ebb txn --tag worse add account/1 -5 add counter/1 1; ebb add counter/1 1")
 	after := s.now()
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
-	// It is refused until the range has given up the history of the left keys.
-	s.eventually("ebb rewind --prefix account/ --leave counter/ --only-tag bad --yes --to " + to)
-	var verdict error
-	if s.run("ebb get account/1; ebb get ledger/1").stdout == "100\n30\n" {
-		verdict = errors.New("half of the payment is taken back")
+	repair := "ebb rewind --prefix account/ --leave counter/ --to " + to
+	s.eventually("(" + repair + " --only-tag worse --dry-run 2>&1 || true) | grep 'is gone'")
+	for _, how := range []string{"", "--no-preview", "--dependents undo"} {
+		s.exits(2, "%s --only-tag bad --yes %s", repair, how).says("leave every key that is not pinned")
 	}
-	knownbug.Shows(t, "^half of the payment", verdict)
+	s.run("ebb get account/1; ebb get ledger/1").prints("65\n30\n")
+
+	// Nothing tells the other transaction, whose write to the counter has been replaced, from that one.
+	s.run("(%s --only-tag worse --dry-run || true) | grep -e --leave-range | sed s/--dry-run/--yes/ >advised", repair)
+	s.run("sh advised; ebb rewinds --json | head -1 >record")
+	s.run("cat record").has("transactions_undone", "1").has("transactions_cut", "0")
+	s.run("%s --only-tag bad --dependents cut --yes --json", repair).has("transactions_cut", "1")
+	s.run("ebb get account/1; ebb get counter/1").prints("100\n2\n")
 }
 
-// Without cut, the same undo is refused, since it cannot see what the second rewind switched.
-func TestUndoThatCutsCallsAHalfWhole(t *testing.T) {
+func TestUndoThatCutsCallsNoHalfWhole(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	before := s.now()
-	s.run("ebb pin add held --prefix a/; ebb txn put a/1 paid put b/1 paid")
+	s.run("ebb pin add held --prefix a/; ebb txn put a/1 paid put b/1 paid; ebb txn put a/2 paid put a/3 paid")
 	s.run("ebb rewind --prefix a/ --to %s --yes; ebb rewind --prefix b/ --to %[1]s --yes", before)
 	after := s.now()
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.eventually("(ebb undo 1 --dry-run 2>&1 || true) | grep 'later rewind may have'")
-	var verdict error
-	if cut := s.run("ebb undo 1 --dependents cut --yes --json").field("transactions_cut"); cut != "1" {
-		verdict = fmt.Errorf("%s transactions are said to be cut", cut)
-	}
-	s.run("ebb scan --all").prints("a/1\tpaid\n")
-	knownbug.Shows(t, "^0 transactions", verdict)
+	s.run("ebb undo 1 --dependents cut --yes --json").has("transactions_cut", "1").has("transactions_unchecked", "1").has("transactions_undone", "1")
+	s.run("ebb rewinds 3 --transactions --json").has("fate", "cut")
+	s.run("ebb scan --all").prints("a/1\tpaid\na/2\tpaid\na/3\tpaid\n")
 }

@@ -81,6 +81,7 @@ func addPlan(o object, plan client.RewindPlan, onlyTag string) object {
 func addAccount(o object, account client.Account) object {
 	o["transactions_undone"], o["transactions_kept"], o["transactions_cut"] = account.Undone, account.Kept, account.Cut
 	o["transactions_discarded"], o["transactions_outside"] = account.Discarded, account.Outside
+	o["transactions_unchecked"] = account.Unchecked
 	o["holding"], o["outside"] = prefixesJSON(account.Holding), prefixesJSON(account.OutsidePrefixes)
 	o["negative"], o["negative_keys"] = account.Negative, keysJSON(account.NegativeKeys)
 	o["adds_only"], o["adds_only_keys"] = account.AddsOnly, keysJSON(account.AddsOnlyKeys)

@@ -124,5 +124,8 @@ func FormatFilter(f *pb.Filter) string {
 
 // Oldest returns the time that a page looks back to, or 0 if it reads only as of its own.
 func Oldest(p *pb.Page) int64 {
+	if p.GetChains().GetRemains() {
+		return 0
+	}
 	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetChains().GetTo())
 }

@@ -2273,7 +2273,9 @@ type ChainsQuery struct {
 	// With tally, it wants the keys too.
 	Locate bool `protobuf:"varint,7,opt,name=locate,proto3" json:"locate,omitempty"`
 	// It also wants the summary that the rewind would have if the only exceptions were those that each key shows by itself.
-	Summary       bool `protobuf:"varint,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary bool `protobuf:"varint,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	// With tally, a range that has lost the history back to to tells of the writes that it still has. It needs cluster version 3.
+	Remains       bool `protobuf:"varint,9,opt,name=remains,proto3" json:"remains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2362,13 @@ func (x *ChainsQuery) GetLocate() bool {
 func (x *ChainsQuery) GetSummary() bool {
 	if x != nil {
 		return x.Summary
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetRemains() bool {
+	if x != nil {
+		return x.Remains
 	}
 	return false
 }
@@ -2520,7 +2529,7 @@ type PageResult struct {
 	Census   *Census  `protobuf:"bytes,24,opt,name=census,proto3" json:"census,omitempty"`
 	// With a preview's summary, how many keys come back from a deletion of disk format 1.
 	Format1Revivals uint64 `protobuf:"varint,30,opt,name=format1_revivals,json=format1Revivals,proto3" json:"format1_revivals,omitempty"`
-	// For a history: the time at which the range would have ended it.
+	// For a history: the time at which the range would have ended it. For what remains of chains: where history starts.
 	Earliest      int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3415,7 +3424,7 @@ const file_data_proto_rawDesc = "" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x19\n" +
 	"\bin_force\x18\x03 \x01(\bR\ainForce\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\xc7\x01\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\xe1\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3424,7 +3433,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05tally\x18\x05 \x01(\bR\x05tally\x12\x12\n" +
 	"\x04skip\x18\x06 \x01(\x04R\x04skip\x12\x16\n" +
 	"\x06locate\x18\a \x01(\bR\x06locate\x12\x18\n" +
-	"\asummary\x18\b \x01(\bR\asummary\"\x93\x01\n" +
+	"\asummary\x18\b \x01(\bR\asummary\x12\x18\n" +
+	"\aremains\x18\t \x01(\bR\aremains\"\x93\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +

@@ -706,6 +706,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.Skip = m.Skip
 	r.Locate = m.Locate
 	r.Summary = m.Summary
+	r.Remains = m.Remains
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2829,6 +2830,16 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Remains {
+		i--
+		if m.Remains {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Summary {
 		i--
 		if m.Summary {
@@ -4450,6 +4461,9 @@ func (m *ChainsQuery) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Summary {
+		n += 2
+	}
+	if m.Remains {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9161,6 +9175,26 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Summary = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remains", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Remains = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15700,6 +15734,26 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Summary = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remains", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Remains = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

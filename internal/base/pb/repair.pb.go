@@ -92,7 +92,10 @@ type Account struct {
 	AddsOnly     uint64   `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
 	AddsOnlyKeys [][]byte `protobuf:"bytes,11,rep,name=adds_only_keys,json=addsOnlyKeys,proto3" json:"adds_only_keys,omitempty"`
 	// When the last of the chosen transactions committed.
-	LastChosen    int64 `protobuf:"varint,12,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
+	LastChosen int64 `protobuf:"varint,12,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
+	// Those of outside, or for an undo of cut, that may be whole after all: the history that would show it is gone.
+	// It is 0 below cluster version 3.
+	Unchecked     uint64 `protobuf:"varint,13,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *Account) GetAddsOnlyKeys() [][]byte {
 func (x *Account) GetLastChosen() int64 {
 	if x != nil {
 		return x.LastChosen
+	}
+	return 0
+}
+
+func (x *Account) GetUnchecked() uint64 {
+	if x != nil {
+		return x.Unchecked
 	}
 	return 0
 }
@@ -790,7 +800,7 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\n" +
-	"rule.proto\"\x93\x03\n" +
+	"rule.proto\"\xb1\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
@@ -805,7 +815,8 @@ const file_repair_proto_rawDesc = "" +
 	" \x01(\x04R\baddsOnly\x12$\n" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
-	"lastChosen\"\xc8\x02\n" +
+	"lastChosen\x12\x1c\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xc8\x02\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +

@@ -34,6 +34,7 @@ func (m *Account) CloneVT() *Account {
 	r.Negative = m.Negative
 	r.AddsOnly = m.AddsOnly
 	r.LastChosen = m.LastChosen
+	r.Unchecked = m.Unchecked
 	if rhs := m.OutsidePrefixes; rhs != nil {
 		tmpContainer := make([]*PrefixCount, len(rhs))
 		for k, v := range rhs {
@@ -322,6 +323,11 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unchecked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unchecked))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.LastChosen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChosen))
@@ -1006,6 +1012,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.LastChosen != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastChosen))
 	}
+	if m.Unchecked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unchecked))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1544,6 +1553,25 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastChosen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchecked", wireType)
+			}
+			m.Unchecked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unchecked |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3182,6 +3210,25 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastChosen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchecked", wireType)
+			}
+			m.Unchecked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unchecked |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

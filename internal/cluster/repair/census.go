@@ -51,6 +51,8 @@ const (
 	wasFound
 	// switchesSpan marks one with a span delete that the rewind sets out to switch.
 	switchesSpan
+	// isUncounted marks one that the rewind concerns, and that did not record how many writes it has.
+	isUncounted
 	oneWrite
 )
 
@@ -154,6 +156,7 @@ func (s *shard) note(w *chain.Counted) {
 	if w.Concerned && e.flags&isConcerned == 0 {
 		e.flags, s.concerned, s.returning = e.flags|isConcerned, s.concerned+1, s.returning+w.Txn&chain.Returning
 		if w.Count == chain.Unknown {
+			e.flags |= isUncounted
 			s.uncounted.include(period{w.At, w.At})
 		}
 	}
@@ -227,6 +230,12 @@ func (c *census) entry(t transaction) *entry {
 	return nil
 }
 
+// complete notes that a short transaction, which has not been found, has no write left to find.
+func (c *census) complete(t transaction) {
+	c.entry(t).missing = 0
+	c.shards[t.txn>>(64-shardBits)].short--
+}
+
 // switches returns how many of a transaction's writes the rewind sets out to switch. Its span deletes count as one more.
 func (c *census) switches(t transaction) uint32 {
 	if e := c.entry(t); e != nil {
@@ -245,6 +254,19 @@ func (c *census) short() iter.Seq[transaction] {
 					if left--; !yield(transaction{e.txn, e.at}) {
 						return
 					}
+				}
+			}
+		}
+	}
+}
+
+// uncounted yields those that it concerns, that are not short, and that did not record how many writes they have.
+func (c *census) uncounted() iter.Seq[transaction] {
+	return func(yield func(transaction) bool) {
+		for i := range c.shards {
+			for _, e := range c.shards[i].entries {
+				if e.flags&isUncounted != 0 && !e.short() && !yield(transaction{e.txn, e.at}) {
+					return
 				}
 			}
 		}

@@ -3,7 +3,9 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -17,7 +19,23 @@ import (
 //	acct/1      bad add (A)   off by rewind 2, of the bad tag     so undoing 1 keeps A off
 //
 // If it has not seen all of some transaction, an undo therefore asks what has been switched since, wherever the rest may be.
-// Nearly all ranges know at once that nothing has.
+// Nearly all ranges know at once that nothing has. If one is slow to say, or has lost the history, the records of the later
+// rewinds tell which ranges matter.
+
+// later is what the plan of an undo knows of later rewinds.
+type later struct {
+	// switchedRead is how far readSwitched has read.
+	switchedRead int64
+	// extent is where the undo's transactions may have written, once it has been needed.
+	extent []*pb.Span
+	// byRecords says that only the ranges which the records name are asked.
+	byRecords bool
+	// switchedGone says that what some rewind has switched cannot be seen any more.
+	switchedGone bool
+}
+
+// elsewherePatience is how long an undo waits for all the ranges, of which hardly any matter to it.
+const elsewherePatience = 250 * time.Millisecond
 
 // straddles reports whether the plan is an undo's, and may switch only part of a transaction.
 func (p *Plan) straddles() bool {
@@ -73,19 +91,30 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error 
 			return read(ctx, own[i], since)
 		}
 		others := keys.Subtract(p.extent, p.Spans)
-		err := read(ctx, Reading{others, at}, since)
-		// Only the spans need be pinned. History that is gone elsewhere matters only where a rewind has been.
-		if pb.Is(err, pb.Code_TOO_OLD) && p.Later != nil {
-			var later []*pb.Job
-			if later, err = p.Later(ctx, since, at); err == nil {
-				spans, before := p.reachOf(later, at)
-				err = read(ctx, Reading{keys.Common(others, spans), at}, max(since, before))
+		if p.Later != nil && !p.byRecords {
+			brief, cancel := p.env.Runtime.WithTimeout(ctx, elsewherePatience)
+			defer cancel()
+			err := read(brief, Reading{others, at}, since)
+			if p.byRecords = err != nil && !errors.Is(err, ErrStale) && !pb.Is(err, pb.Code_LIMIT); !p.byRecords {
+				return err
 			}
 		}
+		from := since
+		if p.Later != nil {
+			jobs, err := p.Later(ctx, since, at)
+			if err != nil {
+				return err
+			}
+			others, from = p.reachOf(jobs, others, at)
+		}
+		err := read(ctx, Reading{others, at}, max(since, from))
 		switch {
 		case !pb.Is(err, pb.Code_TOO_OLD):
 			return err
+		case p.cuts && p.switchedRead != 0 && !p.switchedGone: // the account has been made without knowing
+			return ErrStale
 		case p.cuts:
+			p.switchedGone = true
 			return nil
 		}
 		return pb.Errorf(pb.Code_REFUSED, "a later rewind may have switched other writes of this one's transactions, and its history is gone: "+
@@ -93,13 +122,14 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64) error 
 	})
 }
 
-// reachOf returns where some rewinds could have switched writes of the plan's transactions, and a timestamp before any did.
-func (p *Plan) reachOf(jobs []*pb.Job, at int64) (spans []*pb.Span, before int64) {
+// reachOf returns where among some keys some rewinds could have switched writes of the plan's transactions, and a timestamp before any did.
+func (p *Plan) reachOf(jobs []*pb.Job, among []*pb.Span, at int64) (spans []*pb.Span, before int64) {
 	for _, job := range jobs {
 		// One that takes transactions whole has had all their keys in view.
 		whole := !job.Rule.GetFilter().Empty() && !job.Rule.ByKey()
-		if !whole || keys.Meet(job.Spans, p.Spans) || keys.Meet(job.Leave, p.Spans) {
-			spans, at = append(spans, keys.Subtract(job.Spans, job.Leave)...), min(at, cmp.Or(job.At, job.Requested)-1)
+		reach := keys.Common(keys.Subtract(job.Spans, job.Leave), among)
+		if len(reach) > 0 && (!whole || keys.Meet(job.Spans, p.Spans) || keys.Meet(job.Leave, p.Spans)) {
+			spans, at = append(spans, reach...), min(at, cmp.Or(job.At, job.Requested)-1)
 		}
 	}
 	return keys.Normalize(spans), at
@@ -132,12 +162,24 @@ func (p *Plan) noticeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) erro
 	return nil
 }
 
-// countTorn adds to the cuts of an undo the transactions that takeSwitched has noted.
+// countTorn adds to the cuts of an undo the transactions that takeSwitched has noted, and those that it might have if no history had gone.
 func (p *Plan) countTorn() {
+	cut := func(t transaction) {
+		found := p.census.entry(t).flags&wasFound != 0
+		if _, listed := p.fates[t]; listed || !found && !p.switchedGone {
+			return
+		}
+		p.fates[t] = pb.Transaction_CUT
+		if p.account.Cut++; !found {
+			p.unchecked++
+		}
+	}
 	for t := range p.census.short() {
-		if _, listed := p.fates[t]; !listed && p.census.entry(t).flags&wasFound != 0 {
-			p.fates[t] = pb.Transaction_CUT
-			p.account.Cut++
+		cut(t)
+	}
+	if p.switchedGone {
+		for t := range p.census.uncounted() {
+			cut(t)
 		}
 	}
 }

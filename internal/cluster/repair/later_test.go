@@ -2,7 +2,10 @@ package repair
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -27,11 +30,16 @@ func TestAnUndoBringsBackNoHalf(t *testing.T) {
 }
 
 // partlyDown is a store whose keys from "m" on cannot be read.
-type partlyDown struct{ *store }
+type partlyDown struct {
+	*store
+	asked atomic.Int32
+}
 
-func (s partlyDown) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+func (s *partlyDown) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	if keys.Meet(req.GetPage().GetSpans(), []*pb.Span{{Start: []byte("m")}}) {
-		return nil, pb.Errorf(pb.Code_INTERNAL, "the range is down")
+		s.asked.Add(1)
+		<-ctx.Done()
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the range is down")
 	}
 	return s.store.Do(ctx, req)
 }
@@ -48,21 +56,56 @@ func TestAnUndoAsksOnlyWhereItsRepairsTransactionsWrote(t *testing.T) {
 		account := s.apply(1, Spec{Spans: invoices, Leave: counters, To: to, Rule: rule}).Account()
 		job, undo := &pb.Job{Spans: invoices, Leave: counters, Rule: rule, At: s.now, Account: account}, undoOf(s.now)
 		undo.Spans, undo.Leave = invoices, counters
-		undo.Later = func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{job}, nil }
+		jobs := []*pb.Job{job}
 		if c.counterRewound {
 			s.apply(2, Spec{Spans: counters, To: to, Rule: &pb.Rule{}})
+			jobs = append(jobs, &pb.Job{Spans: counters, Rule: &pb.Rule{}, At: s.now})
 		}
+		a, asked, err := s.undoBesideADeadRange(undo, jobs)
+		if err != nil || (asked > 0) != c.outside || a.Kept+a.Undone != 1 || (a.Kept == 1) != c.counterRewound {
+			t.Errorf("with %+v, the account is %v after %d questions to the other range: %v", c, a, asked, err)
+		}
+	}
+}
+
+// undoBesideADeadRange plans an undo in two rounds, given the records of all rewinds.
+func (s *store) undoBesideADeadRange(undo Spec, jobs []*pb.Job) (_ *pb.Account, asked int32, err error) {
+	undo.Later = func(_ context.Context, after, upTo int64) ([]*pb.Job, error) {
+		return slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At <= after || job.At > upTo }), nil
+	}
+	router := &partlyDown{store: s}
+	p := New(&Env{Runtime: sched.Real, Router: router, Memory: 1 << 30, Limits: NodeLimits}, undo)
+	defer p.Close()
+	ctx, cancel := context.WithTimeout(s.Context(), 3*time.Second)
+	defer cancel()
+	for range 2 {
 		s.now++
-		p := New(&Env{Runtime: sched.Real, Router: partlyDown{s}, Memory: 1 << 30, Limits: NodeLimits}, undo)
-		if err := p.Advance(t.Context(), s.now); (err != nil) != c.outside {
-			t.Fatalf("with %+v, the repair has %v, and the reading ends with %v", c, account, err)
-		} else if err == nil {
-			s.must(p.Solve(t.Context()))
-			if a := p.Account(); a.Kept+a.Undone != 1 || (a.Kept == 1) != c.counterRewound {
-				t.Errorf("with %+v, the account is %v", c, a)
-			}
+		if err = p.Advance(ctx, s.now); err == nil {
+			err = p.Solve(ctx)
 		}
-		p.Close()
+		if err != nil {
+			break
+		}
+	}
+	return p.Account(), router.asked.Load(), err
+}
+
+func TestUndoOfAPlainRewindWaitsOnlyForRangesThatLaterOnesReached(t *testing.T) {
+	for _, later := range []string{"", "counter/", "secret/"} {
+		s := newStore(t, "m")
+		to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
+		s.commit("bad", put("invoice/1", "9000"), put("counter/1", "1"), put("secret/1", "9000"))
+		s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+		jobs, undo := []*pb.Job{{Spans: invoices, Rule: &pb.Rule{}, At: s.now}}, undoOf(s.now)
+		if undo.Spans = invoices; later != "" {
+			spans := []*pb.Span{keys.Prefix([]byte(later))}
+			s.apply(2, Spec{Spans: spans, To: to, Rule: &pb.Rule{}})
+			jobs = append(jobs, &pb.Job{Spans: spans, Rule: &pb.Rule{}, At: s.now})
+		}
+		a, asked, err := s.undoBesideADeadRange(undo, jobs)
+		if (err != nil) != (later == "secret/") || err == nil && (asked > 1 || (a.Kept == 1) != (later != "")) {
+			t.Errorf("after a rewind of %q, the account is %v after %d questions to the other range: %v", later, a, asked, err)
+		}
 	}
 }
 

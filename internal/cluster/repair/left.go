@@ -3,27 +3,29 @@ package repair
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // The keys that a rewind leaves are read only to see that its transactions wrote nowhere else. Someone who pins the
-// damage does not pin those, and must still be able to repair it. So if their history has gone, the plan looks in the keys
-// that are pinned, and refuses a transaction that it finds there. The others are unchecked: they are taken back, and counted and listed as cut.
+// damage does not pin those. Once their history has gone, a transaction can still be shown whole in two ways:
+//
+//   - its writes to them remain, since nothing had replaced them at the window's edge;
+//   - every key that is neither in the spans nor left has its history, and it wrote none of those.
+//
+// Any other is unchecked, and counts as having written outside. Leaving all the keys that are not pinned always gives the second way.
 
 // left is what a plan knows of the keys that it leaves.
 type left struct {
-	// leftRead is how far they have been read. leftGone says that some have lost their history, and have been taken out of Leave.
+	// leftRead is how far they have been read. leftGone says that unpinned ones have lost their history.
 	leftRead int64
-	leftGone bool
-	// leftLost are those. A search for a later time may still read them, and must not take them for outside.
-	leftLost []*pb.Span
-	// pinnedRead is how far the pinned keys have been searched instead.
-	pinnedRead int64
-	// As of the last Solve, unchecked are among the account's Outside, and uncheckedCuts among its Cut.
-	unchecked     uint64
-	uncheckedCuts []transaction
+	leftGone atomic.Bool
+	// leftUnpinned are those that might have, although the spans keep theirs.
+	leftUnpinned []*pb.Span
+	// othersGone says that a search of the other keys has found their history gone too.
+	othersGone bool
 }
 
 func (p *Plan) readLeft(ctx context.Context, at int64) error {
@@ -32,54 +34,67 @@ func (p *Plan) readLeft(ctx context.Context, at int64) error {
 		return nil
 	}
 	p.leftRead = at
-	read := func(spans []*pb.Span) error {
+	read := func(spans []*pb.Span, remains bool) error {
 		if len(spans) == 0 {
 			return nil
 		}
-		return p.readChains(ctx, Reading{spans, at}, &pb.ChainsQuery{Since: since, Tally: true}, p.take)
+		return p.readChains(ctx, Reading{spans, at}, &pb.ChainsQuery{Since: since, Tally: true, Remains: remains}, p.take)
 	}
-	pinned := p.pinnedAt(p.To)
+	pinned := p.pinned()
 	if len(keys.Subtract(p.Spans, pinned)) > 0 { // if the left keys' history is going, so is that of the spans
-		return read(p.Leave)
+		return read(p.Leave, false)
 	}
-	kept := keys.Common(p.Leave, pinned)
-	if err := read(keys.Subtract(p.Leave, pinned)); pb.Is(err, pb.Code_TOO_OLD) {
-		p.Leave, p.leftLost, p.leftGone = kept, keys.Normalize(slices.Concat(p.leftLost, keys.Subtract(p.Leave, pinned))), true
+	p.leftUnpinned = keys.Subtract(p.Leave, pinned)
+	if err := read(p.leftUnpinned, p.env.version() >= pb.Version3); pb.Is(err, pb.Code_TOO_OLD) {
+		p.leftGone.Store(true)
 	} else if err != nil {
 		return err
 	}
-	return read(kept)
+	return read(keys.Common(p.Leave, pinned), false)
 }
 
-// countUnchecked adds to the account the transactions whose other writes may be in left keys that cannot be read.
-func (p *Plan) countUnchecked(ctx context.Context) error {
-	p.unchecked, p.uncheckedCuts = 0, nil
-	if !p.leftGone || !p.Rule.Selective() || p.cuts {
-		return nil
+// listedLeft returns the left keys whose writes a listing can show.
+func (p *Plan) listedLeft() []*pb.Span {
+	if p.leftGone.Load() {
+		return keys.Subtract(p.Leave, p.leftUnpinned)
 	}
-	if when := p.whenOutside(); when.last > p.pinnedRead {
-		when.first, p.pinnedRead = max(when.first, p.pinnedRead+1), when.last
-		if err := p.searchIn(ctx, p.pinnedAt(when.first-1), when); err != nil {
-			return err
-		}
-	}
-	for t := range p.wroteOutside() {
-		if p.census.entry(t).flags&wasFound != 0 {
-			continue
-		}
-		p.unchecked++
-		if n, _ := p.find(t); !p.exceptions.has(n) { // or it is listed as discarded
-			p.uncheckedCuts = append(p.uncheckedCuts, t)
-		}
-	}
-	p.account.Undone -= uint64(len(p.uncheckedCuts))
-	p.account.Cut += uint64(len(p.uncheckedCuts))
-	return nil
+	return p.Leave
 }
 
-func (p *Plan) pinnedAt(at int64) []*pb.Span {
+// checkOthers looks in all other keys for the transactions whose missing writes may have been in left ones.
+// It returns how many stay unchecked.
+func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
+	if !p.leftGone.Load() {
+		return 0, nil
+	}
+	var when period
+	found := func(t transaction) bool { return p.census.entry(t).flags&wasFound != 0 }
+	doubted := slices.DeleteFunc(slices.Collect(p.wroteOutside()), found)
+	for _, t := range doubted {
+		when.include(period{t.at, t.at})
+	}
+	if len(doubted) > 0 && !p.othersGone {
+		err := p.search(ctx, when)
+		if p.othersGone = pb.Is(err, pb.Code_TOO_OLD); p.othersGone { // the pinned keys can still tell where some wrote
+			err = p.searchIn(ctx, p.pinned(), when)
+		}
+		if err != nil && !pb.Is(err, pb.Code_TOO_OLD) {
+			return 0, err
+		}
+	}
+	if doubted = slices.DeleteFunc(doubted, found); p.othersGone {
+		return uint64(len(doubted)), nil
+	}
+	for _, t := range doubted {
+		p.census.complete(t)
+	}
+	return 0, nil
+}
+
+// pinned returns the keys whose history people's pins hold back to the rewind's To.
+func (p *Plan) pinned() []*pb.Span {
 	if p.env.Policy == nil {
 		return nil
 	}
-	return keys.PinnedByName(p.env.Policy().GetPins(), at)
+	return keys.PinnedByName(p.env.Policy().GetPins(), p.To)
 }

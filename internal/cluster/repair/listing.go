@@ -44,10 +44,6 @@ func (p *Plan) list() *listing {
 		for _, n := range l.exceptions {
 			l.listed = append(l.listed, p.nodes.at(n).transaction)
 		}
-		if len(p.uncheckedCuts) > 0 {
-			l.listed = append(l.listed, p.uncheckedCuts...)
-			slices.SortFunc(l.listed, inCommitOrder)
-		}
 	}
 	l.marked = slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
 	slices.SortFunc(l.marked, byKey)
@@ -138,7 +134,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 	if p.Rule.Undoes != 0 { // its census has only the writes that it sets out to switch
 		inSpans = [][]*pb.Span{p.Spans}
 	}
-	err := p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.Leave)), func(i int, stretch *pb.Span) *pb.PlanQuery {
+	err := p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.listedLeft())), func(i int, stretch *pb.Span) *pb.PlanQuery {
 		if i < len(inSpans) {
 			return p.askWrites(stretch, switched.within(stretch), false)
 		}
@@ -162,9 +158,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 			break
 		}
 		fate, stays := p.fates[t]
-		if n, _ := p.find(t); len(p.uncheckedCuts) > 0 && !p.exceptions.has(n) {
-			fate = pb.Transaction_CUT
-		} else if p.discards() {
+		if p.discards() {
 			fate = pb.Transaction_DISCARDED
 		} else if p.cuts && !stays {
 			fate = pb.Transaction_CUT

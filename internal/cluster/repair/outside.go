@@ -53,7 +53,8 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	if err := p.readLeft(ctx, p.whenOutside().last); err != nil {
 		return err
 	}
-	if err := p.countUnchecked(ctx); err != nil {
+	var err error
+	if p.unchecked, err = p.checkOthers(ctx); err != nil {
 		return err
 	}
 	a := p.account
@@ -114,7 +115,7 @@ func (p *Plan) search(ctx context.Context, when period) error {
 
 // searchIn is search among some spans.
 func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) error {
-	others := keys.Subtract(keys.Subtract(keys.Subtract(spans, p.Spans), p.Leave), p.leftLost)
+	others := keys.Subtract(keys.Subtract(spans, p.Spans), p.Leave)
 	if len(others) == 0 {
 		return nil
 	}

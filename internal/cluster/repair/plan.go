@@ -58,6 +58,13 @@ type Env struct {
 	reading queue
 }
 
+func (e *Env) version() uint32 {
+	if e.Policy == nil {
+		return 0
+	}
+	return e.Policy().ClusterVersion()
+}
+
 // Limits say how much of a plan is passed on at once.
 type Limits struct {
 	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is at least chain.ExceptionBytes.
@@ -98,12 +105,12 @@ type Reading struct {
 type Plan struct {
 	Spec
 	env *Env
-	// read tiles Spans with how far they have been read. switchedRead is the same for readSwitched.
-	read         []Reading
-	switchedRead int64
-	// extent is where an undo's transactions may have written, once readSwitched has needed it.
-	extent []*pb.Span
+	// read tiles Spans with how far they have been read.
+	read []Reading
+	later
 	left
+	// unchecked is as in the account, whatever the cluster's version.
+	unchecked uint64
 
 	census census
 

@@ -29,7 +29,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 	return pass{
 		Plan: p, at: r.At,
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
-			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Skip: last.GetCount()}
+			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
 					query.Known = append(query.Known, l.key)
@@ -40,6 +40,9 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 		take: func(covered *pb.Span, page *pb.PageResult) error {
 			if page.Count > 0 { // it ends within a key
 				covered.End = keys.Next(page.Resume)
+			}
+			if q.Remains && page.Earliest != 0 {
+				p.leftGone.Store(true)
 			}
 			return p.takePage(ctx, covered, q, page, take)
 		},

@@ -26,7 +26,7 @@ func (p *Plan) Solve(ctx context.Context) error {
 	}
 	holding := slices.Clone(p.holding)
 	p.scratch = ledger{} // a long chain may have made it large
-	p.exceptions, p.account, p.described = slices.Clone(p.firm), new(pb.Account), described{}
+	p.exceptions, p.account, p.described, p.unchecked = slices.Clone(p.firm), new(pb.Account), described{}, 0
 	if err := p.markAdds(&holding); err != nil {
 		return err
 	}
@@ -36,6 +36,9 @@ func (p *Plan) Solve(ctx context.Context) error {
 	p.countTransactions()
 	if err := p.countOutside(ctx); err != nil {
 		return err
+	}
+	if p.env.version() >= pb.Version3 {
+		p.account.Unchecked = p.unchecked
 	}
 	return p.checkFormat1(ctx)
 }
@@ -187,7 +190,7 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	case p.namesByTime() && a.Undone+a.Kept+a.Cut > 1:
 		return pb.Errorf(pb.Code_REFUSED, "%s share the timestamp %d: to take back one, name it by the id that the list of transactions gives it; "+
 			"to take back all, go back a microsecond further", text.Count(a.Undone+a.Kept+a.Cut, "chosen transaction"), p.To+1)
-	case a.Cut > uint64(len(p.uncheckedCuts)):
+	case a.Cut > 0:
 		return pb.Errorf(pb.Code_REFUSED, "some of the rewind's keys have been written since, and it was made before Ebb recorded what is needed "+
 			"to keep transactions whole: let the undo cut them, to put back the other keys")
 	case p.unsearched != nil:
@@ -196,6 +199,9 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	case a.Outside > p.unchecked:
 		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans: widen the spans, leave those keys, or let the rewind cut them",
 			text.Count(a.Outside-p.unchecked, "transaction"))
+	case a.Outside > 0:
+		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans, and the history that would show whether only in the keys to leave is gone: "+
+			"leave every key that is not pinned, or let the rewind cut them", text.Count(a.Outside, "transaction"))
 	case p.doubt != nil:
 		return p.doubt
 	case maxDiscards != nil && a.Discarded > *maxDiscards:

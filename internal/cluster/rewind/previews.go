@@ -152,6 +152,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	case req.GetChanges() != nil:
 		result.Page, err = plan.Changes(ctx, req.GetChanges())
 	case req.GetTransactions() != nil:
+		result.Account = plan.Account().CloneVT()
 		result.Transactions, result.More, err = plan.Transactions(ctx, req.GetTransactions())
 	default:
 		if result.Account, result.Refusal = plan.Account().CloneVT(), plan.Refusal(req.MaxDiscards); spec.Rule.Selective() {

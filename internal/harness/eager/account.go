@@ -49,8 +49,8 @@ type Entry struct {
 	Outside bool
 	// HeldBy has, for a kept transaction, the later ones that stay and build on it.
 	HeldBy []*Txn
-	// partial says that it has writes besides those of Keys.
-	partial bool
+	// partial says that it has writes besides those of Keys, and left that some are in left keys.
+	partial, left bool
 }
 
 // accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
@@ -79,6 +79,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 		}
 		slices.Sort(e.Keys)
 		e.partial = slices.ContainsFunc(writes[0].unit.writes, func(w *write) bool { return !w.passes() && !concerned(w) })
+		e.left = slices.ContainsFunc(writes[0].unit.writes, func(w *write) bool { return !w.passes() && j.Leaves(w.Key) })
 		stayed = stayed || slices.ContainsFunc(writes[0].unit.writes, func(x *write) bool { return j.tears(x, writes[0]) })
 		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() && w.at() > j.To })
 		for _, w := range writes[0].unit.writes {

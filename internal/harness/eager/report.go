@@ -66,15 +66,6 @@ func (j *Job) Idle() bool {
 // Refused reports whether a job would be refused for what it would do.
 func (j *Job) Refused() bool { return j.Refusal != nil && !errors.Is(j.Refusal, ErrNothing) }
 
-// LacksHistory reports whether a job is an undo that may be refused because history up to a timestamp is gone: it must not cut,
-// it has only part of some transaction, and a rewind that may have switched the rest committed by then.
-func (j *Job) LacksHistory(gone int64) bool {
-	if j.Undoes == nil || j.Dependents == Cut || !slices.ContainsFunc(j.store.rewinds, func(at int64) bool { return j.Undoes.At < at && at-1 <= gone }) {
-		return false
-	}
-	return slices.ContainsFunc(slices.Concat(j.Undone, j.Kept), func(e Entry) bool { return e.partial })
-}
-
 // Verify returns how a report differs from the job, or nil. same says whether a reader may be shown
 // one version for another, since a deletion may have been collected.
 func (j *Job) Verify(r Report, same func(got, want Version) bool) error {

@@ -3,8 +3,8 @@ package eager
 import "testing"
 
 func TestUncheckedReportMayOnlyDoubtWhatWroteElsewhere(t *testing.T) {
-	s := New([]string{"a", "b", "left"})
-	for at, keys := range [][]string{{"a"}, {"b", "left"}} {
+	s := New([]string{"a", "b", "c", "left", "other"})
+	for at, keys := range [][]string{{"a"}, {"b", "left"}, {"c", "other"}} {
 		txn := &Txn{At: int64(10 + at), Tag: "bad"}
 		for _, key := range keys {
 			txn.Writes = append(txn.Writes, Write{Key: key, Value: "x"})
@@ -13,20 +13,33 @@ func TestUncheckedReportMayOnlyDoubtWhatWroteElsewhere(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	job, err := s.Preview(Plan{Spans: []Span{Point("a"), Point("b")}, To: 5, Filter: Filter{Tags: []string{"bad"}}, Leave: []string{"left"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for counts, right := range map[Counts]bool{
-		{Undone: 2}:                     true,
-		{Undone: 1, Cut: 1, Outside: 1}: true,
-		{Cut: 2, Outside: 2}:            false,
-		{Undone: 1, Cut: 1}:             false,
-		{Undone: 2, Cut: 1, Outside: 1}: false,
-		{Kept: 1, Cut: 1, Outside: 1}:   false,
+	for i, c := range []struct {
+		end        string
+		dependents Dependents
+		gone       int64
+		refused    bool
+		counts     Counts
+		right      bool
+	}{
+		{"c", Keep, 20, false, Counts{Undone: 2}, true},
+		{"c", Keep, 20, true, Counts{Undone: 2, Outside: 1}, true},
+		{"c", Keep, 4, true, Counts{Undone: 2, Outside: 1}, false},
+		{"c", Keep, 20, true, Counts{Undone: 2, Outside: 2}, false},
+		{"c", Keep, 20, false, Counts{Undone: 2, Outside: 1}, false},
+		{"c", Keep, 20, false, Counts{Undone: 1, Cut: 1, Outside: 1}, false},
+		{"b", Keep, 20, true, Counts{Undone: 1}, false},
+		{"d", Keep, 20, true, Counts{Undone: 3, Outside: 2}, true},
+		{"d", Keep, 20, false, Counts{Undone: 3}, false},
+		{"c", Cut, 20, false, Counts{Undone: 1, Cut: 1, Outside: 1}, true},
+		{"c", Cut, 20, false, Counts{Cut: 2, Outside: 2}, false},
+		{"c", Cut, 20, false, Counts{Undone: 1, Cut: 1}, false},
+		{"c", Cut, 20, false, Counts{Undone: 2, Cut: 1, Outside: 1}, false},
+		{"c", Cut, 20, false, Counts{Kept: 1, Cut: 1, Outside: 1}, false},
+		{"d", Cut, 20, false, Counts{Undone: 3}, false},
 	} {
-		if err := job.VerifyUnchecked(Report{Counts: &counts}, nil); (err == nil) != right {
-			t.Errorf("%+v: %v", counts, err)
+		job, _ := s.Preview(Plan{Spans: []Span{{Start: "a", End: c.end}}, To: 5, Filter: Filter{Tags: []string{"bad"}}, Leave: []string{"left"}, Dependents: c.dependents})
+		if err := job.VerifyUnchecked(Report{Refused: c.refused, Counts: &c.counts}, c.gone, nil); (err == nil) != c.right {
+			t.Errorf("case %d: %v", i, err)
 		}
 	}
 }

@@ -116,8 +116,9 @@ func (h *History) Chain(after, upTo int64) *chain.Chain {
 
 // Since returns the key's writes after a timestamp that a filter chooses, or all if it is nil. The chain has no base, and
 // its switches no effect: it serves only if it has none, or if it does not matter which writes are on.
+// It goes no further back than the version in force at the key's threshold.
 func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
-	c := &chain.Chain{Key: h.Key()}
+	c, threshold := &chain.Chain{Key: h.Key()}, h.threshold()
 	for v := h.AsOf(upTo); v.At > after; v = h.Before(v) {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
@@ -125,6 +126,9 @@ func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 			if c.Writes = append(c.Writes, h.writeOf(v.At, s)); len(c.Writes) == h.longestChain+1 && h.longestChain > 0 {
 				h.tooLong()
 			}
+		}
+		if v.At <= threshold {
+			break
 		}
 	}
 	slices.Reverse(c.Writes)

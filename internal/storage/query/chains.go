@@ -29,7 +29,10 @@ type chainsPage struct {
 
 func (p *page) chains(q *pb.ChainsQuery) error {
 	if err := p.reader.Readable(q.To); err != nil {
-		return err
+		if !q.Remains || !q.Tally || q.Rule.GetUndoes() != 0 {
+			return err
+		}
+		p.result.Earliest = p.reader.Threshold()
 	}
 	if q.Tally && q.Rule.GetUndoes() != 0 {
 		return p.switched(q.To, q.Skip)
@@ -40,7 +43,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if c.skipKnown(p.request.Spans[0].Start); q.Summary {
 		c.totals = p.newChanges(true)
 	}
-	if !q.Rule.Selective() || q.Locate {
+	if !q.Rule.Selective() || q.Locate || c.expired() {
 		return c.walk(nil)
 	}
 	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
@@ -75,6 +78,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	}
 	return err
 }
+
+// expired reports whether the page tells only of the writes that remain.
+func (c *chainsPage) expired() bool { return c.result.Earliest != 0 }
 
 // finish leaves the page of a range that has nothing to say empty.
 func (c *chainsPage) finish() {
@@ -176,10 +182,12 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
 		c.pack(0, &chain.Chain{Key: part.Key})
 	}
-	if end < len(c.writes) {
-		c.result.Count = uint64(end)
+	// Another replica may have more remains of the key, so going on there could count a write twice.
+	if end == len(c.writes) || c.expired() {
+		return true
 	}
-	return end == len(c.writes)
+	c.result.Count = uint64(end)
+	return false
 }
 
 // read returns as much of the present key's chain as the planner needs, with roles.

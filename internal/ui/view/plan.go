@@ -148,8 +148,11 @@ func (o Outcome) Exceptions() (sentences []string) {
 	if o.Rediscards() {
 		say("It %s rewind %d, which discarded %s along with the chosen ones.", o.tense("repeats", "repeated"), o.Redone.ID, text.Count(o.Redone.Account.Discarded, "other transaction"))
 	}
-	if a.Cut > 0 {
-		say("It %s %s, so that only part of each is in force.", o.tense("cuts", "cut"), text.Count(a.Cut, "transaction"))
+	if sure := a.Cut - min(a.Cut, a.Unchecked); sure > 0 {
+		say("It %s %s, so that only part of each is in force.", o.tense("cuts", "cut"), text.Count(sure, "transaction"))
+	}
+	if a.Cut > 0 && a.Unchecked > 0 {
+		say("It may %s %s with writes elsewhere, where the history that would tell is gone.", o.tense("cut", "have cut"), text.Count(a.Unchecked, "transaction"))
 	}
 	return sentences
 }
@@ -201,6 +204,10 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	}
 	if p != nil && p.Earlier > 0 {
 		offer("Go back to before the first of the chosen writes", func(plan *client.RewindPlan) { plan.To = p.FirstEarlier - 1 })
+	}
+	if p != nil && len(p.Unpinned) > 0 && o.Account.Outside == o.Account.Unchecked {
+		offer("If all else that those transactions wrote may stay, leave every key that is not pinned", func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, p.Unpinned) })
+		return all
 	}
 	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {
 		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })

@@ -47,18 +47,28 @@ func (j *judge) preview(r *Rewind) *eager.Job {
 	return job
 }
 
-// verify compares a report with a job. One whose spans are pinned may have had to do without the history of the keys that it leaves.
+// verify compares a report with a job. An undo, or a rewind of pinned keys, may have had to do without the history of other keys.
 func (j *judge) verify(job *eager.Job, c *Call, r eager.Report, same func(got, want Version) bool) error {
 	err := job.Verify(r, same)
-	if err == nil || len(job.Leave) == 0 || job.Undoes != nil || job.To > j.horizon(c) {
+	if err == nil || job.Undoes == nil && !j.pinsHold(job) {
 		return err
 	}
-	for _, key := range j.store.Reach(job.Plan) {
-		if !slices.ContainsFunc(j.Pins, func(p *Pin) bool { return p.At <= job.To && eager.Covers(p.Spans, key) }) {
-			return err
-		}
+	return job.VerifyUnchecked(r, j.gone(c), same)
+}
+
+// gone returns the latest timestamp whose history may have gone by the end of a call. A job may outlast one whose outcome is unknown.
+func (j *judge) gone(c *Call) int64 {
+	if c.Outcome == Unknown {
+		return math.MaxInt64
 	}
-	return job.VerifyUnchecked(r, same)
+	return j.horizon(c)
+}
+
+// pinsHold reports whether pins have held every key that a job reaches.
+func (j *judge) pinsHold(job *eager.Job) bool {
+	return !slices.ContainsFunc(j.store.Reach(job.Plan), func(key string) bool {
+		return !slices.ContainsFunc(j.Pins, func(p *Pin) bool { return p.At <= job.To && eager.Covers(p.Spans, key) })
+	})
 }
 
 func (j *judge) applyRewind(r *Rewind) error {
@@ -132,10 +142,12 @@ func (j *judge) doubts() (all []*doubt) {
 		switch {
 		case r.Outcome == NotFound:
 			add(&r.Call, r, (*eager.Job).Idle)
-		case r.Refused && r.Outcome == Unknown: // its job may have found nothing only once it was on record
-			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.Idle() || job.LacksHistory(math.MaxInt64) })
 		case r.Refused:
-			add(&r.Call, r, func(job *eager.Job) bool { return job.Refused() || job.LacksHistory(j.horizon(&r.Call)) })
+			add(&r.Call, r, func(job *eager.Job) bool {
+				late := job.Idle() && r.Outcome == Unknown // it may have found nothing only once it was on record
+				gone := j.gone(&r.Call)
+				return job.Refused() || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
+			})
 		}
 	}
 	for _, r := range j.Reads {
