@@ -115,12 +115,17 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		pin.Release()
 		searched = from
 		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
-		if pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from)); pb.Is(err, pb.Code_TOO_OLD) && !pinned {
-			return failure(ctx, err)
-		}
+		pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from))
 		spans := plan.Spans
 		if pinned && !pin.Held() {
 			spans = each(switched, spanOf)
+		}
+		if pinned && len(start.Leave) > 0 && pb.Is(err, pb.Code_TOO_OLD) {
+			pin.Release()
+			pin, err = hold(ctx, "preview", switched, int64(from))
+		}
+		if pb.Is(err, pb.Code_TOO_OLD) { // a pin that has gone may still be in the policy, and its history in the ranges
+			return failure(ctx, err)
 		}
 		upTo, err := c.instant(ctx, spans, AsOfNow, from)
 		if err == nil {

@@ -6,7 +6,7 @@
 
 **Cause.** A version says how many writes its transaction had, but not where. The plan reads the left keys to account for the rest, and the job pinned them.
 
-**Fix.** If that history has gone, the job pins only what it may change. The plan searches the other pinned keys, and refuses a transaction that it finds there, as it would inside the window. It takes the others back, with their dependents kept or discarded as asked.
+**Fix.** What follows was [made stricter later](expired-leave-halves-a-transaction.md). If that history has gone, the job pins only what it may change. The plan searches the other pinned keys, and refuses a transaction that it finds there, as it would inside the window. It takes the others back, with their dependents kept or discarded as asked.
 Nothing can show any more that their other writes were all in the left keys, so they are counted and listed as cut, and the preview warns of that.
 
 | Option | Why not |

@@ -1,12 +1,14 @@
-# An undo with `cut` can count half of a transaction as whole (open)
+# An undo with `cut` counted half of a transaction as whole
 
-**Found by** the simulator, in 2 of 4,000 new seeds.
+**Found by** the simulator, in about 1 of 2,000 new seeds.
 
-**How it shows.** An undo with `--dependents cut` brings back a transaction whose other writes a later rewind has switched off. It counts that as undone, and not as cut. The data is what `cut` asks for.
+**How it showed.** An undo with `--dependents cut` brought back a transaction whose other writes a later rewind had switched off. It counted that as undone, and not as cut. The data was what `cut` asks for.
 
-**Cause.** The later rewind has left the window, so the undo cannot see what it switched. Without `cut` it is refused. With it, it goes on as if nothing had been switched.
-I read that from one of the two seeds, and the test below shows it. I did not trace the other.
+**Cause.** The later rewind had left the window, so the undo could not see what it switched. Without `cut` it is refused. With it, it went on as if nothing had been switched.
 
-**What a fix needs.** Such transactions should be listed as cut, as a repair does when its left keys have no history. The model must then allow that. It has not been tried.
+**Fix.** Each transaction that the undo has seen only in part is then counted and listed as cut (`countTorn`). `Account.Unchecked` says how many of them may be whole after all.
+If the history goes between two rounds, the plan is made again. The listing of a committed rewind is too old once it would show other cuts than its record has.
 
-**Test.** `TestUndoThatCutsCallsAHalfWhole` is expected to fail.
+**Cost.** Some whole transactions are listed as cut. The model allows that only for one with writes elsewhere, after a later rewind that has left the window. It never allows a cut to be missed.
+
+**Test.** `TestUndoThatCutsCallsNoHalfWhole`.
