@@ -36,6 +36,7 @@ type Preview struct {
 	// pinnedEarlier counts those that only pins still hold, in pinnedSpans.
 	pinnedEarlier uint64
 	pinnedSpans   []Span
+	expired       expired
 	// Unmatched are those of the plan's spans that had no key at To, and no write since.
 	Unmatched []Span
 	// UnmatchedLeave is the same for Leave, and UnmatchedNames has the filter's tags, prefixes and users that choose no write.

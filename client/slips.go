@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -16,7 +17,7 @@ import (
 )
 
 // CheckPlan looks for slips in a plan without counting what it would change. It returns a preview's warnings of
-// the kinds UnmatchedSpans, UnmatchedNames and EarlierWrites, and with an error, those found by then.
+// the kinds UnmatchedSpans, UnmatchedNames, EarlierWrites and EarlierUnchecked, and with an error, those found by then.
 // It may be called after the rewind too.
 func (c *Client) CheckPlan(ctx context.Context, plan RewindPlan) ([]Warning, error) {
 	p, err := c.openPreview(ctx, plan)
@@ -47,6 +48,12 @@ func (p *Preview) slips() (warnings []Warning) {
 	if p.pinnedEarlier > 0 {
 		add(EarlierWrites, "%s that the filter chooses came earlier in %s, which pins hold, and would stay: rewind those keys by themselves",
 			text.Count(p.pinnedEarlier, "write"), listFew(p.pinnedSpans, describeSpan))
+	}
+	if n := p.expired.keys; n > 0 {
+		add(EarlierWrites, "at least %s held a write that the filter chooses from before the history kept, as early as %s, which no rewind can take back",
+			text.Count(n, "key"), hlc.Format(int64(p.expired.first)))
+	} else if p.expired.unsearched != 0 {
+		add(EarlierUnchecked, "the search for chosen writes that are too old to take back did not finish: there may be some from before %s", hlc.Format(int64(p.expired.unsearched)))
 	}
 	if len(p.Unmatched) > 0 {
 		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
@@ -138,7 +145,7 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 }
 
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
-// that pins hold for longer than the rest.
+// that pins hold for longer than the rest. It then looks for those that are older still.
 func (p *Preview) countEarlier(ctx context.Context) error {
 	if !p.Filter.namesTags() || p.Filter.Transaction.Given() {
 		return nil
@@ -155,7 +162,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 			return err
 		})
 	}
-	rest := p.meant.switched
+	rest, edges := p.meant.switched, []edge(nil)
 	for _, pin := range slices.SortedFunc(slices.Values(policy.GetPolicy().GetPins()), func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) }) {
 		part := keys.Common(rest, pin.Spans)
 		if err != nil || len(part) == 0 || Timestamp(pin.At) >= searched {
@@ -166,9 +173,12 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 			err = nil
 			continue
 		}
-		if rest = keys.Subtract(rest, part); n > 0 {
+		if rest, edges = keys.Subtract(rest, part), append(edges, edge{part, Timestamp(pin.At)}); n > 0 {
 			p.pinnedEarlier, p.pinnedSpans = p.pinnedEarlier+n, append(p.pinnedSpans, each(part, spanOf)...)
 		}
+	}
+	if err == nil {
+		p.findExpired(ctx, policy.GetPolicy(), append(edges, edge{rest, searched}))
 	}
 	return err
 }

@@ -38,7 +38,7 @@ const (
 	StillWriting
 	// CutsTransactions is a rewind that would undo only part of some transaction.
 	CutsTransactions
-	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier.
+	// EarlierWrites is a To that comes after some of the chosen writes. See Preview.Earlier. Some may be older than the history kept.
 	EarlierWrites
 	// UnmatchedSpans is a plan with some spans that hold nothing. See Preview.Unmatched and UnmatchedLeave.
 	UnmatchedSpans
@@ -53,11 +53,13 @@ const (
 	// RevivesOldKeys is a filtered rewind that would revive keys which the first release deleted. That release kept no
 	// record of span deletes, so a later one may have been meant for them too.
 	RevivesOldKeys
+	// EarlierUnchecked is a filter of tags whose spans could not all be searched, in two seconds, for chosen writes from before the history kept.
+	EarlierUnchecked
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys")
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.

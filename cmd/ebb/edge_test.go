@@ -10,7 +10,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // These are about history at the edge of the retention window.
@@ -125,20 +124,26 @@ func freePort(t *testing.T) int {
 }
 
 // The damage cannot be repaired any more, but the version in force at the window's edge shows that it is there.
-func TestDamageBeforeTheWindowGoesUnmentioned(t *testing.T) {
+func TestDamageBeforeTheWindowIsMentioned(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.run("ebb put a/old bad --tag bad")
+	s.run("for k in a/old b/replaced c/old; do ebb put $k bad --tag bad; done; ebb put b/replaced good; ebb put b/other good --tag good")
+	s.run("ebb pin add late --prefix c/ --at now")
 	after := s.now()
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
-	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
-	var verdict error
-	if said := s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").has("transactions_undone", "1").stdout; !strings.Contains(said, "earlier_writes") {
-		verdict = fmt.Errorf("no warning of earlier writes in %s", said)
+	s.run("ebb retention 1h")
+	to := s.now()
+	s.run("for k in a/old a/new b/new c/new; do ebb put $k worse --tag bad; done")
+	for _, how := range []string{"", "--to " + to} {
+		s.run("ebb rewind --all --only-tag bad --dry-run %s", how).says("at least 2 keys held a write that the filter chooses from before the history kept")
+		if said := s.run("ebb rewind --prefix b/ --only-tag bad --dry-run --json %s", how).stdout; strings.Contains(said, `"earlier_`) {
+			t.Errorf("keys that hold no old damage are warned of: %s", said)
+		}
 	}
+	s.run("ebb rewind --prefix c/ --only-tag bad --yes --no-preview").says("at least 1 key held")
+	s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").has("transactions_undone", "2").says("earlier_writes")
 	s.run("ebb get a/old").prints("bad\n")
-	knownbug.Shows(t, "^no warning", verdict)
 }
 
 func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {

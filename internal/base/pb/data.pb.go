@@ -2156,7 +2156,10 @@ type ChosenQuery struct {
 	From   int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Filter *Filter                `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Leaves out those that a rewind has taken back.
-	InForce       bool `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	InForce bool `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// If set, it counts instead the keys that as of from held a chosen write made after this timestamp, and that no rewind has
+	// taken back. Such a write may be older than the history kept. It needs cluster version 3.
+	HeldAfter     int64 `protobuf:"varint,4,opt,name=held_after,json=heldAfter,proto3" json:"held_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2210,6 +2213,13 @@ func (x *ChosenQuery) GetInForce() bool {
 		return x.InForce
 	}
 	return false
+}
+
+func (x *ChosenQuery) GetHeldAfter() int64 {
+	if x != nil {
+		return x.HeldAfter
+	}
+	return 0
 }
 
 // VacantQuery finds the spans, of those in the page, that had a key as of from or a write since.
@@ -3418,11 +3428,13 @@ const file_data_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x03R\x04last\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\bR\x04left\x12\x16\n" +
-	"\x06marked\x18\x05 \x01(\fR\x06marked\"d\n" +
+	"\x06marked\x18\x05 \x01(\fR\x06marked\"\x83\x01\n" +
 	"\vChosenQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x19\n" +
-	"\bin_force\x18\x03 \x01(\bR\ainForce\"!\n" +
+	"\bin_force\x18\x03 \x01(\bR\ainForce\x12\x1d\n" +
+	"\n" +
+	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\"\xe1\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +

@@ -666,6 +666,7 @@ func (m *ChosenQuery) CloneVT() *ChosenQuery {
 	r.From = m.From
 	r.Filter = m.Filter.CloneVT()
 	r.InForce = m.InForce
+	r.HeldAfter = m.HeldAfter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2734,6 +2735,11 @@ func (m *ChosenQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldAfter))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.InForce {
 		i--
 		if m.InForce {
@@ -4411,6 +4417,9 @@ func (m *ChosenQuery) SizeVT() (n int) {
 	}
 	if m.InForce {
 		n += 2
+	}
+	if m.HeldAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8869,6 +8878,25 @@ func (m *ChosenQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InForce = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldAfter", wireType)
+			}
+			m.HeldAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15429,6 +15457,25 @@ func (m *ChosenQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InForce = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldAfter", wireType)
+			}
+			m.HeldAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

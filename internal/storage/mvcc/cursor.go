@@ -28,8 +28,8 @@ type Walk struct {
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
 	Budget int
-	// storedOnly leaves out the versions that markers make.
-	storedOnly bool
+	// StoredOnly leaves out the versions that markers make.
+	StoredOnly bool
 	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
 	onlyLiveCount bool
 }
@@ -160,7 +160,7 @@ func (c *Cursor) next() bool {
 			c.stop()
 			return false
 		}
-		if c.walk.storedOnly {
+		if c.walk.StoredOnly {
 			at = c.find(c.walk.UpTo)
 			c.newest = Version{At: at, source: at}
 		} else {

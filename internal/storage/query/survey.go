@@ -2,6 +2,8 @@ package query
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -14,6 +16,9 @@ import (
 func (p *page) chosen(q *pb.ChosenQuery) error {
 	if err := p.reader.Readable(q.From); err != nil {
 		return err
+	}
+	if q.HeldAfter != 0 {
+		return p.held(q)
 	}
 	enough := func() bool { return p.request.Limit > 0 && p.result.Count > 0 }
 	note := func(by *chain.Writer, first int64, count uint64) {
@@ -65,6 +70,26 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
 		}
 	}
+	return err
+}
+
+// held counts the keys that held a chosen write as of a time. No index goes back before the threshold, so it scans,
+// but only the blocks that have versions of the time that it is asked about.
+func (p *page) held(q *pb.ChosenQuery) (err error) {
+	unswitched := sync.OnceValue(func() bool { return p.reader.NoRewind(p.request.Spans, q.From, p.request.At) })
+	walk := mvcc.Walk{Spans: p.request.Spans, After: q.HeldAfter, UpTo: rows.Earlier(q.From, q.Filter.GetUntil()), SeesLater: true, StoredOnly: true, Budget: p.Work}
+	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
+		at := c.Newest().At
+		// A deletion may have been collected in another replica.
+		if s := c.Load(c.Newest()); !s.Exists || s.RewoundTo != 0 || !chain.Chooses(q.Filter, &chain.Writer{Tag: s.Tag, User: s.User}, at) || c.AsOf(q.From).At != at {
+			return true
+		}
+		if unswitched() || !slices.ContainsFunc(c.Chain(q.From, p.request.At).Writes, func(w chain.Write) bool { return w.At == at && !w.On }) {
+			p.result.Count, p.result.FirstWrite = p.result.Count+1, rows.Earlier(p.result.FirstWrite, at)
+		}
+		return true
+	})
+	p.result.More = p.result.Resume != nil
 	return err
 }
 
