@@ -738,7 +738,9 @@ type SpanDelete_Part struct {
 	// The timestamps at which it was switched off, on, off again and so on.
 	Switched []int64 `protobuf:"varint,2,rep,packed,name=switched,proto3" json:"switched,omitempty"`
 	// If set, the part has only those keys of its spans that are in this shared set. Since cluster version 3.
-	Within        int64 `protobuf:"fixed64,3,opt,name=within,proto3" json:"within,omitempty"`
+	Within int64 `protobuf:"fixed64,3,opt,name=within,proto3" json:"within,omitempty"`
+	// For each of switched, the time that its rewind went back to. Since cluster version 3; a part that was switched before that has fewer.
+	BackTo        []int64 `protobuf:"varint,4,rep,packed,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,13 @@ func (x *SpanDelete_Part) GetWithin() int64 {
 		return x.Within
 	}
 	return 0
+}
+
+func (x *SpanDelete_Part) GetBackTo() []int64 {
+	if x != nil {
+		return x.BackTo
+	}
+	return nil
 }
 
 var File_repair_proto protoreflect.FileDescriptor
@@ -853,7 +862,7 @@ const file_repair_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x122\n" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
-	"exceptions\"\x9b\x02\n" +
+	"exceptions\"\xb4\x02\n" +
 	"\n" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
@@ -862,11 +871,12 @@ const file_repair_proto_rawDesc = "" +
 	"\x06client\x18\x04 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x04R\x05count\x12-\n" +
-	"\x05parts\x18\a \x03(\v2\x17.ebb.v1.SpanDelete.PartR\x05parts\x1a^\n" +
+	"\x05parts\x18\a \x03(\v2\x17.ebb.v1.SpanDelete.PartR\x05parts\x1aw\n" +
 	"\x04Part\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1a\n" +
 	"\bswitched\x18\x02 \x03(\x03R\bswitched\x12\x16\n" +
-	"\x06within\x18\x03 \x01(\x10R\x06withinB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06within\x18\x03 \x01(\x10R\x06within\x12\x17\n" +
+	"\aback_to\x18\x04 \x03(\x03R\x06backToB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once

@@ -129,3 +129,21 @@ func TestASpanDeleteHoldsNothingWhereItsDeletionIsOff(t *testing.T) {
 		t.Errorf("the key holds %q, and the account is %v", s.get("cart/1"), a)
 	}
 }
+
+func TestARepeatedUndoLeavesASpanDeleteThatFoundNoKey(t *testing.T) {
+	s := newStore(t)
+	to := s.now
+	s.clear("wipe", keys.Prefix([]byte("cart/")))
+	repair := Spec{Spans: everything, To: to, Rule: byTag("wipe", pb.Rule_KEEP)}
+	s.apply(1, repair)
+	first := undoOf(s.now)
+	s.apply(2, first)
+	s.apply(3, undoOf(s.now))
+	if a := s.apply(4, first).Account(); a.Undone != 1 {
+		t.Errorf("after a redo, the account is %v", a)
+	}
+	s.apply(5, repair)
+	if a := s.apply(6, first).Account(); a.Undone != 0 || a.Kept != 1 || len(a.Holding) > 0 {
+		t.Errorf("after another repair, the account is %v", a)
+	}
+}

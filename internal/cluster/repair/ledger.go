@@ -203,7 +203,7 @@ func (s step) eachEdge(beneath []step, link func(from uint32, to step)) {
 }
 
 func (p *Plan) prefixOf(l *ledger) uint32 {
-	if l.prefix == 0 {
+	if l.prefix == 0 && len(l.key) > 0 { // a span delete by itself has no key
 		l.prefix = p.prefixes.of(l.key)
 	}
 	return l.prefix

@@ -168,7 +168,7 @@ func (s *Store) planUndo(j *Job) {
 // overrules reports whether x, which an undo would switch along with w, stands as it does by another rewind's doing.
 func (j *Job) overrules(x, w *write) bool {
 	victim := j.Undoes
-	return !x.passes() && x.on() == w.on() && (victim.on[x] && x.on() || victim.off[x] && !x.on()) &&
+	return x.on() == w.on() && (victim.on[x] && x.on() || victim.off[x] && !x.on()) &&
 		x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1]
 }
 

@@ -18,7 +18,8 @@ import (
 // Overrule follows Assign. It sets Moved on each write that an undo sets out to switch, and whose state has another author by now.
 func (c *Chain) Overrule(r *pb.Rule) {
 	undone := c.switchAt(r.GetUndoes())
-	if undone < 0 || undone == len(c.Switches)-1 {
+	// A span delete that was switched below cluster version 3 has no To, and so cannot tell an undo from another rewind.
+	if undone < 0 || undone == len(c.Switches)-1 || c.Switches[undone].To == 0 {
 		return
 	}
 	// replaced has, for each of flips, the author of the state before it.

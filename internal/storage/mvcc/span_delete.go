@@ -187,10 +187,14 @@ func chainOfPart(d *pb.SpanDelete, p part, upTo int64) *chain.Chain {
 		At: d.At, Txn: chain.TxnOf(d.At, d.Client, d.Sequence), By: &chain.Writer{Tag: d.Tag, User: d.User},
 		Count: countOf(&Stored{Count: d.Count}), Kind: chain.Pass, On: true,
 	}}}
-	for _, at := range p.switched {
+	for i, at := range p.switched {
+		var to int64
+		if len(p.backTo) == len(p.switched) {
+			to = p.backTo[i]
+		}
 		if at <= upTo {
 			c.Writes[0].Flips = true
-			c.Commit(at, 0)
+			c.Commit(at, to)
 		}
 	}
 	return c
@@ -214,7 +218,7 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 		if len(inside.bounds) == 0 {
 			continue
 		}
-		inside.switched = append(slices.Clip(p.switched), m.At)
+		inside.switched, inside.backTo = append(slices.Clip(p.switched), m.At), append(slices.Clip(p.backTo), m.To)
 		if (*parts)[i], changed = inside, true; len(outside.bounds) > 0 {
 			*parts = append(*parts, outside)
 		}

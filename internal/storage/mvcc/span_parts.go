@@ -31,7 +31,8 @@ const (
 	SharedSpans = 64
 )
 
-// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets. That needs pb.Version3.
+// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets, and with
+// each part what its rewinds went back to. Both need pb.Version3.
 func (r *Reader) ShareSpans(fewest int) { r.sets.fewest = fewest }
 
 // spanSet is a set of keys that parts share. The nil one has every key.
@@ -43,9 +44,9 @@ type spanSet struct {
 
 // part is the keys of a span delete that rewinds have switched alike: those of bounds that are in set.
 type part struct {
-	bounds   []*pb.Span
-	set      *spanSet
-	switched []int64
+	bounds           []*pb.Span
+	set              *spanSet
+	switched, backTo []int64
 }
 
 func (p part) empty() bool { return p.set != nil && !keys.Meet(p.bounds, p.set.spans) }
@@ -67,7 +68,7 @@ type cutSet struct {
 // partsOf returns the parts of a record that has been read.
 func (r *Reader) partsOf(d *pb.SpanDelete, changed int64) (parts []part, err error) {
 	for _, stored := range d.Parts {
-		p := part{bounds: stored.Spans, switched: stored.Switched}
+		p := part{bounds: stored.Spans, switched: stored.Switched, backTo: stored.BackTo}
 		if stored.Within != 0 {
 			if p.set, err = r.loadSet(storedSet{changed, stored.Within}); err != nil {
 				return nil, err
@@ -151,6 +152,9 @@ func (w *spanWriter) replace(key []byte, changed int64, d *pb.SpanDelete, parts 
 	d.Parts = nil
 	for _, p := range parts {
 		stored := &pb.SpanDelete_Part{Spans: p.bounds, Switched: p.switched}
+		if w.sets.fewest != 0 {
+			stored.BackTo = p.backTo
+		}
 		switch {
 		case p.empty():
 			continue
@@ -237,7 +241,7 @@ func clipped(d *pb.SpanDelete, bounds *pb.Span) *pb.SpanDelete {
 	piece := &pb.SpanDelete{At: d.At, Tag: d.Tag, User: d.User, Client: d.Client, Sequence: d.Sequence, Count: d.Count}
 	for _, p := range d.Parts {
 		if spans := keys.Clip(p.Spans, bounds); len(spans) > 0 {
-			piece.Parts = append(piece.Parts, &pb.SpanDelete_Part{Spans: spans, Switched: p.Switched, Within: p.Within})
+			piece.Parts = append(piece.Parts, &pb.SpanDelete_Part{Spans: spans, Switched: p.Switched, BackTo: p.BackTo, Within: p.Within})
 		}
 	}
 	return piece

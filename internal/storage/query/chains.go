@@ -72,8 +72,12 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	err = c.walk(erased)
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range counted {
-		if p.covered(d.Hull.Start) {
-			c.count(d.Writes)
+		if !p.covered(d.Hull.Start) {
+			continue
+		}
+		c.count(d.Writes)
+		if d.Overrule(q.Rule); d.Writes[0].Overruled() { // it may be in no key's chain
+			c.pack(0, &chain.Chain{Writes: d.Writes})
 		}
 	}
 	return err
