@@ -2,9 +2,11 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -57,15 +59,24 @@ func TestRepairUnderAPinOfOnlyTheDamage(t *testing.T) {
 		for _, keys := range [][]string{{"a", "f"}, {"b", "k"}} {
 			c.require("a bad write", &c.admin.put("bad", keys...).Call, check.OK)
 		}
+		c.require("a write that leaves no trace", &c.admin.put("worse", "a", "g").Call, check.OK)
+		last := c.write("g")
 		for _, m := range c.machines {
-			c.eventually("the history to go", func() error { return c.collectedPast(m, "k", to) })
+			c.eventually("the history to go", func() error { return errors.Join(c.collectedPast(m, "k", last), c.collectedPast(m, "g", last)) })
 		}
-		r := rewindOf(points("a", "b"), to, "bad")
-		r.Leave = []string{"f", "k"}
-		c.admin.preview(r)
-		c.require("the repair", &c.admin.rewind(r).Call, check.OK)
+		repair := func(tag string, leave ...string) *rewind {
+			r := rewindOf(points("a", "b"), to, tag)
+			r.Leave = leave
+			c.admin.preview(r)
+			return c.admin.rewind(r)
+		}
+		if r := repair("worse", "f", "g", "k"); !errors.Is(r.Err, client.ErrRefused) {
+			c.fail("scenario", "the repair that cannot be checked ends with %v", r.Err)
+		}
+		r := repair("bad", "f", "k")
+		c.require("the repair", &r.Call, check.OK)
 		job, err := c.admin.client.GetRewind(context.Background(), r.id)
-		if a := job.Account; err != nil || a.Undone != 1 || a.Cut != 1 {
+		if a := job.Account; err != nil || a.Undone != 1 || a.Kept != 1 || a.Cut != 0 {
 			c.fail("scenario", "it counts %+v: %v", a, err)
 		}
 	})
