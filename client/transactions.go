@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -58,8 +59,8 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			question.Listing = &pb.PreviewRewind_Transactions{Transactions: &pb.TransactionsQuery{Skip: skip, Limit: left}}
 			var page *pb.PreviewResult
 			page, err = c.askPreview(ctx, question)
-			if made := page.GetAccount(); recorded != nil && made != nil && made.Cut != recorded.Cut {
-				err = errorf(ErrTooOld, "the history that showed which transactions the rewind cut is gone, so they cannot be listed")
+			if made := page.GetAccount(); recorded != nil && (errors.Is(err, ErrRefused) || made != nil && made.Cut != recorded.Cut) {
+				err = errorf(ErrTooOld, "the history that showed what became of the rewind's transactions in other keys is gone, so they cannot be listed")
 				break
 			}
 			for _, t := range page.GetTransactions() {

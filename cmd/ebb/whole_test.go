@@ -53,3 +53,18 @@ func TestUndoThatCutsCallsNoHalfWhole(t *testing.T) {
 	s.run("ebb rewinds 3 --transactions --json").has("fate", "cut")
 	s.run("ebb scan --all").prints("a/1\tpaid\na/2\tpaid\na/3\tpaid\n")
 }
+
+func TestPinnedUndoOutlastsOtherTenantsRewinds(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before := s.now()
+	s.run("ebb pin add held --prefix t1/; for t in t1 t2 t3; do ebb txn put $t/invoice 30 add $t/account 30; done")
+	s.run("ebb txn put t1/note 1 put t3/note 1")
+	s.run("for p in t1/invoice t1/note t2/ t3/; do ebb rewind --prefix $p --to %s --yes; done", before)
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.eventually("(ebb undo 2 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	s.run("ebb undo 1 --yes --json").has("transactions_undone", "1")
+	s.run("ebb scan --all").prints("t1/account\t30\nt1/invoice\t30\n")
+}

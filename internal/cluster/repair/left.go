@@ -67,13 +67,10 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 	if !p.leftGone.Load() {
 		return 0, nil
 	}
-	var when period
 	found := func(t transaction) bool { return p.census.entry(t).flags&wasFound != 0 }
 	doubted := slices.DeleteFunc(slices.Collect(p.wroteOutside()), found)
-	for _, t := range doubted {
-		when.include(period{t.at, t.at})
-	}
 	if len(doubted) > 0 && !p.othersGone {
+		when := periodOf(slices.Values(doubted), period{})
 		err := p.search(ctx, when)
 		if p.othersGone = pb.Is(err, pb.Code_TOO_OLD); p.othersGone { // the pinned keys can still tell where some wrote
 			err = p.searchIn(ctx, p.pinned(), when)

@@ -79,12 +79,7 @@ func (p *Plan) wroteOutside() iter.Seq[transaction] {
 	}
 }
 
-func (p *Plan) whenOutside() (when period) {
-	for t := range p.wroteOutside() {
-		when.include(period{t.at, t.at})
-	}
-	return when
-}
+func (p *Plan) whenOutside() period { return periodOf(p.wroteOutside(), period{}) }
 
 // Locate tries to add to the account where its transactions wrote outside the spans.
 func (p *Plan) Locate(ctx context.Context) {

@@ -104,6 +104,8 @@ type Reading struct {
 // describe it may run together. After any error it is of no more use. It must be closed.
 type Plan struct {
 	Spec
+	// Job is the id of its rewind, once that has started.
+	Job uint64
 	env *Env
 	// read tiles Spans with how far they have been read.
 	read []Reading
@@ -181,7 +183,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if err != nil {
 		return err
 	}
-	err = p.readSwitched(route.Evenly(ctx), p.read, at)
+	err = p.readSwitched(route.Evenly(ctx), p.read, at, false)
 	p.switchedRead = max(at, p.Rule.GetUndoes())
 	return err
 }
@@ -215,7 +217,7 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 // Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart
 // what another has switched since the last Advance, perhaps in keys that are not fenced.
 func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
-	return p.readSwitched(ctx, fenced, commit-1)
+	return p.readSwitched(ctx, fenced, commit-1, true)
 }
 
 // parallel calls f for 0 to n-1, and returns the first error. That ends the others.

@@ -17,9 +17,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 	if r.At <= q.Since {
 		return nil
 	}
-	if q.Rule = p.Rule; q.To == 0 {
-		q.To = p.To
-	}
+	q.Rule, q.To = cmp.Or(q.Rule, p.Rule), cmp.Or(q.To, p.To)
 	if q.Since == 0 && !q.Tally {
 		defer p.env.reading.join(p)()
 	}

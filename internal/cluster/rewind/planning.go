@@ -87,6 +87,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		if c.plan = c.previews.take(spec); c.plan == nil {
 			c.plan = repair.New(c.plans, spec)
 		}
+		c.plan.Job = c.job.Id
 	}
 	for last := sched.Forever; ; {
 		began := c.rt.Mono()

@@ -1,0 +1,53 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// stalePin adds a pin to every policy, and has pages read as if the range knew of it too.
+type stalePin struct {
+	route.Network
+	pin *pb.Pin
+}
+
+func (n stalePin) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	req.Pinned = req.Pinned || req.GetPage() != nil
+	n.Network.Send(address, req, func(resp *pb.Response) {
+		if policy := resp.GetPolicy(); policy != nil {
+			policy.Pins = append(policy.Pins, n.pin)
+		}
+		done(resp)
+	})
+}
+
+func TestSearchForToDropsAPinThatHasGone(t *testing.T) {
+	s, cluster := ownCluster(t, nil)
+	// A pin of one key keeps the range's history readable, as it is until collection has caught up.
+	before := s.txn("app", s.putOf(0, "good"))
+	_, err := s.Pin(ctx, "one", []client.Span{client.Key(s.key(0))}, before, time.Hour)
+	s.ok(err)
+	s.outliveWindow([]byte("unpinned"), s.txn("bad", s.putOf(0, "old")))
+	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})
+	s.ok(err)
+	recent := s.txn("bad", s.putOf(0, "new"))
+
+	pool := transport.NewPool(transport.Config{})
+	defer pool.Close()
+	network := stalePin{pool, &pb.Pin{Name: "one", Spans: []*pb.Span{keys.Point(s.key(0))}, At: int64(before)}}
+	stale := client.Over(sched.Real, network, client.Options{Endpoints: cluster.Endpoints()})
+	defer stale.Close()
+	s.ok(s.Unpin(ctx, "one"))
+	done, err := stale.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, OnlyTag: "bad"})
+	if errors.Is(err, client.ErrTooOld) || done.To != recent-1 {
+		t.Errorf("the rewind goes back to %d, and ends with %v", done.To, err)
+	}
+}
