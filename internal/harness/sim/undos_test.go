@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// Each undo has only half of a transaction, and so asks about other keys from inside its fence.
+func TestUndosAtOnceNeverWaitForEachOthersFences(t *testing.T) {
+	for name, c := range map[string]struct {
+		txns     [][]string
+		givesWay bool
+	}{
+		"of different transactions": {txns: [][]string{{"a", "b"}, {"k", "l"}}},
+		"of the same":               {txns: [][]string{{"a", "k"}}, givesWay: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, longMemory(3), func(cl *cluster) {
+				to := cl.write(keySpace...)
+				for _, keys := range c.txns {
+					cl.write(keys...)
+				}
+				var undos []*rewind
+				for _, key := range []string{"a", "k"} {
+					r := cl.admin.rewind(rewindOf(points(key), to, ""))
+					cl.require("the rewind", &r.Call, check.OK)
+					undos = append(undos, undoOf(r))
+				}
+				cl.network.Lag = func(req *pb.Request) time.Duration { // so that both are fenced before either asks
+					if isChains(req) || req.GetPrepare() != nil {
+						return 15 * time.Millisecond
+					}
+					return 0
+				}
+				for _, undo := range undos {
+					cl.admin.startRewind(undo)
+				}
+				for _, undo := range undos {
+					for _, setback := range cl.finishRepair(undo).Setbacks {
+						if !c.givesWay || !strings.Contains(setback.Why, "started earlier") && !strings.Contains(setback.Why, "meanwhile") {
+							cl.fail("scenario", "%v was held up: %s", undo, setback.Why)
+						}
+					}
+				}
+			})
+		})
+	}
+}
