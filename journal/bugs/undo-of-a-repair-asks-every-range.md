@@ -12,6 +12,6 @@ was refused for good, once another tenant's plain rewind had left the window.
 **Not chosen.** Counting the left keys' writes and asking nothing: a later rewind of those keys must still hold the transaction, and their history from before the repair may be gone.
 
 **The rest.** The undo of a plain rewind, or of a repair that cut transactions, still hung, since nothing records where their other writes are. But only a later rewind can have switched those, and each has a record.
-If the ranges have not all answered in 250 ms, the undo reads the records, and from then on asks only where they reach. Reading them first would put every record ever made inside each fence.
+If the ranges have not all answered in 50 ms, the undo reads the records, and from then on asks only where they reach. Reading them first would put every record ever made inside each fence.
 
 **Tests.** `TestAnUndoAsksOnlyWhereItsRepairsTransactionsWrote` and `TestUndoOfAPlainRewindWaitsOnlyForRangesThatLaterOnesReached`.

@@ -15,8 +15,8 @@ func TestUndosAtOnceNeverWaitForEachOthersFences(t *testing.T) {
 		txns     [][]string
 		givesWay bool
 	}{
-		"of different transactions": {txns: [][]string{{"a", "b"}, {"k", "l"}}},
-		"of the same":               {txns: [][]string{{"a", "k"}}, givesWay: true},
+		"of different transactions": {txns: [][]string{{"a", "c"}, {"b", "d"}}},
+		"of the same":               {txns: [][]string{{"a", "b"}}, givesWay: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, longMemory(3), func(cl *cluster) {
@@ -25,14 +25,17 @@ func TestUndosAtOnceNeverWaitForEachOthersFences(t *testing.T) {
 					cl.write(keys...)
 				}
 				var undos []*rewind
-				for _, key := range []string{"a", "k"} {
-					r := cl.admin.rewind(rewindOf(points(key), to, ""))
+				cl.write("f", "k")
+				cl.write("g", "l")
+				for _, keys := range [][]string{{"a", "f", "k"}, {"b", "g", "l"}} {
+					r := cl.admin.rewind(rewindOf(points(keys...), to, ""))
 					cl.require("the rewind", &r.Call, check.OK)
 					undos = append(undos, undoOf(r))
 				}
+				together := cl.world.Now() + 300*time.Millisecond
 				cl.network.Lag = func(req *pb.Request) time.Duration { // so that both are fenced before either asks
-					if isChains(req) || req.GetPrepare() != nil {
-						return 15 * time.Millisecond
+					if isFence(req) {
+						return max(together-cl.world.Now(), 0)
 					}
 					return 0
 				}
