@@ -32,7 +32,7 @@ func TestHealthyOnlyOnceARestoredNodeHasEveryRange(t *testing.T) {
 			c.admin.putLarge("c")
 			c.admin.putLarge("a")
 		}
-		c.driver.Sleep(2 * time.Second)
+		c.driver.Sleep(6 * time.Second) // a snapshot that was offered during the split keeps the log for a while
 		held := 0
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)

@@ -14,7 +14,7 @@ import (
 // A frozen write's first try is held up until its retry has been refused and the freeze has gone.
 func TestRefusedRetryIsNotInDoubt(t *testing.T) {
 	const delay = 5 * time.Second
-	play(t, calm(3), func(c *cluster) {
+	play(t, longMemory(3), func(c *cluster) {
 		c.admin.timeout = 2 * delay
 		for _, keys := range [][]string{{"a"}, {"a", "k"}, {"k", "a"}} {
 			c.write(keys...)

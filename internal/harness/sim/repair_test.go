@@ -95,7 +95,12 @@ func TestAnUndoBringsBackNoHalfAtItsCommit(t *testing.T) {
 		c.finishRepair(first)
 		undo := undoOf(first)
 		c.beforeFence(undo, func(string) {
-			c.network.Lag = nil
+			c.network.Lag = func(req *pb.Request) time.Duration {
+				if req.GetPrepare().GetLock().GetFence().GetJob() == undo.id { // it may be sent again
+					return 400 * time.Millisecond
+				}
+				return 0
+			}
 			c.admin.startRewind(rest)
 			c.finishRepair(rest)
 		})
