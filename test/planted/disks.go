@@ -32,7 +32,7 @@ func init() {
 			{"kv/store/health.go", ">= hungAfter", ">= 1000*hungAfter"},
 		}},
 		{name: "a failed sync of the disk counts as done", edits: []edit{
-			{"storage/raftlog/writer.go", "if err := s.file.SyncData(); err != nil {", "if err := s.file.SyncData(); false {\n"},
+			{"storage/raftlog/writer.go", "return cmp.Or(synced, marked)", "_ = cmp.Or(synced, marked)\nreturn nil"},
 		}},
 	}...)
 }

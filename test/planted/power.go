@@ -11,7 +11,7 @@ import (
 // syncFaults lose nothing that the kernel has been given, or only for an instant, so killing a process does not show them.
 var syncFaults = []fault{
 	{name: "acknowledging without fdatasync", edits: []edit{
-		{"storage/raftlog/writer.go", "err := s.file.SyncData();", "err := error(nil);"},
+		{"storage/raftlog/writer.go", "synced = s.file.SyncData()", "synced = nil"},
 	}},
 	ackBeforeSync,
 }

@@ -88,8 +88,15 @@ func (s *Store) openFiles() (err error) {
 		engineFS = d.fs
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
-		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
+		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal, Together: s.together},
 		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal})
 	d.opened.Store(true)
 	return err
+}
+
+func (s *Store) together(a, b func()) {
+	other := sched.NewGroup(s.rt)
+	other.Go(b)
+	a()
+	other.Wait()
 }

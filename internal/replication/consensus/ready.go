@@ -43,9 +43,6 @@ func (g *Group) persist(m *raftpb.Message) {
 		state = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 	}
 	g.log.Append(state, m.Entries)
-	if len(m.Entries) > 0 && quorum(g.desc, func(node uint32) bool { return node == g.env.Node }) {
-		g.log.OnlyCopy()
-	}
 	// A pre-vote binds nobody. On a slow disk, answers that waited for one sync would make two candidates at once.
 	m.Responses = slices.DeleteFunc(m.Responses, func(r *raftpb.Message) bool {
 		if r.GetType() != raftpb.MsgPreVoteResp {

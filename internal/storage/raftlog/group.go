@@ -66,10 +66,6 @@ func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
 // SaveCommit logs the commit index, which Append does only along with something else.
 func (g *Group) SaveCommit() { g.write(nil) }
 
-// OnlyCopy says that the entries of this frame may commit on this disk alone. Their sync then includes the mark,
-// so that damage to them is noticed even after a loss of power. That takes a second fsync.
-func (g *Group) OnlyCopy() { g.log.open.onlyCopy = true }
-
 // write buffers a record of the group's state and of entries that follow its last, and indexes them.
 func (g *Group) write(entries []*raftpb.Entry) {
 	l, last := g.log, g.last()

@@ -1,7 +1,7 @@
 // Package raftlog is the one Raft log that all of a node's ranges share, and the node's only write-ahead log.
 //
 // The log is a stream of bytes, addressed by position and cut into segment files. It passes through three
-// buffers on its way to disk, so the store's loop never waits for an fsync and one fsync covers every range:
+// buffers on its way to disk, so the store's loop never waits for an fsync and one sync covers every range:
 //
 //	 segment files | writing  | sealed | open
 //	---------------+----------+--------+-------> position
@@ -41,6 +41,8 @@ type Options struct {
 	CacheBytes int64
 	// Fatal, if set, is told when an entry cannot be read back. Raft would only panic.
 	Fatal func(error)
+	// Together runs two syncs at once, and waits for both. The default runs one after the other.
+	Together func(a, b func())
 }
 
 // Log holds the entries and hard states of many Raft groups.
@@ -61,6 +63,9 @@ type Log struct {
 func Open(opts Options) (*Log, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, defaultSegmentBytes)
 	opts.CacheBytes = cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	if opts.Together == nil {
+		opts.Together = func(a, b func()) { a(); b() }
+	}
 	dir, err := openFolder(opts)
 	if err != nil {
 		return nil, fmt.Errorf("opening the Raft log: %w", err)

@@ -8,8 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // afterKill returns the disk as the end of the process leaves it, with all that was written.
@@ -31,50 +30,72 @@ func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
 		"a cut":         func(data []byte, at int) []byte { return data[:at] },
 		"zeros":         func(data []byte, at int) []byte { clear(data[at:]); return data },
 	}
-	for _, c := range []struct {
-		name     string
-		onlyCopy bool
-		crash    func(*vfs.MemFS) *vfs.MemFS
-	}{{"killed", false, afterKill}, {"the only copy loses power", true, afterPowerCut}} {
-		t.Run(c.name, func(t *testing.T) {
+	for name, crash := range map[string]func(*vfs.MemFS) *vfs.MemFS{"killed": afterKill, "the power is cut": afterPowerCut} {
+		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			l := must(Open(small(fs)))
 			g := l.Group(1, 1, 0, 0)
 			for n := uint64(1); n <= 8; n++ { // some begin a segment
-				if c.onlyCopy {
-					g.OnlyCopy()
-				}
 				fill(g, 1)
 				file := "log/" + l.current.name()
 				for name, damage := range damages {
 					for at := range int(l.current.offset(l.end())) {
-						disk := c.crash(fs)
+						disk := crash(fs)
 						replace(disk, file, damage(contents(disk, file), at))
 						if opened, err := Open(small(disk)); err == nil && !holdsAll(opened, n) {
 							t.Fatalf("%s at byte %d of %s lost entry %d silently", name, at, file, n)
 						}
 					}
 				}
+				disk := crash(fs)
+				check(t, disk.Remove(file))
+				if _, err := Open(small(disk)); !errors.Is(err, ErrCorrupt) {
+					t.Fatalf("without %s, which has entry %d: got %v", file, n, err)
+				}
 			}
 		})
 	}
 }
 
-// A replica that is not the only copy does not sync its mark, and is then an old disk without knowing it.
+// A small write is read from its copy, and a large one is refused.
 func TestDamageToTheLastSyncBeforeAPowerCut(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	l := must(Open(small(fs)))
-	fill(l.Group(1, 1, 0, 0), 2)
-	fs = afterPowerCut(fs)
-	data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))
-	data[bytes.Index(data, payload(2))]++
-	var verdict error
-	if opened, err := Open(small(fs)); err == nil && holdsAll(opened, 1) {
-		verdict = errors.New("the damaged entry was dropped as a torn write")
-	} else if !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("got %v", err)
+	for _, padding := range []int{0, maxCopyBytes} {
+		fs := vfs.NewCrashableMem()
+		l := must(Open(Options{FS: fs, Dir: "log"}))
+		g := l.Group(1, 1, 0, 0)
+		fill(g, 1)
+		l.Group(2, 1, 0, 0).Append(nil, []*raftpb.Entry{entry(1, 1, make([]byte, padding))})
+		fill(g, 1)
+		fs = afterPowerCut(fs)
+		data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))
+		data[bytes.Index(data, payload(2))]++
+		opened, err := Open(small(fs))
+		if padding > 0 && !errors.Is(err, ErrCorrupt) || padding == 0 && (err != nil || !holdsAll(opened, 2)) {
+			t.Fatalf("with %d bytes more, the entry is lost or the error is %v", padding, err)
+		}
+		if padding == 0 && !holdsAll(must(Open(small(afterPowerCut(fs)))), 2) {
+			t.Fatal("the entry was not written back")
+		}
 	}
-	knownbug.Shows(t, "dropped as a torn write", verdict)
+}
+
+// The power fails in the next sync, which tears both the frame that would have vouched for the last and its note.
+func TestDamageBeforeATornSync(t *testing.T) {
+	for acknowledged := uint64(1); acknowledged <= 4; acknowledged++ {
+		fs := vfs.NewCrashableMem()
+		l := must(Open(Options{FS: fs, Dir: "log"}))
+		g, file := l.Group(1, 1, 0, 0), "log/"+l.current.name()
+		fill(g, int(acknowledged))
+		end, slot := l.current.offset(l.end()), l.writer.folder.mark.slot
+		fill(g, 1)
+		fs = afterPowerCut(fs)
+		data := must(fs.UnsafeGetFileDataBuffer(file))
+		clear(data[end-1:])
+		clear(must(fs.UnsafeGetFileDataBuffer(file + markSuffix))[slot*slotBytes:][:noteHeaderBytes])
+		if opened, err := Open(small(fs)); !errors.Is(err, ErrCorrupt) && !holdsAll(opened, acknowledged) {
+			t.Errorf("entry %d was lost silently", acknowledged)
+		}
+	}
 }
 
 // What a start has found in the log is as good as synced, and may be acknowledged.
@@ -119,6 +140,9 @@ func TestDamagedMarkIsHarmless(t *testing.T) {
 	fs, files := closedLog(t)
 	mark := files[len(files)-1] + markSuffix
 	for at := range contents(fs, mark) {
+		if at%slotBytes > 256 { // nothing has been written there
+			continue
+		}
 		disk := afterKill(fs)
 		must(disk.UnsafeGetFileDataBuffer(mark))[at] ^= 0x40
 		if !holdsAll(must(Open(small(disk))), 12) {

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,7 +25,7 @@ func (l *Log) recover() error {
 	if err := dir.load(); err != nil {
 		return err
 	}
-	marked, err := dir.readMark()
+	notes, err := dir.readMark()
 	if err != nil || len(dir.segments) == 0 {
 		return err
 	}
@@ -49,11 +50,25 @@ func (l *Log) recover() error {
 	if first.start > r.floor {
 		return fmt.Errorf("%w: the files before %s are missing", ErrCorrupt, first.name())
 	}
+	// The frames that have not been vouched for start here.
+	unsure := max(r.synced, last.start)
+	var marked uint64
+	slices.SortFunc(notes, func(a, b note) int { return cmp.Compare(a.synced, b.synced) })
+	for _, n := range notes {
+		if marked = n.synced; max(n.synced, last.start) > end || end >= n.synced+uint64(len(n.frames)) {
+			continue
+		}
+		from, copied := end, n.frames[end-n.synced:]
+		if end, err = r.frames(last, copied, from); err != nil {
+			return err
+		}
+		data = append(data[:last.offset(from)], slices.Concat(copied[:end-from], data[min(last.offset(end), int64(len(data))):])...)
+	}
 	// A file that ends in its trailer is whole. It was copied before the mark was, and is merely an older log.
 	if end < marked && !bytes.HasPrefix(data[last.offset(end):], last.trailer(end)) {
 		return last.corrupt(end, "a frame that had been synced is cut short or fails its checksum")
 	}
-	if err := last.rewrite(data, max(r.synced, last.start), end); err != nil {
+	if err := last.rewrite(data, unsure, end); err != nil {
 		return err
 	}
 	l.open.start = end
@@ -63,10 +78,9 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	if err := dir.setMark(l.segments[len(l.segments)-1], end); err != nil {
-		return err
-	}
-	return dir.syncMark()
+	// Both slots are written, since a later frame may take the place of one that a note has a copy of.
+	last = l.segments[len(l.segments)-1]
+	return cmp.Or(dir.setMark(last, note{synced: end}), dir.setMark(last, note{synced: end}))
 }
 
 // segment replays one file, and returns the position after its last whole frame.
@@ -74,13 +88,19 @@ func (r *recovery) segment(s *segment, data []byte) (uint64, error) {
 	if err := s.readHeader(data); err != nil {
 		return 0, err
 	}
-	for end := s.start; ; {
-		rest := data[s.offset(end):]
+	end, err := r.frames(s, data[segmentHeaderBytes:], s.start)
+	if err == nil && s.wasSynced(data[s.offset(end):], end) {
+		err = s.corrupt(end, "a frame that had been synced fails its checksum")
+	}
+	return end, err
+}
+
+// frames replays the whole frames that data starts with, which belong at a position of s, and returns the position after them.
+func (r *recovery) frames(s *segment, data []byte, start uint64) (uint64, error) {
+	for end := start; ; {
+		rest := data[end-start:]
 		body, ok := s.frameBody(rest, end)
 		if !ok {
-			if s.wasSynced(rest, end) {
-				return 0, s.corrupt(end, "a frame that had been synced fails its checksum")
-			}
 			return end, nil
 		}
 		d := decoder{rest: body, end: end + frameHeaderBytes + uint64(len(body))}

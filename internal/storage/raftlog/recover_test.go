@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,6 +25,9 @@ type cachingFS struct {
 
 func (c *cachingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.MemFS.OpenReadWrite(name, category)
+	if strings.HasSuffix(name, markSuffix) {
+		return f, err
+	}
 	return cachedFile{f, c}, err
 }
 

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 )
@@ -14,8 +15,6 @@ type batch struct {
 	data    []byte     // whole frames
 	begins  []*segment // to create; each starts at a frame of data
 	retires []*segment // to delete once data is durable
-	// onlyCopy says that no other node need have data before it is acknowledged.
-	onlyCopy bool
 }
 
 func (b *batch) end() uint64 { return b.start + uint64(len(b.data)) }
@@ -38,7 +37,6 @@ func (b *batch) moveTo(next *batch) {
 		next.data = append(next.data, b.data...)
 		next.begins = append(next.begins, b.begins...)
 		next.retires = append(next.retires, b.retires...)
-		next.onlyCopy = next.onlyCopy || b.onlyCopy
 	}
 	b.reset(end)
 }
@@ -116,11 +114,6 @@ func (w *writer) write(b *batch) error {
 	if err := w.append(b.data[w.durable-b.start:]); err != nil {
 		return err
 	}
-	if b.onlyCopy {
-		if err := w.folder.syncMark(); err != nil {
-			return err
-		}
-	}
 	for _, s := range b.retires {
 		if err := w.folder.retire(s); err != nil {
 			return err
@@ -129,19 +122,23 @@ func (w *writer) write(b *batch) error {
 	return nil
 }
 
-// append adds whole frames to the current segment and syncs them.
+// append adds whole frames to the current segment, and syncs them and a note in the mark.
 func (w *writer) append(frames []byte) error {
 	if len(frames) == 0 {
 		return nil
 	}
-	s := w.current
-	s.finishFrames(frames, w.durable)
-	if err := s.writeAt(frames, w.durable, w.folder.SegmentBytes); err != nil {
+	s, dir, start := w.current, w.folder, w.durable
+	s.finishFrames(frames, start)
+	if err := s.writeAt(frames, start, dir.SegmentBytes); err != nil {
 		return err
 	}
-	if err := s.file.SyncData(); err != nil {
-		return err
+	var synced, marked error
+	syncFrames := func() { synced = s.file.SyncData() }
+	if len(frames) <= maxCopyBytes && s == dir.mark.segment {
+		dir.Together(syncFrames, func() { marked = dir.setMark(s, note{start, frames}) })
+	} else if syncFrames(); synced == nil {
+		marked = dir.setMark(s, note{synced: start + uint64(len(frames))})
 	}
 	w.durable += uint64(len(frames))
-	return w.folder.setMark(s, w.durable)
+	return cmp.Or(synced, marked)
 }
