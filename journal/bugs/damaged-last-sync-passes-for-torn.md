@@ -7,24 +7,30 @@ With three nodes it took damage on both holders, or on one if the operator then 
 
 **Cause.** Only a later frame could show that an earlier one had been synced. The last had none, for up to half a second on an idle node.
 
-**Fix.** The `.newest` file, which was empty, holds the synced position. It is written after each sync and before any acknowledgement. A log that ends short of it is refused by name.
-A range's only voter also syncs that file, since no other disk has the write.
+**Fix.** The `.newest` file, which was empty, is a mark that vouches for every write before it is acknowledged. For a large write it takes the synced position, in a second sync. A log that ends short of that is refused by name.
+A write under 32 KiB is copied into it instead, and both files sync at once. A start replays whichever is whole. It has two slots, so a torn sync does not take what vouches for the one before.
 
 | Option | Why not |
 |---|---|
 | An empty frame after each sync | It shares a sector with what it vouches for, so a lost sector or a file cut short takes both. |
 | The position in the segment's header | That is a new format, and each sync would rewrite the sector that the whole file depends on. |
-| Sync the mark on every node | Two fsyncs in a row for every write. A replica that lost its last sync is an old disk, and after a crash it already asks the other voters what it may have forgotten. |
+| Sync the mark only on a range's only voter | Our first fix. After a power cut, damage on every holder still lost the write, and so did damage on one that was then trusted. |
+| Sync it only on leaders | A damaged follower that is trusted while its leader is off loses the write. |
+| Always sync the position afterwards | Built, and right. But a disk that takes 450 ms to sync could then no longer lead: `TestSlowNodeLeadsWhereNobodyElseCan` failed for 17 seeds of 40, against none. |
+| A checksum for each sector | A sector that has gone to zeros, or a file cut short, still looks like one that was never written. |
 | Refuse every tail that is not zeros | A real torn write would then stop the node, and recycled files end in leftovers. |
 
 The mark alone would refuse a copy of a running node's folder, which takes the segment a moment before the mark. So each write also ends in a **trailer** that the next overwrites. A file that
 ends in its trailer is whole and merely older. To the released builds a trailer is a torn frame, and they ignore the mark's contents, so the format is unchanged.
 
-**What is left.** The power must fail, and the last sync before it be damaged, on every node that held the write, or on one that is then trusted while the other is off.
+The mark's renaming was not synced either, so after a power cut the loss of a new segment's whole file went unnoticed.
 
-**Tests.** `TestDamageToTheLastSyncIsNotTakenForATornWrite` flips, cuts and zeroes at every byte. `TestOnlyVoterNoticesDamageAfterPowerLoss` does it in the simulator.
+**What is left.** Damage to both the last write and the mark, which is another file.
 
-**Cost.** Two small writes to the kernel's cache for each sync. In a cluster of one node, a second fsync for each write.
+**Tests.** `TestDamageToTheLastSyncIsNotTakenForATornWrite` flips, cuts and zeroes at every byte, after a kill and after a power cut. `TestDamageToTheLastSyncBeforeAPowerCut` has a small and a large write,
+and `TestOneOfThreeVotersNoticesDamageAfterPowerLoss` a whole node. The first case passed 75 runs of 75, over its variants. Those kill processes, and do not cut the power.
+
+**Cost.** Twice the fsyncs, and small writes go to disk twice. On a busy virtual disk, the median for 1 KB was 295 µs with one sync, 499 with two at once and 622 with two in a row.
 
 The change moved the simulator's random draws, and `TestGroupsUnderCrashes` then found no moment to strike at. It waited 5 s for a message that comes about every 2 s, and so failed for 1 seed in 40 before and 5 after,
 while transactions flowed as usual. It waits for up to a minute, and its checks are unchanged. The first case's variant with `trust` needed a copy that does not trust a node which has refused to start.

@@ -75,10 +75,11 @@ func (f *folder) setMark(s *segment, n note) error {
 	}
 	data := le.AppendUint64(m.buffer[:0], n.synced)
 	data = le.AppendUint32(le.AppendUint32(data, checksum(data)), uint32(len(n.frames)))
-	m.buffer, m.slot = append(data, n.frames...), 1-m.slot
-	if _, err := m.file.WriteAt(m.buffer, (1-m.slot)*slotBytes); err != nil {
+	data = append(data, n.frames...)
+	if _, err := m.file.WriteAt(data, m.slot*slotBytes); err != nil {
 		return err
 	}
+	m.buffer, m.slot = data, 1-m.slot
 	return m.file.SyncData()
 }
 
