@@ -61,10 +61,10 @@ func (p *Preview) findExpired(ctx context.Context, policy *pb.Policy, edges []ed
 // countHeld adds the keys that as of To held a chosen write of (after, upTo].
 func (p *Preview) countHeld(ctx context.Context, spans []*pb.Span, after, upTo Timestamp) error {
 	filter := p.meant.Rule.Filter.CloneVT()
-	if filter.Until = rows.Earlier(filter.Until, int64(upTo)); len(spans) == 0 || filter.Until <= int64(after) {
+	if filter.Until = rows.Earlier(filter.Until, int64(upTo)); len(spansOf(spans)) == 0 || filter.Until <= int64(after) {
 		return nil
 	}
-	q := query{spans: each(spans, spanOf), opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}}
+	q := query{spans: spansOf(spans), opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}}
 	q.kind = &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: int64(p.To), Filter: filter, HeldAfter: int64(after)}}}
 	var err error
 	if q.at, err = p.client.instant(ctx, q.spans, AsOfNow, p.To); err != nil {

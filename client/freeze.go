@@ -26,7 +26,7 @@ type Freeze struct {
 
 func freezeOf(f *pb.Freeze) Freeze {
 	return Freeze{
-		Name: f.Name, Spans: each(f.Spans, spanOf), Filter: filterOf(f.Filter), Owner: f.Owner,
+		Name: f.Name, Spans: spansOf(f.Spans), Filter: filterOf(f.Filter), Owner: f.Owner,
 		At: Timestamp(f.At), Expires: Timestamp(f.Expires), Releasing: f.Released, Partial: f.Partial,
 	}
 }

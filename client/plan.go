@@ -23,7 +23,7 @@ import (
 type RewindPlan struct {
 	// Spans may number MaxRewindSpans, or without a filter MaxRewindKeys if each is one key.
 	Spans []Span
-	// To may be 0 if the filter names tags. It then means just before their first write in the retention window.
+	// To may be 0 if Filter.NamesTags. It then means just before their first write in the retention window.
 	To     Timestamp
 	Filter Filter
 	// OnlyTag adds a tag to Filter.Tags, unless it is empty. Prefer those: an empty tag there is an error,
@@ -93,7 +93,8 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 	return start, err
 }
 
-func (f Filter) namesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 }
+// NamesTags reports whether a filter chooses only tags that it names, so that their first write can stand for a plan's To.
+func (f Filter) NamesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 && !f.Untagged }
 
 // holder takes a pin. A preview goes on without one if the meta range is slow. A start needs that range anyway, and waits.
 type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (*route.Pin, error)
@@ -101,7 +102,7 @@ type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (
 // complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
 // pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
 func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
-	find := plan.To == 0 && plan.Undo == 0 && plan.filter().namesTags()
+	find := plan.To == 0 && plan.Undo == 0 && plan.filter().NamesTags()
 	if find {
 		plan.To = 1
 	}
@@ -118,7 +119,7 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from))
 		spans := plan.Spans
 		if pinned && !pin.Held() {
-			spans = each(switched, spanOf)
+			spans = spansOf(switched)
 		}
 		if pinned && len(start.Leave) > 0 && pb.Is(err, pb.Code_TOO_OLD) {
 			pin.Release()

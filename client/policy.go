@@ -20,7 +20,7 @@ type Pin struct {
 }
 
 func pinOf(p *pb.Pin) Pin {
-	return Pin{Name: p.GetName(), Spans: each(p.GetSpans(), spanOf), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires()), Partial: p.GetPartial()}
+	return Pin{Name: p.GetName(), Spans: spansOf(p.GetSpans()), At: Timestamp(p.GetAt()), Owner: p.GetOwner(), Expires: Timestamp(p.GetExpires()), Partial: p.GetPartial()}
 }
 
 // Pin adds a pin, and returns it. An at of 0 means the earliest readable time, and AsOfNow the present.

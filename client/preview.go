@@ -72,7 +72,7 @@ type ChangeOptions struct {
 // query asks the ranges what the rewind changes if it commits just after at.
 func (r rewinding) query(at Timestamp, opts ChangeOptions, summary bool) query {
 	return query{
-		spans: each(r.switched, spanOf), at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
+		spans: spansOf(r.switched), at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 		kind: &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
 			To: r.To, OnlyTag: r.OnlyTag, Rule: r.Rule, Summary: summary,
 			ConflictsOnly: opts.ConflictsOnly, DoubtfulOnly: opts.DoubtfulOnly, Discarded: opts.Discarded,
@@ -158,7 +158,7 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 
 func (p *Preview) compute(ctx context.Context) error {
 	c, meant := p.client, p.meant
-	at, err := c.instant(ctx, each(meant.Spans, spanOf), AsOfNow, p.To)
+	at, err := c.instant(ctx, spansOf(meant.Spans), AsOfNow, p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
 	}
@@ -271,14 +271,14 @@ func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (mea
 		meant, err = c.meaning(ctx, start)
 	}
 	if meant.list = list.without(start.GetLeave()); err == nil {
-		at, err = c.instant(ctx, each(meant.Spans, spanOf), at, Timestamp(meant.To))
+		at, err = c.instant(ctx, spansOf(meant.Spans), at, Timestamp(meant.To))
 	}
 	return meant, at, err
 }
 
 // checkWindow refuses a rewind whose To has left the window. A node that has kept its plan would not notice.
 func (c *Client) checkWindow(ctx context.Context, r rewinding, at Timestamp) error {
-	_, err := total(c.pages(ctx, query{spans: each(r.switched, spanOf), at: at, limit: 1, kind: vacancies(r.To)}), func(*pb.PageResult) {})
+	_, err := total(c.pages(ctx, query{spans: spansOf(r.switched), at: at, limit: 1, kind: vacancies(r.To)}), func(*pb.PageResult) {})
 	return err
 }
 

@@ -107,8 +107,8 @@ func rewindOf(j *pb.Job) Rewind {
 		return Rewind{}
 	}
 	r := Rewind{
-		ID: j.Id, Spans: each(j.Spans, spanOf), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial,
-		Filter: filterOf(j.Rule.GetFilter()), Leave: each(j.Leave, spanOf), Dependents: Dependents(j.Rule.GetDependents()),
+		ID: j.Id, Spans: spansOf(j.Spans), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial,
+		Filter: filterOf(j.Rule.GetFilter()), Leave: spansOf(j.Leave), Dependents: Dependents(j.Rule.GetDependents()),
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,

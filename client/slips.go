@@ -25,7 +25,7 @@ func (c *Client) CheckPlan(ctx context.Context, plan RewindPlan) ([]Warning, err
 		return nil, err
 	}
 	defer p.Close()
-	at, err := c.instant(ctx, each(p.meant.Spans, spanOf), AsOfNow, p.To)
+	at, err := c.instant(ctx, spansOf(p.meant.Spans), AsOfNow, p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
 	}
@@ -147,7 +147,7 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
 // that pins hold for longer than the rest. It then looks for those that are older still.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	if !p.Filter.namesTags() || p.Filter.Transaction.Given() {
+	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.Transaction.Given() {
 		return nil
 	}
 	policy, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
@@ -165,7 +165,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	rest, edges := p.meant.switched, []edge(nil)
 	for _, pin := range slices.SortedFunc(slices.Values(policy.GetPolicy().GetPins()), func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) }) {
 		part := keys.Common(rest, pin.Spans)
-		if err != nil || len(part) == 0 || Timestamp(pin.At) >= searched {
+		if err != nil || len(spansOf(part)) == 0 || Timestamp(pin.At) >= searched {
 			continue
 		}
 		var n uint64
@@ -174,7 +174,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 			continue
 		}
 		if rest, edges = keys.Subtract(rest, part), append(edges, edge{part, Timestamp(pin.At)}); n > 0 {
-			p.pinnedEarlier, p.pinnedSpans = p.pinnedEarlier+n, append(p.pinnedSpans, each(part, spanOf)...)
+			p.pinnedEarlier, p.pinnedSpans = p.pinnedEarlier+n, append(p.pinnedSpans, spansOf(part)...)
 		}
 	}
 	if err == nil {
@@ -185,7 +185,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 
 // chosenBetween counts the chosen writes after from and up to a time. With inForce, it leaves out those that rewinds have taken back since.
 func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp, inForce bool) (uint64, Timestamp, error) {
-	q := query{spans: each(spans, spanOf), at: upTo}
+	q := query{spans: spansOf(spans), at: upTo}
 	n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
 	if err != nil || first == 0 || !inForce {
 		return n, first, err
@@ -204,6 +204,6 @@ func (p *Preview) findUnpinned(ctx context.Context) error {
 	}
 	resp, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
 	pinned := keys.Normalize(slices.Concat(keys.PinnedByName(resp.GetPolicy().GetPins(), p.meant.To), p.meant.Spans))
-	p.Unpinned = each(keys.Subtract([]*pb.Span{keys.All()}, pinned), spanOf)
+	p.Unpinned = spansOf(keys.Subtract([]*pb.Span{keys.All()}, pinned))
 	return err
 }

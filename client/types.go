@@ -97,7 +97,7 @@ func (s Span) wire() (*pb.Span, error) {
 		return keys.All(), nil
 	case len(s.Start) == 0 && len(s.End) == 0:
 		return nil, errorf(ErrInvalid, "the span or prefix is empty; every key has to be asked for as such")
-	case len(s.Start) == 0 && bytes.Equal(s.End, []byte{0}):
+	case s.belowEveryKey():
 		return nil, errorf(ErrInvalid, "the key is empty")
 	case !keys.Below(s.Start, s.End):
 		return nil, errorf(ErrInvalid, "the span %v is empty: its end must come after its start", s)
@@ -123,6 +123,11 @@ func spanOf(s *pb.Span) Span {
 	}
 	return Span{s.Start, s.End}
 }
+
+// spansOf leaves out the span below the lowest key. It holds nothing, but is what remains when the lowest keys are taken from keys.All.
+func spansOf(set []*pb.Span) []Span { return slices.DeleteFunc(each(set, spanOf), Span.belowEveryKey) }
+
+func (s Span) belowEveryKey() bool { return len(s.Start) == 0 && bytes.Equal(s.End, []byte{0}) }
 
 // Version is what a key held from one timestamp on.
 type Version struct {

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() { register(groupRecover, rewindCommand) }
@@ -95,7 +94,7 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 	}
 	switch {
 	case f.only.Given():
-	case !f.to.given() && !view.NamesTags(f.filter.writers()):
+	case !f.to.given() && !f.filter.writers().NamesTags():
 		return plan, usagef("say what time to go back to, as in --to 14:01 or --to -10m; `ebb activity` helps to find it")
 	case f.filter.writers().Empty() && !f.filter.until.given() && (given("dependents") || given("max-discards")):
 		return plan, usagef("without a filter, every write since that time is discarded, so --dependents and --max-discards do not apply; " +

@@ -100,7 +100,7 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	switch f := plan.Filter; {
 	case cmp.Or(errs[:]...) != nil:
 		return plan, cmp.Or(errs[:]...)
-	case plan.To == 0 && !view.NamesTags(f):
+	case plan.To == 0 && !f.NamesTags():
 		return plan, errNoTime
 	case f.Until != 0 && f.Until <= plan.To:
 		return plan, mistakef("“Up to” must be after the time to go back to")

@@ -294,6 +294,3 @@ func FreezeState(f client.Freeze) string {
 	}
 	return "frozen"
 }
-
-// NamesTags reports whether a filter chooses only tags that it names, so that their first write can stand for a time.
-func NamesTags(f client.Filter) bool { return len(f.Tags)+len(f.TagPrefixes) > 0 && !f.Untagged }
