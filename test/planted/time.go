@@ -26,6 +26,16 @@ func init() {
 			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
 		}},
 
+		{name: "order: stamping before the echo", scenario: "TestPausedLeaderStampsAboveWhatItMissed", takesPeers: true, edits: []edit{
+			{"kv/replica/confirm.go", "if c.heard || q.Meta ||", "if true || q.Meta ||"},
+		}},
+		{name: "order: acknowledging at once", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
+			{"cluster/node/order.go", "if at == 0 {", "if true {"},
+		}},
+		{name: "order: leaving no margin for the silent", scenario: "TestLaterWriteIsStampedLaterAcrossAPartition", edits: []edit{
+			{"cluster/announce/announce.go", "physical-p.margin(now).Microseconds()", "math.MaxInt64"},
+		}},
+
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
 			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},

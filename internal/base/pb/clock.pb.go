@@ -285,6 +285,70 @@ func (x *ClockReading) GetWall() int64 {
 	return 0
 }
 
+// Announce moves a node's clock past the writes that the sender is about to acknowledge. It came with cluster version 3.
+// The answer is a timestamp that the node has passed.
+type Announce struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// The sender's physical time.
+	Physical int64 `protobuf:"varint,2,opt,name=physical,proto3" json:"physical,omitempty"`
+	// The node is to tell all the others, and to answer with what they have passed.
+	Onward        bool `protobuf:"varint,3,opt,name=onward,proto3" json:"onward,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announce) Reset() {
+	*x = Announce{}
+	mi := &file_clock_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announce) ProtoMessage() {}
+
+func (x *Announce) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announce.ProtoReflect.Descriptor instead.
+func (*Announce) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Announce) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Announce) GetPhysical() int64 {
+	if x != nil {
+		return x.Physical
+	}
+	return 0
+}
+
+func (x *Announce) GetOnward() bool {
+	if x != nil {
+		return x.Onward
+	}
+	return false
+}
+
 type Clocks_Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -296,7 +360,7 @@ type Clocks_Node struct {
 
 func (x *Clocks_Node) Reset() {
 	*x = Clocks_Node{}
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +372,7 @@ func (x *Clocks_Node) String() string {
 func (*Clocks_Node) ProtoMessage() {}
 
 func (x *Clocks_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +423,11 @@ const file_clock_proto_rawDesc = "" +
 	"\treference\x18\x02 \x01(\x03R\treference\">\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
-	"\x04wall\x18\x02 \x01(\x03R\x04wallB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\"N\n" +
+	"\bAnnounce\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
+	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +
+	"\x06onward\x18\x03 \x01(\bR\x06onwardB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -373,17 +441,18 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_clock_proto_goTypes = []any{
 	(*GetClocks)(nil),    // 0: ebb.v1.GetClocks
 	(*StepClock)(nil),    // 1: ebb.v1.StepClock
 	(*Clocks)(nil),       // 2: ebb.v1.Clocks
 	(*ReadClock)(nil),    // 3: ebb.v1.ReadClock
 	(*ClockReading)(nil), // 4: ebb.v1.ClockReading
-	(*Clocks_Node)(nil),  // 5: ebb.v1.Clocks.Node
+	(*Announce)(nil),     // 5: ebb.v1.Announce
+	(*Clocks_Node)(nil),  // 6: ebb.v1.Clocks.Node
 }
 var file_clock_proto_depIdxs = []int32{
-	5, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
+	6, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -402,7 +471,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

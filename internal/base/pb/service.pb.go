@@ -162,6 +162,7 @@ type Request struct {
 	//	*Request_GetClocks
 	//	*Request_StepClock
 	//	*Request_ReadClock
+	//	*Request_Announce
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -743,6 +744,15 @@ func (x *Request) GetReadClock() *ReadClock {
 	return nil
 }
 
+func (x *Request) GetAnnounce() *Announce {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -944,6 +954,10 @@ type Request_ReadClock struct {
 	ReadClock *ReadClock `protobuf:"bytes,92,opt,name=read_clock,json=readClock,proto3,oneof"`
 }
 
+type Request_Announce struct {
+	Announce *Announce `protobuf:"bytes,93,opt,name=announce,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1042,12 +1056,14 @@ func (*Request_StepClock) isRequest_Op() {}
 
 func (*Request_ReadClock) isRequest_Op() {}
 
+func (*Request_Announce) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Clock int64                  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Error *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// The answer to Instant, Now, Probe and Hold.
+	// The answer to Instant, Now, Probe, Hold and Announce.
 	At     int64   `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	// The node has more work waiting than it wants, so the caller should keep fewer requests in flight.
@@ -1756,7 +1772,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xe4\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x94\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1833,7 +1849,8 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
-	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
+	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x12.\n" +
+	"\bannounce\x18] \x01(\v2\x10.ebb.v1.AnnounceH\x00R\bannounceB\x04\n" +
 	"\x02op\"\xc3\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
@@ -1955,33 +1972,34 @@ var file_service_proto_goTypes = []any{
 	(*GetClocks)(nil),       // 51: ebb.v1.GetClocks
 	(*StepClock)(nil),       // 52: ebb.v1.StepClock
 	(*ReadClock)(nil),       // 53: ebb.v1.ReadClock
-	(*Error)(nil),           // 54: ebb.v1.Error
-	(*Permit)(nil),          // 55: ebb.v1.Permit
-	(*GetResult)(nil),       // 56: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 57: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 58: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 59: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 60: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 61: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 62: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 63: ebb.v1.LookupResult
-	(*Policy)(nil),          // 64: ebb.v1.Policy
-	(*Pin)(nil),             // 65: ebb.v1.Pin
-	(*Status)(nil),          // 66: ebb.v1.Status
-	(*NodeStatus)(nil),      // 67: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 68: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 69: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 70: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 71: ebb.v1.ControlResult
-	(*Job)(nil),             // 72: ebb.v1.Job
-	(*JobList)(nil),         // 73: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 74: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 75: ebb.v1.UserList
-	(*User)(nil),            // 76: ebb.v1.User
-	(*FreezeList)(nil),      // 77: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 78: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 79: ebb.v1.ClockReading
-	(*Span)(nil),            // 80: ebb.v1.Span
+	(*Announce)(nil),        // 54: ebb.v1.Announce
+	(*Error)(nil),           // 55: ebb.v1.Error
+	(*Permit)(nil),          // 56: ebb.v1.Permit
+	(*GetResult)(nil),       // 57: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 58: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 59: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 60: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 61: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 62: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 63: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 64: ebb.v1.LookupResult
+	(*Policy)(nil),          // 65: ebb.v1.Policy
+	(*Pin)(nil),             // 66: ebb.v1.Pin
+	(*Status)(nil),          // 67: ebb.v1.Status
+	(*NodeStatus)(nil),      // 68: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 69: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 70: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 71: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 72: ebb.v1.ControlResult
+	(*Job)(nil),             // 73: ebb.v1.Job
+	(*JobList)(nil),         // 74: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 75: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 76: ebb.v1.UserList
+	(*User)(nil),            // 77: ebb.v1.User
+	(*FreezeList)(nil),      // 78: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 79: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 80: ebb.v1.ClockReading
+	(*Span)(nil),            // 81: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2034,42 +2052,43 @@ var file_service_proto_depIdxs = []int32{
 	51, // 47: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
 	52, // 48: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
 	53, // 49: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	54, // 50: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	55, // 51: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	56, // 52: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	57, // 53: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	58, // 54: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	59, // 55: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	60, // 56: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	61, // 57: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 58: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	62, // 59: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	63, // 60: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	64, // 61: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	65, // 62: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	66, // 63: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	67, // 64: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	68, // 65: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	69, // 66: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	70, // 67: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	71, // 68: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	72, // 69: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	73, // 70: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	74, // 71: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	75, // 72: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	76, // 73: ebb.v1.Response.user:type_name -> ebb.v1.User
-	77, // 74: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	78, // 75: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	79, // 76: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 77: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	58, // 78: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	80, // 79: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 80: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	54, // 50: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
+	55, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	56, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	57, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	58, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	59, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	60, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	61, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	62, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 59: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	63, // 60: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	64, // 61: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	65, // 62: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	66, // 63: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	67, // 64: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	68, // 65: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	69, // 66: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	70, // 67: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	71, // 68: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	72, // 69: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	73, // 70: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	74, // 71: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	75, // 72: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	76, // 73: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	77, // 74: ebb.v1.Response.user:type_name -> ebb.v1.User
+	78, // 75: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	79, // 76: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	80, // 77: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 78: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	59, // 79: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	81, // 80: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 81: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2138,6 +2157,7 @@ func file_service_proto_init() {
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
 		(*Request_ReadClock)(nil),
+		(*Request_Announce)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),

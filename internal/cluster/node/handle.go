@@ -49,6 +49,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 			reply(pb.Failure(err))
 			return
 		}
+		reply = m.inOrder(req, reply)
 	}
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Resolve,
@@ -76,6 +77,8 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		}
 	case *pb.Request_ReadClock:
 		reply(m.readClock(req.GetReadClock()))
+	case *pb.Request_Announce:
+		m.announcer.Answer(req.GetAnnounce(), reply)
 	case *pb.Request_Init:
 		n.serve(n.ctx, req, reply, n.found)
 	case *pb.Request_Bootstrap:

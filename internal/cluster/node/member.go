@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/announce"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
@@ -38,6 +39,7 @@ type member struct {
 	jobs        *rewind.Jobs
 	coordinator *txn.Coordinator
 	control     *control.Controller
+	announcer   *announce.Announcer
 
 	// ctx ends when the node closes, or learns that it has left the cluster.
 	ctx    context.Context
@@ -100,6 +102,9 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return nil
 	}
 	m.records = meta.New(m.rt, m.router)
+	m.announcer = announce.New(announce.Config{
+		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,
+	})
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
 		Simulated: cfg.Simulated,
@@ -134,6 +139,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 func (m *member) run() {
 	beside := sched.NewGroup(m.rt)
 	beside.Go(m.keepTime)
+	beside.Go(func() { m.announcer.Run(m.ctx) })
 	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)
 	beside.Go(m.keepCallingFirst)

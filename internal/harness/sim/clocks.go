@@ -41,6 +41,8 @@ type timekeeping struct {
 	// misled is the true time from which they may have moved it any distance, or 0.
 	misled  time.Duration
 	freezes int
+	// frozen has the pauses of machines with their clocks.
+	frozen []*outage
 	// starting has when each process first said that it did not know the time.
 	starting map[*life]time.Duration
 	// led has the processes that have spoken as a range's leader.

@@ -29,7 +29,10 @@ func (c *cluster) freezeMachine(m *machine) (undo func()) {
 	p, began := m.life.process, c.world.Now()
 	p.Freeze()
 	c.freezes++
+	pause := &outage{from: began}
+	c.frozen = append(c.frozen, pause)
 	return func() {
+		pause.to = c.world.Now()
 		p.Resume()
 		c.setWallClockSoon(m, began)
 	}

@@ -17,6 +17,14 @@ import (
 
 const claimant = 7
 
+// leaveOnlyEchoes cuts a leader off, but for the bare pings and echoes without which it would stamp nothing.
+func (c *cluster) leaveOnlyEchoes(m *machine) {
+	c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		p, _ := message.(*pb.Packet)
+		return 0, (from == m.address || to == m.address) && (p.GetHeartbeat() != nil || len(p.GetMessages()) > 0)
+	}
+}
+
 // claimAt takes a turn at key "a" on one machine, and returns what it is shown.
 func (c *cluster) claimAt(m *machine) *pb.Version {
 	a := c.newActor()
@@ -52,7 +60,7 @@ func TestTimestampShownToAClaimantIsNeverReused(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r := c.replicasOf("a")
 		at, began := c.write("a"), c.world.Now()
-		defer c.isolate(r[0])()
+		c.leaveOnlyEchoes(r[0])
 		var shown int64
 		for c.world.Now() < began+lease.Duration-lease.Interval {
 			ahead := at + (c.world.Now() - began).Microseconds() + hlc.MaxOffset - 10_000
@@ -83,9 +91,10 @@ func TestUpdateDoesNotReturnAnErrorThatRestsOnALostWrite(t *testing.T) {
 		leader, a := c.replicasOf("a")[0], c.newActor()
 		at := c.write("a")
 		a.get(0, "a")
-		defer c.isolate(leader)()
+		c.leaveOnlyEchoes(leader)
 		c.driver.Go(func() { c.putAt(leader, at) })
 		c.driver.Sleep(10 * time.Millisecond)
+		defer c.isolate(leader)()
 		c.claimAt(leader) // so that the update finds a queue, and joins it
 
 		a.timeout = 10 * time.Second

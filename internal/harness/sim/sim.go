@@ -143,7 +143,7 @@ func run(w *world.World, opts Options, s shape, script func(*cluster)) Result {
 	})
 	if err == nil {
 		c.witness.testify(c.txns)
-		err = cmp.Or(c.record.Check(), c.checkTimestamps(), c.checkExpiry())
+		err = cmp.Or(c.record.Check(), c.checkTimestamps(), c.checkStampOrder(), c.checkExpiry())
 	}
 	c.tally()
 	return Result{Err: err, Trace: w.Trace(), Counts: c.counts}

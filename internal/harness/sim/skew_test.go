@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -29,8 +27,10 @@ type skew struct {
 	delay func(message any) time.Duration
 }
 
-func playSkewed(t *testing.T, script func(*skew)) {
-	s := calm(6)
+func playSkewed(t *testing.T, script func(*skew)) { playSkewedOn(t, 6, script) }
+
+func playSkewedOn(t *testing.T, nodes int, script func(*skew)) {
+	s := calm(nodes)
 	s.splitKeys = []string{"b", "d", "f", "h", "j", "l"}
 	play(t, s, func(c *cluster) {
 		c.driver.Sleep(time.Second)
@@ -128,23 +128,4 @@ func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
 		a.finish(&now.Call, nil)
 		k.record.Instants = append(k.record.Instants, now)
 	})
-}
-
-// Nothing holds an acknowledgement back until every clock has passed its timestamp.
-func TestLaterWriteIsStampedEarlier(t *testing.T) {
-	var verdict error
-	playSkewed(t, func(k *skew) {
-		first, second := k.newActor(), k.newActor()
-		first.scan(0, 0) // learns the routes
-		second.scan(0, 0)
-		k.driver.Sleep(time.Second)
-		k.dragAhead()
-		a, b := first.put("", k.fastKey), second.put("", k.slowKey)
-		k.require("the first write", &a.Call, check.OK)
-		k.require("the second write", &b.Call, check.OK)
-		if b.At < a.At {
-			verdict = fmt.Errorf("the second write is stamped %d µs before the first", a.At-b.At)
-		}
-	})
-	knownbug.Shows(t, "before the first", verdict)
 }

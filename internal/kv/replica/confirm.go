@@ -17,6 +17,9 @@ import (
 // request, so a new kind of answer is covered unless it is excused here. The answer to a logged command
 // does not pass through reply: its commit shows the same thing. Nor is a read at a closed timestamp
 // marked, since every later leader stamps above it, and closedTime counts only what echoes have followed.
+//
+// A write also waits for an echo, before it is stamped. The echo brings the clocks of a quorum, one of which has passed
+// every write that had been acknowledged by then (see package announce). A transaction across ranges hears them as it prepares.
 
 // maxUnconfirmed bounds the answers that one range keeps back.
 const maxUnconfirmed = 8192
@@ -31,6 +34,9 @@ type confirmation struct {
 	turn uint64
 	// safe is the range's safe time as the wait began. The echo shows that too to be closed.
 	safe int64
+
+	// unserved says that the request itself waits, and not its answer. heard says that it has done so.
+	unserved, heard bool
 
 	awaited           bool
 	parts             atomic.Int32
@@ -97,8 +103,27 @@ func (q *Request) awaitEcho() {
 	}
 }
 
-// endWait lets the answer go, or with a refusal replaces it.
+// awaitClocks reports whether a request is a write that must wait for an echo. It is then submitted again, or refused.
+func (r *Replica) awaitClocks(q *Request) bool {
+	t, c := q.GetTxn(), &q.confirmation
+	if c.heard || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !q.Within(r.desc.Span) {
+		return false
+	}
+	if _, leased := r.safeTime(); !leased || r.group.Confirmed() >= c.turn {
+		return false
+	}
+	q.Timeline.Enter(Confirmation, r.now())
+	c.by, c.lead, c.unserved = r, r.lead, true
+	q.awaitEcho()
+	return true
+}
+
+// endWait lets the answer go, or with a refusal replaces it. A request that has yet to be served can only be refused.
 func (q *Request) endWait(refusal *pb.Error) {
+	if q.confirmation.unserved {
+		q.Done(pb.Failure(refusal))
+		return
+	}
 	if refusal != nil {
 		q.confirmation.refusal = pb.Failure(refusal)
 	}
@@ -121,9 +146,10 @@ func (r *Replica) refuseUnconfirmed(lead *leadership) {
 	lead.unconfirmed = nil
 }
 
-// SendConfirmed sends the answers that echoes have confirmed. It returns the earliest turn that any
+// SendConfirmed sends the answers that echoes have confirmed, and serves the writes. It returns the earliest turn that any
 // other waits for, or 0.
 func (e *Env) SendConfirmed() (earliest uint64) {
+	var writes []*Request
 	e.confirming = slices.DeleteFunc(e.confirming, func(r *Replica) bool {
 		if r.noticeTerm(); r.lead == nil {
 			return true
@@ -131,7 +157,12 @@ func (e *Env) SendConfirmed() (earliest uint64) {
 		waiting, confirmed, n := r.lead.unconfirmed, r.group.Confirmed(), 0
 		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
 			r.published = max(r.published, waiting[n].confirmation.safe)
-			waiting[n].endWait(nil)
+			if q := waiting[n]; q.confirmation.unserved {
+				q.Turn, q.confirmation = q.confirmation.turn, confirmation{by: r, heard: true}
+				writes = append(writes, q)
+			} else {
+				q.endWait(nil)
+			}
 		}
 		if r.lead.unconfirmed = slices.Delete(waiting, 0, n); n == len(waiting) {
 			return true
@@ -141,6 +172,9 @@ func (e *Env) SendConfirmed() (earliest uint64) {
 		}
 		return false
 	})
+	for _, q := range writes { // only now, since each may join the lists above
+		q.confirmation.by.Submit(q)
+	}
 	return earliest
 }
 

@@ -214,12 +214,15 @@ func (q *Request) wait(why string) (answered bool) {
 // Submit serves a request, now or when it can.
 func (r *Replica) Submit(q *Request) {
 	r.noticeTerm()
+	q.confirmation.turn = cmp.Or(q.Turn, r.env.Leases.Turn())
+	if r.awaitClocks(q) { // before it gives up any turn
+		return
+	}
 	q.arrived, q.since = r.now(), r.env.Clock.Now()
 	if t := q.GetTxn(); t != nil {
 		t.Age = min(cmp.Or(t.Age, q.since), q.since)
 	}
 	q.age = ageOf(q.Request, q.since)
-	q.confirmation.turn = cmp.Or(q.Turn, r.env.Leases.Turn())
 	r.load.count(q)
 	if g := q.group(); g != nil {
 		q.part, q.age = awaitedPart(g), g.Age
@@ -397,7 +400,7 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	}
 	switch op := q.Op.(type) {
 	case *pb.Request_Txn:
-		return r.transact(q, op.Txn, safe)
+		return r.awaitClocks(q) || r.transact(q, op.Txn, safe)
 	case *pb.Request_Commit:
 		if op.Commit.Group != nil {
 			return r.commitGroup(q, op.Commit)

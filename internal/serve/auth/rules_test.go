@@ -225,6 +225,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 
 var peerOps = []reflect.Type{
 	op[pb.Request_ReadClock](),
+	op[pb.Request_Announce](),
 	op[pb.Request_Prepare](),
 	op[pb.Request_Commit](),
 	op[pb.Request_Resolve](),

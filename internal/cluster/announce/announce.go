@@ -1,0 +1,279 @@
+// Package announce keeps a write's acknowledgement back until no later write can be stamped below it.
+//
+// A leader stamps a write only after it has heard the clocks of a quorum of its range (see package replica).
+// So it is enough that every node but one has passed the timestamp, and that rests on no clock. In a cluster
+// of three the write's own quorum has seen to it. In a larger one the node announces its time to the others,
+// in rounds that all waiting writes share. Past a few nodes it has two hubs do that, of which one is enough.
+//
+// Two silent nodes may be a quorum that is taking writes out of earshot. Waiting for them would let any two
+// machines stop the cluster. So their clocks are presumed to have run on, and the write waits out a margin.
+package announce
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	// A cluster of up to needless nodes makes no announcements, and one of up to direct has no hubs.
+	needless, direct = 3, 5
+	hubs             = 2
+	// roundShare is the least time between a hub's rounds, for each node. It leaves the hub time for other work.
+	roundShare = 50 * time.Microsecond
+	// lookEvery is how often the silent are looked at while writes wait.
+	lookEvery = 2 * time.Millisecond
+)
+
+// Config is what an Announcer needs of its node.
+type Config struct {
+	Runtime sched.Runtime
+	Clock   *hlc.Clock
+	Self    uint32
+	// Nodes returns every node that has ever joined, in the order of their ids.
+	Nodes func() []*pb.Node
+	// Call sends a request to a node once.
+	Call func(ctx context.Context, node uint32, req *pb.Request) (*pb.Response, error)
+}
+
+// Announcer is safe for concurrent use.
+type Announcer struct {
+	cfg  Config
+	wake sched.Signal
+
+	mu      sync.Mutex
+	stopped bool
+	// own waits for the nodes themselves, and delegated for hubs.
+	own, delegated audience
+}
+
+// audience is the nodes that are told in one way, and the answers that wait for them.
+type audience struct {
+	onward   bool
+	patience time.Duration
+	peers    map[uint32]*peer
+	// passed is a timestamp below which nothing that begins from now on is stamped.
+	passed  int64
+	waiting []waiter
+	// silence is that of all the peers together.
+	silence
+}
+
+type waiter struct {
+	at   int64
+	done func(passed int64, err error)
+}
+
+var errStopping = pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")
+
+// New returns an announcer. It lets nothing go until Run is called.
+func New(cfg Config) *Announcer {
+	return &Announcer{
+		cfg: cfg, wake: cfg.Runtime.NewSignal(),
+		own:       audience{patience: nodePatience, peers: map[uint32]*peer{}},
+		delegated: audience{patience: hubPatience, peers: map[uint32]*peer{}, onward: true},
+	}
+}
+
+// After calls done, perhaps inline, once every write that has yet to begin will be stamped above a committed
+// write's timestamp, or with an error if the node stops first. Neither may block.
+func (a *Announcer) After(at int64, done func(passed int64, err error)) {
+	active := 0
+	for _, n := range a.cfg.Nodes() {
+		if !n.Gone() {
+			if active++; active > direct {
+				a.await(&a.delegated, waiter{at, done})
+				return
+			}
+		}
+	}
+	if active <= needless {
+		done(at, nil)
+	} else {
+		a.await(&a.own, waiter{at, done})
+	}
+}
+
+// Answer serves another node's announcement. It never blocks.
+func (a *Announcer) Answer(req *pb.Announce, reply func(*pb.Response)) {
+	a.cfg.Clock.Lift(req.GetPhysical())
+	if a.cfg.Clock.Forward(req.GetAt()); !req.GetOnward() {
+		reply(&pb.Response{At: a.cfg.Clock.Now()})
+		return
+	}
+	a.await(&a.own, waiter{req.At, func(passed int64, err error) {
+		if err != nil {
+			reply(pb.Failure(err))
+		} else {
+			reply(&pb.Response{At: passed})
+		}
+	}})
+}
+
+func (a *Announcer) await(to *audience, w waiter) {
+	a.cfg.Clock.Forward(w.at)
+	a.mu.Lock()
+	passed, stopped := to.passed, a.stopped
+	if w.at > passed && !stopped {
+		to.waiting = append(to.waiting, w)
+	}
+	a.mu.Unlock()
+	switch {
+	case w.at <= passed:
+		w.done(passed, nil)
+	case stopped:
+		w.done(0, errStopping)
+	default:
+		a.wake.Notify()
+	}
+}
+
+// Run makes the announcements until ctx ends.
+func (a *Announcer) Run(ctx context.Context) {
+	calls := sched.NewGroup(a.cfg.Runtime)
+	for wait := sched.Forever; ctx.Err() == nil; {
+		a.wake.Wait(ctx, wait)
+		wait = sched.Forever
+		for _, to := range []*audience{&a.own, &a.delegated} {
+			r := a.review(to)
+			for _, p := range r.due {
+				calls.Go(func() { a.tell(ctx, to, p) })
+			}
+			for _, w := range r.released {
+				w.done(r.passed, nil)
+			}
+			wait = min(wait, r.wait)
+		}
+	}
+	a.mu.Lock()
+	left := slices.Concat(a.own.waiting, a.delegated.waiting)
+	a.stopped, a.own.waiting, a.delegated.waiting = true, nil, nil
+	a.mu.Unlock()
+	for _, w := range left {
+		w.done(0, errStopping)
+	}
+	calls.Wait()
+}
+
+// round is what there is to do for an audience.
+type round struct {
+	due      []*peer
+	released []waiter
+	passed   int64
+	wait     time.Duration
+}
+
+func (a *Announcer) review(to *audience) round {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(to.waiting) == 0 {
+		return round{wait: sched.Forever}
+	}
+	now, physical := a.cfg.Runtime.Mono(), a.cfg.Clock.Read()
+	hear := a.hearNodes
+	if to.onward {
+		hear = a.hearHubs
+	}
+	peers, passed := hear(now, physical)
+	to.passed = max(to.passed, min(passed, a.cfg.Clock.Now()))
+
+	r, wanted := round{passed: to.passed, wait: sched.Forever}, int64(0)
+	to.waiting = slices.DeleteFunc(to.waiting, func(w waiter) bool {
+		if wanted = max(wanted, w.at); w.at <= to.passed {
+			r.released = append(r.released, w)
+		}
+		return w.at <= to.passed
+	})
+	if len(to.waiting) == 0 {
+		return r
+	}
+	r.wait = lookEvery
+	for _, p := range peers {
+		switch {
+		case p.busy || p.passed >= wanted:
+		case now < p.next:
+			r.wait = min(r.wait, p.next-now)
+		default:
+			if p.busy, p.next = true, now; !to.onward && len(peers) >= direct {
+				p.next += time.Duration(len(peers)) * roundShare
+			}
+			p.begin(now)
+			to.begin(now)
+			r.due = append(r.due, p)
+		}
+	}
+	return r
+}
+
+// hearNodes returns the other nodes, and what all but one of them have passed.
+func (a *Announcer) hearNodes(now time.Duration, physical int64) (peers []*peer, passed int64) {
+	lowest, second := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, n := range a.cfg.Nodes() {
+		if n.Gone() || n.Id == a.cfg.Self {
+			continue
+		}
+		p := a.own.peer(n.Id)
+		reached := p.passed
+		if p.silent(now, a.own.patience) {
+			reached = max(reached, physical-p.margin(now).Microseconds())
+		}
+		peers, lowest, second = append(peers, p), min(lowest, reached), min(second, max(lowest, reached))
+	}
+	return peers, second
+}
+
+// hearHubs returns the hubs, with the silent nodes that would be hubs in their place, and the best of their answers.
+// Every node goes by the order of the ids, so that all share the same rounds.
+func (a *Announcer) hearHubs(now time.Duration, physical int64) (peers []*peer, passed int64) {
+	to, found := &a.delegated, 0
+	for _, n := range a.cfg.Nodes() {
+		if n.Gone() {
+			continue
+		}
+		p := to.peer(n.Id)
+		if peers, passed = append(peers, p), max(passed, p.passed); !p.silent(now, to.patience) {
+			if found++; found == hubs {
+				break
+			}
+		}
+	}
+	if to.silent(now, to.patience) {
+		passed = max(passed, physical-longestMargin.Microseconds())
+	}
+	return peers, passed
+}
+
+func (to *audience) peer(id uint32) *peer {
+	if to.peers[id] == nil {
+		to.peers[id] = &peer{id: id}
+	}
+	return to.peers[id]
+}
+
+// tell announces the present time, which also serves the writes that are still replicating.
+func (a *Announcer) tell(ctx context.Context, to *audience, p *peer) {
+	rt, clock := a.cfg.Runtime, a.cfg.Clock
+	ctx, cancel := rt.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	sent, news := rt.Mono(), &pb.Announce{At: clock.Now(), Physical: clock.Physical(), Onward: to.onward}
+	resp, err := a.cfg.Call(ctx, p.id, &pb.Request{Op: &pb.Request_Announce{Announce: news}})
+
+	a.mu.Lock()
+	now := rt.Mono()
+	if p.busy = false; err != nil {
+		p.next = now + min(now-p.since, longestPause)/2 + lookEvery
+	} else {
+		p.passed, p.since, to.since = max(p.passed, resp.At), 0, 0
+		if !to.onward { // a hub's answer takes as long as its slowest nodes
+			p.roundTrip = min(now-sent, longestRoundTrip)
+		}
+	}
+	a.mu.Unlock()
+	a.wake.Notify()
+}

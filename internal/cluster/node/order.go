@@ -1,0 +1,31 @@
+package node
+
+import "github.com/ebbkv/ebb/internal/base/pb"
+
+// inOrder returns reply, made to keep back the news of a commit until every later write will be stamped above it.
+func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
+	switch req.Op.(type) {
+	case *pb.Request_Txn, *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind:
+	default:
+		return reply
+	}
+	if req.Meta || m.policy().ClusterVersion() < pb.Version3 {
+		return reply
+	}
+	return func(resp *pb.Response) {
+		at := resp.GetJob().GetAt()
+		if t := resp.GetTxn(); t.GetAt() > t.GetReadAt() {
+			at = t.At
+		}
+		if at == 0 {
+			reply(resp)
+			return
+		}
+		m.announcer.After(at, func(_ int64, err error) {
+			if err != nil {
+				resp = pb.Failure(err)
+			}
+			reply(resp)
+		})
+	}
+}
