@@ -82,6 +82,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
 - [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
+- [order-of-writes](order-of-writes.md): Stamping a write above all that were acknowledged before it, and the case that cannot be closed.
 - [now](now.md): A timestamp above every acknowledged write.
 
 ## Storage

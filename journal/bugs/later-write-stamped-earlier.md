@@ -1,20 +1,17 @@
-# A write can be stamped before one that was already acknowledged (open)
+# A write could be stamped before one that was already acknowledged
 
 **Found by** an independent model's test of the documented limits.
 
 **How it showed.** One range's nodes had wall clocks 10 ms ahead, and links of 20 ms to the others. Two clients wrote in turn to two ranges, and
-half of the pairs were stamped in reverse. A read as of the second write lacked the first. With equal clocks, none of 120,000 pairs was reversed.
+half of the pairs were stamped in reverse. A read or a rewind to the second write lacked the first.
 
-**Cause.** A node's time rises to its neighbours', so nodes agree only to within a one-way delay. Nothing holds an acknowledgement back for that long.
+**Cause.** A node's time rises to its neighbours', so nodes agree only to within a one-way delay. Nothing held an acknowledgement back for that long.
+A leader that had been paused with its clocks was behind by the whole pause.
 
-**Options, none of them built yet.**
+**Fix.** A leader hears a quorum's clocks before it stamps, and an acknowledgement waits until all nodes but one have passed its timestamp.
+[The order of writes](../order-of-writes.md) has the options, the cost, and why one case remains. The same run now reverses no pair, also while nodes are paused or killed.
 
-| Option | What stands against it |
-|---|---|
-| Slew each node to the meta leader's time, corrected by half a round trip | It narrows the gap, and cannot close it on a link that is slower one way. |
-| Take bounds on the meta leader's time from each poll; stamp at the upper bound, and acknowledge once the lower has passed | It closes the gap while monotonic clocks run, at a round trip to that leader for each write. Stamps at the upper bound must not lift the reference, or time runs away. Writes must go on while the meta range is down, and the bounds then widen without limit. |
-| Have clients pass timestamps on | One client does already. Two that share nothing cannot. |
+**A wrong guess.** This file used to name bounds on the meta leader's time as the design to build. Any such bound fails when one machine is paused with its clocks.
 
-The second is the one to build. It needs a reference that outlives the meta range's leader.
-
-**Test.** `TestLaterWriteIsStampedEarlier` is expected to fail.
+**Tests.** `TestLaterWriteIsStampedLater`, `TestLaterWriteIsStampedLaterAcrossAPartition` and `TestPausedLeaderStampsAboveWhatItMissed`, each with a planted fault.
+Every run of the simulator now checks every pair of commits. `TestPausedMajorityStampsBelowWhatItMissed` is expected to fail.
