@@ -109,13 +109,15 @@ func (r *Replica) awaitClocks(q *Request) bool {
 	if c.heard || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !q.Within(r.desc.Span) {
 		return false
 	}
-	if _, leased := r.safeTime(); !leased || r.group.Confirmed() >= c.turn {
+	if _, leased := r.safeTime(); !leased {
 		return false
 	}
 	q.Timeline.Enter(Confirmation, r.now())
 	c.by, c.lead, c.unserved = r, r.lead, true
-	q.awaitEcho()
-	return true
+	if q.awaitEcho(); !c.awaited {
+		c.unserved = false
+	}
+	return c.awaited
 }
 
 // endWait lets the answer go, or with a refusal replaces it. A request that has yet to be served can only be refused.
