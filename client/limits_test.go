@@ -7,7 +7,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Writers of its keys wait while a transaction is checked, so the checks together must be bounded.
@@ -75,16 +74,47 @@ func TestRewindOfFewLongKeys(t *testing.T) {
 	s.same(string(v.Value), "good")
 }
 
-// A lock in another range than the write's lists each key four times.
-func TestConditionsOnLongKeysAreRefusedWithinTheLimits(t *testing.T) {
-	s := newSpace(t, c, 1)
-	txn := client.Txn{Then: []client.Write{client.Put(s.key(0), nil)}}
-	for i := range 3500 {
-		txn.If = append(txn.If, client.Absent(fmt.Appendf(s.key(1), "%4000d", i)))
+// A lock would list each key that it only reads four times, and no packet could carry that.
+func TestConditionsOnLongKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves 300 MiB")
 	}
-	_, err := s.Txn(ctx, txn)
-	knownbug.Shows(t, "too many bytes for one range", err)
-	// A command that no packet could carry must not enter the log, where it would stop every later one.
-	s.fails(err, client.ErrLimit)
-	s.set("", map[int]string{0: "v", 1: "v"})
+	s := newSpace(t, c, 1)
+	for _, everyOtherIsWritten := range []bool{false, true} {
+		txn := client.Txn{Then: []client.Write{client.Put(s.key(0), nil)}}
+		for i := range keys.MaxTxnBytes/keys.MaxKey - 1 {
+			if key := fmt.Appendf(s.key(1), "%*d", keys.MaxKey-len(s.key(1)), i); everyOtherIsWritten && i%2 == 0 {
+				txn.Then = append(txn.Then, client.Delete(key))
+			} else {
+				txn.If = append(txn.If, client.Absent(key))
+			}
+		}
+		result, err := s.Txn(ctx, txn)
+		s.ok(err)
+		s.same(result.Succeeded, true)
+	}
+}
+
+func TestDeletingASpanOfLongKeys(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it moves 200 MiB")
+	}
+	for _, splits := range [][]int{nil, {3}} {
+		s := newSpace(t, c, splits...)
+		before := s.txn("", client.Add(s.key(0), 1))
+		for batch := range 5 {
+			var fill []client.Write
+			for i := range 1000 {
+				fill = append(fill, client.Put(fmt.Appendf(s.key(1), "%d%4000d", batch, i), nil))
+			}
+			before = s.txn("", fill...)
+		}
+		erase := client.DeleteSpan(client.Span{Start: s.key(1), End: s.key(2)})
+		result, err := s.WithTag("bad").Txn(ctx, client.Txn{Then: []client.Write{client.Add(s.key(0), 1), erase, client.Add(s.key(3), 7)}})
+		s.ok(err)
+		s.same([]any{result.Sums, s.rows(client.Current)}, "[[2 7] [0=2 3=7]]")
+		// Its versions count each other, so it is taken back whole.
+		s.same(s.rewind(s.repairOf(before, "bad")).Account.Undone, 1)
+		s.same(len(s.rows(client.Current)), 5001)
+	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestValuesDoNotCountAgainstASpanDelete`.
 
-The same report has two more refusals. The keys that span deletes find in one range are limited to 16 MiB, which the manual now states. Conditions on over 12 MiB of keys in another range than the write are still refused: see `TestConditionsOnLongKeysAreRefusedWithinTheLimits`.
+The same report has [two more refusals](long-keys-refused-within-the-limits.md).

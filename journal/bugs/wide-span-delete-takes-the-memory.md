@@ -29,4 +29,4 @@ A budget that refuses the transaction would have been smaller, but would refuse 
 **Tests.** `TestWideDeletionGoesInSmallSteps` in the simulator, and `kv/replica/testdata/deletions.txt`. The simulator's locks list one key at most, so its random runs use the steps too.
 
 A test of the refusal of oversized commands used 16 MiB of named keys beside a deleted span of as much. That is within the limits, and commits with this fix, so
-`TestLargestTransactionThatAlsoDeletesASpan` requires it to. The checks of the refusal have moved to the test of conditions on long keys, which still meets it.
+`TestLargestTransactionThatAlsoDeletesASpan` requires it to.

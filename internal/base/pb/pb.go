@@ -38,6 +38,9 @@ func Is(err error, code Code) bool {
 	return ok && e.Code == code
 }
 
+// ErrNeedsLock is how a transaction's home tells the coordinator, which is on the same node, to lock its part like any other.
+var ErrNeedsLock = Errorf(Code_CONFLICT, "the transaction deletes too many keys for one entry of the log")
+
 // Failure returns the response that carries err.
 func Failure(err error) *Response { return &Response{Error: AsError(err)} }
 

@@ -9,7 +9,7 @@ import (
 
 // Coordinator is how a leader reaches other ranges. No method blocks, and each may call back from any task.
 type Coordinator interface {
-	// Run runs a transaction that reaches beyond home, its anchor's range, until a deadline in monotonic time.
+	// Run runs a transaction that reaches beyond home, its anchor's range, or needs a lock there, until a deadline in monotonic time.
 	// No earlier try can still commit, and earlier is the result of the one that has, if any.
 	Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, deadline time.Duration, answer func(*pb.Response))
 	// Push learns an overdue lock's outcome and resolves it.
@@ -25,7 +25,7 @@ func (q *Request) crosses(span *pb.Span) bool {
 	return t != nil && !keys.TxnWithin(t, span) && keys.Contains(span, keys.Anchor(t))
 }
 
-// passOn gives the coordinator a transaction that crosses ranges.
+// passOn gives the coordinator a transaction that crosses ranges, or that needs a lock in its only one.
 //
 // A retry first concludes here, as if its conditions had failed. After that no leader of the anchor
 // accepts an earlier try, so the coordinator can treat it as a first.

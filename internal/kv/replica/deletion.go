@@ -13,6 +13,9 @@ import (
 // A transaction's locks all stand at once, in every replica's memory, and one that deletes a span may find 100,000 keys in
 // each of hundreds of ranges. So a lock does not list the keys when they are many. It keeps them as they are, and
 // once the transaction has committed the leader finds them again, and deletes them in small steps before it logs the resolve.
+//
+// A transaction's home takes no lock, and logs its keys in one command. If they are too many for that, it does without
+// a home: all its keys are locked, and the anchor's range logs only the decision.
 
 const (
 	// writeOverhead is about the memory that a write takes besides its key.
@@ -21,9 +24,32 @@ const (
 	maxDeletions = 4
 )
 
+// listable returns the most bytes of keys that a branch may list for its deleted spans, and a refusal if it may have no more than those.
+func (r *Replica) listable() (most int, refusal *pb.Error) {
+	if r.mayUnlist() {
+		return r.env.FoundBytes, nil
+	}
+	return keys.MaxTxnBytes, errTooManyToList
+}
+
+var errTooManyToList = pb.Errorf(pb.Code_LIMIT, "until every node has been upgraded, a transaction may delete at most %d MiB of keys in one range", keys.MaxTxnBytes>>20)
+
+func (r *Replica) mayUnlist() bool {
+	return r.env.Window.Policy.Require(pb.Version3, "a lock without its keys") == nil
+}
+
+func (v *verdict) refuseUnlisted(refusal *pb.Error) {
+	for _, f := range [...]*effect{&v.then, &v.otherwise} {
+		if f.unlisted > 0 {
+			*f = effect{err: refusal}
+		}
+	}
+}
+
 // unlist takes the keys that were found in deleted spans out of a lock, if they are many, and reports whether it did.
-func (r *Replica) unlist(l *pb.Lock) bool {
-	if r.env.Window.Policy.Require(pb.Version3, "a lock without its keys") != nil {
+// If one branch lacks its own already, the other loses them too.
+func (r *Replica) unlist(l *pb.Lock, lacking bool) bool {
+	if !lacking && !r.mayUnlist() {
 		return false
 	}
 	size := 0
@@ -41,10 +67,11 @@ func (r *Replica) unlist(l *pb.Lock) bool {
 		}
 		return kept
 	}
-	if then, otherwise := withoutFound(l.Txn.Then), withoutFound(l.Txn.Otherwise); size > r.env.ListedBytes {
+	then, otherwise := withoutFound(l.Txn.Then), withoutFound(l.Txn.Otherwise)
+	if lacking = lacking || size > r.env.ListedBytes; lacking {
 		l.Txn.Then, l.Txn.Otherwise = then, otherwise
 	}
-	return size > r.env.ListedBytes
+	return lacking
 }
 
 func wasFound(w *pb.Write, deleted []*pb.Span) bool {

@@ -23,6 +23,8 @@ type evaluator struct {
 	newest func(key []byte) (*pb.Version, error)
 	// reader is needed only for spans.
 	reader *mvcc.Reader
+	// listable is the most bytes of keys that a branch lists for its deleted spans. Past that it only counts them.
+	listable int
 }
 
 // verdict is what a transaction's part comes to, whichever way the other ranges decide.
@@ -35,8 +37,13 @@ type verdict struct {
 // effect is one branch as it is logged, or why it cannot be carried out.
 type effect struct {
 	writes []*pb.Write
-	err    *pb.Error
+	// unlisted counts the keys in its deleted spans if writes has none of them.
+	unlisted uint64
+	err      *pb.Error
 }
+
+// listed reports whether both branches have all their keys. If not, only a lock can carry them out.
+func (v verdict) listed() bool { return v.then.unlisted+v.otherwise.unlisted == 0 }
 
 func (v verdict) taken(succeeded bool) effect {
 	if succeeded {
@@ -51,7 +58,7 @@ func (f effect) count() (versions uint64) {
 			versions++
 		}
 	}
-	return versions
+	return versions + f.unlisted
 }
 
 func (f effect) sums() (sums []int64) {
@@ -151,13 +158,14 @@ func (e *evaluator) effect(writes []*pb.Write) (effect, error) {
 		return effect{writes: writes}, nil
 	}
 	writes, err := e.sum(writes)
+	f := effect{writes: writes}
 	if err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
-		writes, err = e.expand(writes)
+		f, err = e.expand(writes)
 	}
 	if pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_LIMIT) {
 		return effect{err: pb.AsError(err)}, nil
 	}
-	return effect{writes: writes}, err
+	return f, err
 }
 
 // sum returns a copy of writes in which each add has its result.
@@ -182,7 +190,7 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 
 // expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set
 // without the keys that the branch writes.
-func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
+func (e *evaluator) expand(writes []*pb.Write) (f effect, _ error) {
 	var expanded []*pb.Write
 	var doomed, written []*pb.Span
 	for _, w := range writes {
@@ -193,22 +201,26 @@ func (e *evaluator) expand(writes []*pb.Write) ([]*pb.Write, error) {
 		}
 	}
 	doomed = keys.Subtract(keys.Normalize(doomed), keys.Normalize(written))
-	size := 0
+	named, found, size := len(expanded), 0, 0
 	for _, span := range doomed {
-		live, err := e.reader.LiveKeys(span, maxSpanKeys)
+		err := e.reader.EachLive(span, maxSpanKeys, func(key []byte) {
+			if found, size = found+1, size+len(key); size <= e.listable {
+				expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE, Key: bytes.Clone(key)})
+			}
+		})
 		if err != nil {
-			return nil, err
+			return f, err
 		}
-		for _, key := range live {
-			expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE, Key: key})
-			size += len(key)
+		if named+found > maxSpanKeys+len(writes) {
+			return f, pb.Errorf(pb.Code_LIMIT, "a transaction may delete at most %d keys in one range", maxSpanKeys)
 		}
-		if len(expanded) > maxSpanKeys+len(writes) || size > keys.MaxTxnBytes {
-			return nil, pb.Errorf(pb.Code_LIMIT, "a transaction may delete at most %d keys, or %d MiB of keys, in one range", maxSpanKeys, keys.MaxTxnBytes>>20)
-		}
+	}
+	if size > e.listable {
+		expanded, f.unlisted = slices.Clone(expanded[:named]), uint64(found)
 	}
 	for _, span := range doomed {
 		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})
 	}
-	return expanded, nil
+	f.writes = expanded
+	return f, nil
 }

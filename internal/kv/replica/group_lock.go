@@ -103,6 +103,9 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 
 // holdsTry reports whether a lock has a try of a transaction that may yet commit at its anchor.
 func (l *lock) holdsTry(t *pb.Txn) bool {
-	return len(l.Members) > 0 && keys.Has(l.exclusive, keys.Anchor(t)) &&
-		slices.ContainsFunc(l.Members, func(m *pb.Txn) bool { return m.Client == t.Client && m.Sequence == t.Sequence })
+	same := func(m *pb.Txn) bool { return m.Client == t.Client && m.Sequence == t.Sequence }
+	if l.Txn != nil {
+		return same(l.Txn) && keys.Has(l.exclusive, keys.Anchor(t))
+	}
+	return len(l.Members) > 0 && keys.Has(l.exclusive, keys.Anchor(t)) && slices.ContainsFunc(l.Members, same)
 }

@@ -72,7 +72,7 @@ func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
 	h.unsynced, h.replicas = nil, nil
-	h.env = &Env{Host: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits, ChunkBytes: 256}
+	h.env = &Env{Host: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits, ChunkBytes: 256, FoundBytes: 32}
 	h.env.Env = consensus.Env{
 		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },

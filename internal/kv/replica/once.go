@@ -13,7 +13,7 @@ import (
 // A retry first looks for an earlier attempt. Every version carries the id of the request that
 // wrote it, so the evidence moves with the key through splits and snapshots and costs no record.
 //
-// A try that a group has locked at its anchor may yet commit elsewhere, so its retry waits for that lock to go.
+// A try that has locked its anchor may commit before its version is there, so its retry waits for that lock to go.
 //
 // No attempt may follow a later one, or a delayed first try could write after its retry had been
 // told that a condition failed. A leader remembers the retries that it has seen, and refuses

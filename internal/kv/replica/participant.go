@@ -8,6 +8,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
+// maxSharedBytes bounds a lock's second list of the keys that it only reads. Past it, the lock keeps readers off those too.
+// So no command has a transaction's keys more than about three times, and the largest fits in maxCommandBytes.
+const maxSharedBytes = 4 << 20
+
 // prepare locks this range's part of a transaction.
 func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool) {
 	asked := p.Lock
@@ -20,7 +24,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if l := r.lock(asked.Id); l != nil && l.unlisted {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", r.desc.Id))
 	} else if l != nil {
-		return q.reply(r.prepared(q, l.Lock))
+		return q.reply(prepared(l.Lock))
 	}
 	if err := cmp.Or(r.checkWanted(asked.Id), r.checkSinceRewind(asked.Txn)); err != nil {
 		return q.fail(err)
@@ -34,7 +38,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	}
 	succeeded := r.takeTurn(q, asked.Txn) && v.holds
 	if !succeeded && p.FailFast {
-		return r.conclude(q, safe, func(at int64) *pb.Response { return r.prepared(q, &pb.Lock{Stamp: at, Failed: true}) })
+		return r.conclude(q, safe, func(at int64) *pb.Response { return prepared(&pb.Lock{Stamp: at, Failed: true}) })
 	}
 
 	t := asked.Txn
@@ -49,14 +53,24 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		l.Txn.Then, l.ThenError = v.then.writes, v.then.err
 	}
 	l.Shared = keys.Subtract(l.Spans, q.written())
-	response := r.prepared(q, l)
-	q.listed = !r.unlist(l)
+	if (&pb.Lock{Shared: l.Shared}).SizeVT() > maxSharedBytes {
+		l.Shared = nil
+	}
+	if !succeeded {
+		v.then = effect{}
+	}
+	response := preparedAs(l, v.then, v.otherwise)
+	q.listed = !r.unlist(l, !v.listed())
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
 	return true
 }
 
 // prepared returns the answer to a prepare that has come to a lock.
-func (r *Replica) prepared(q *Request, l *pb.Lock) *pb.Response {
+func prepared(l *pb.Lock) *pb.Response {
+	return preparedAs(l, effect{writes: l.Txn.GetThen(), err: l.ThenError}, effect{writes: l.Txn.GetOtherwise(), err: l.OtherwiseError})
+}
+
+func preparedAs(l *pb.Lock, then, otherwise effect) *pb.Response {
 	report := func(f effect) *pb.Effect {
 		if len(f.writes) == 0 && f.err == nil {
 			return nil
@@ -64,8 +78,7 @@ func (r *Replica) prepared(q *Request, l *pb.Lock) *pb.Response {
 		return &pb.Effect{Count: f.count(), Sums: f.sums(), Error: f.err}
 	}
 	return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{
-		Stamp: l.Stamp, Succeeded: !l.Failed,
-		Then: report(effect{l.Txn.GetThen(), l.ThenError}), Otherwise: report(effect{l.Txn.GetOtherwise(), l.OtherwiseError}),
+		Stamp: l.Stamp, Succeeded: !l.Failed, Then: report(then), Otherwise: report(otherwise),
 	}}}
 }
 

@@ -32,14 +32,21 @@ func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 // commit runs the anchor's part of a transaction. One command holds its writes and its decision.
 func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	t := c.Txn
-	if ok, answered := r.admit(q, writeAccess(t, c.Id != nil)); !ok {
-		return answered
+	// An attempt that has locked its anchor has nothing left to wait for.
+	if !keys.Has(c.Prepared, c.Anchor) {
+		if ok, answered := r.admit(q, writeAccess(t, c.Id != nil)); !ok {
+			return answered
+		}
 	}
 	v, ok, answered := r.evaluate(q, t)
 	if !ok {
 		return answered
 	}
-	r.refuseFrozen(t, &v)
+	if r.refuseFrozen(t, &v); !v.listed() && c.Id == nil {
+		return r.passOn(q, t, safe)
+	} else if !v.listed() {
+		return q.fail(pb.ErrNeedsLock)
+	}
 	turn := r.takeTurn(q, t)
 	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites

@@ -140,8 +140,8 @@ type sizes struct {
 	busyAt int
 	// indexChunk is the changes that make a chunk of the index, and indexTails those that all replicas may keep in memory.
 	indexChunk, indexTails int
-	// listed and deletion are replica.Env's ListedBytes and DeletionBytes.
-	listed, deletion int
+	// listed, deletion and found are replica.Env's ListedBytes, DeletionBytes and FoundBytes.
+	listed, deletion, found int
 	// batchWrites is how many writes make a transaction a batch.
 	batchWrites int
 	// sharedAnswers is how many answers are worth handing to another thread, and commitBytes how much of a batch.
@@ -165,7 +165,7 @@ func sizesFor(cfg Config) sizes {
 		return sizes{
 			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
-			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512, listed: 200, deletion: 200,
+			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512, listed: 200, deletion: 200, found: 5,
 			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256, gathered: 1 << 10,
 			pagers: 3, busyAt: 8, budget: simulatedBudget(cfg.Runtime),
 		}
@@ -175,7 +175,7 @@ func sizesFor(cfg Config) sizes {
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
-		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10,
+		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
 		sharedAnswers: 32, commitBytes: 32 << 10, gathered: cfg.Memory / 32,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},
@@ -234,7 +234,7 @@ func Open(cfg Config) (*Store, error) {
 
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
-		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion,
+		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found,
 		Host: host{s}, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{

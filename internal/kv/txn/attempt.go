@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -28,6 +29,9 @@ func (c *Coordinator) runAlone(m *member) {
 	defer cancel()
 	t, home, answer := m.txn, m.anchorRange, m.answer
 	others := keys.Subtract(keys.OfTxn(t), []*pb.Span{home})
+	if len(others) == 0 { // its range has passed it on for want of a lock
+		home, others = nil, keys.OfTxn(t)
+	}
 	allowed := lifetime + perMiB*time.Duration(m.size)/(1<<20)
 
 	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
@@ -53,6 +57,9 @@ func (c *Coordinator) runAlone(m *member) {
 		if !again {
 			return
 		}
+		if errors.Is(err, pb.ErrNeedsLock) {
+			home, others = nil, keys.OfTxn(t)
+		}
 		if !sched.Sleep(ctx, c.rt, sched.Jitter(c.rt, pause)) {
 			answer(pb.Failure(err))
 			return
@@ -77,6 +84,7 @@ type attempt struct {
 	prepared []part
 }
 
+// run commits in home. If that is nil, every key is prepared.
 func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error) {
 	t, d := a.txn, a.decision
 	d.Outcome = &pb.Outcome{} // only this attempt's Commit can make it anything else
@@ -93,7 +101,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	}
 
 	response, err := a.local(ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{
-		Id: d.Id, Txn: keys.ClipTxn(t, home), Anchor: d.Anchor, Deadline: d.KeepUntil,
+		Id: d.Id, Txn: partAt(home, t), Anchor: d.Anchor, Deadline: d.KeepUntil,
 		Prepared: d.Prepared, PreparedSucceeded: failed == nil, PreparedThen: a.total(true), PreparedOtherwise: a.total(false),
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: failFast,
 	}}})
@@ -108,6 +116,17 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 	result := response.GetCommit().Result
 	result.Sums = a.sums(home, result)
 	return result, nil
+}
+
+// partAt returns the part of a transaction that commits with its decision. Without a home, that only names the anchor.
+func partAt(home *pb.Span, t *pb.Txn) *pb.Txn {
+	if home != nil {
+		return keys.ClipTxn(t, home)
+	}
+	anchor := keys.Point(keys.Anchor(t))
+	part := keys.ClipTxn(t, anchor)
+	part.Conditions, part.Then, part.Otherwise, part.Reads = nil, nil, nil, []*pb.Span{anchor}
+	return part
 }
 
 // prepare locks the other ranges. failed is the answer of one whose conditions do not hold, if any.

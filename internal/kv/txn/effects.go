@@ -46,7 +46,9 @@ func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 			}
 		}
 	}
-	place(home, result.Sums)
+	if home != nil {
+		place(home, result.Sums)
+	}
 	for _, p := range a.prepared {
 		place(p.hull, p.effect(result.Succeeded).GetSums())
 	}

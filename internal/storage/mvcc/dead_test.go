@@ -353,3 +353,9 @@ func TestValuesDoNotCountAgainstASpanDelete(t *testing.T) {
 		}
 	})
 }
+
+// LiveKeys collects what EachLive visits.
+func (r *Reader) LiveKeys(span *pb.Span, limit int) (live [][]byte, err error) {
+	err = r.EachLive(span, limit, func(key []byte) { live = append(live, []byte(string(key))) })
+	return live, err
+}

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
@@ -104,7 +103,7 @@ func (r *Reader) Close() error {
 	return nil
 }
 
-// Ration makes Get, ChangedSince and LiveKeys fail with LIMIT once they have together taken about
+// Ration makes Get, ChangedSince and EachLive fail with LIMIT once they have together taken about
 // this many steps.
 func (r *Reader) Ration(steps int) { r.ration = steps }
 
@@ -207,19 +206,17 @@ func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, err
 	return changed, err
 }
 
-// LiveKeys returns the keys in span that exist now. It fails with LIMIT if there are more than limit.
-func (r *Reader) LiveKeys(span *pb.Span, limit int) ([][]byte, error) {
-	var live [][]byte
+// EachLive calls visit with the keys in span that exist now, which it must copy to keep. It fails with LIMIT if there are more than limit.
+func (r *Reader) EachLive(span *pb.Span, limit int, visit func(key []byte)) error {
+	found := 0
 	walk := Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Live: true, Budget: r.ration, onlyLiveCount: true}
 	_, err := r.Each(walk, func(c *Cursor) bool {
-		live = append(live, bytes.Clone(c.Key()))
-		return len(live) <= limit
+		visit(c.Key())
+		found++
+		return found <= limit
 	})
-	if err = cmp.Or(err, r.checkRation()); err != nil {
-		return nil, err
+	if err = cmp.Or(err, r.checkRation()); err == nil && found > limit {
+		return pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
 	}
-	if len(live) > limit {
-		return nil, pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
-	}
-	return live, nil
+	return err
 }

@@ -166,7 +166,8 @@ func (w *world) checkSpan(reader *mvcc.Reader, r *replica) error {
 	}
 	changed, err := reader.ChangedSince(spans[0], since, math.MaxInt)
 	w.must(err)
-	live, err := reader.LiveKeys(spans[0], len(wantLive)+1)
+	var live [][]byte
+	err = reader.EachLive(spans[0], len(wantLive)+1, func(key []byte) { live = append(live, bytes.Clone(key)) })
 	if changed != wantChanged || err != nil || !slices.EqualFunc(live, wantLive, bytes.Equal) {
 		return fmt.Errorf("%s: changed since %d = %t, live keys = %q, %v; want %t, %q", keys.Format(spans[0]), since, changed, live, err, wantChanged, wantLive) //nolint:errorlint // err may be nil
 	}
