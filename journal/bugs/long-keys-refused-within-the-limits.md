@@ -11,6 +11,9 @@ as the start and end of a span, and again among those that it shares with reader
 only the decision, and the keys go [in steps](wide-span-delete-takes-the-memory.md) as in any other range. A retry waits for a lock that its earlier try has on the anchor,
 since the version by which it finds that try is not yet there. A lock whose shared keys take over 4 MiB shares none, which needs no new format.
 
+Nodes of 256 MiB then accepted such transactions, and peaked at up to 468 MiB, since the lock and the decision still had each key twice. So when those spans pass 4 MiB,
+each range locks all from the transaction's first key there to its last. Conditions on 16 MiB of keys then peaked at 158 MiB, from 382.
+
 | Option | Why not |
 |---|---|
 | State a limit of 16 MiB of deleted keys | This was the first fix. It refuses what the released limits allow |
@@ -19,7 +22,7 @@ since the version by which it finds that try is not yet there. A lock whose shar
 | Store a point without its end | A new format for every lock, to mend only the largest |
 
 **Cost.** Such a deletion reads its spans three times, and calls inside them wait for its steps after it has been answered. Readers of the conditions' keys wait for a lock
-that shares none. Below cluster version 3 the limit of 16 MiB stays.
+that shares none. Writers of other keys wait inside a coarse lock. Below cluster version 3 the limit of 16 MiB stays.
 
 **Tests.** `TestConditionsOnLongKeys` and `TestDeletingASpanOfLongKeys` in `client`, and `kv/replica/testdata/deletions.txt`. A simulated home lists one key at most, so
 random runs take this path too. No transaction within the limits now meets the refusal of a command that is too large, so `TestCommandThatNoPacketCouldCarry` logs one itself.

@@ -21,6 +21,9 @@ const (
 	cleanupLimit = 2 * time.Second
 	// longestPause bounds the wait between attempts.
 	longestPause = 50 * time.Millisecond
+	// maxSpanBytes bounds the spans that an attempt lists in its locks and its decision. They have each key twice, and every
+	// replica holds several copies. Past it, each range locks all from the first of its keys to the last.
+	maxSpanBytes = 4 << 20
 )
 
 // runAlone answers as soon as the outcome is known, and returns when the locks are resolved.
@@ -133,9 +136,13 @@ func partAt(home *pb.Span, t *pb.Txn) *pb.Txn {
 func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.PrepareResult, err error) {
 	var mu sync.Mutex
 	d := a.decision
+	coarse := d.SizeVT() > maxSpanBytes
 	err = a.router.Each(ctx, d.Prepared, width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		alone := keys.Encloses(hull, keys.Hull(d.Prepared))
+		if coarse {
+			spans = []*pb.Span{hull}
+		}
 		response, err := a.router.Do(ctx, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{
 			Lock: &pb.Lock{
 				Id: d.Id, Deadline: d.KeepUntil, Age: keys.Age(a.txn), Spans: spans, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
@@ -155,5 +162,12 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 		}
 		return nil
 	})
+	if coarse && err == nil {
+		d.Prepared = nil
+		for _, p := range a.prepared {
+			d.Prepared = append(d.Prepared, p.hull)
+		}
+		d.Prepared = keys.Normalize(d.Prepared)
+	}
 	return failed, err
 }
