@@ -31,11 +31,6 @@ func (c *Client) GetAt(ctx context.Context, key []byte, at Timestamp) (Version, 
 // GetMany reads keys at one timestamp, which it returns. There is a version for each key, in the
 // same order; an absent key is not an error.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte, at Timestamp) (versions []Version, readAt Timestamp, err error) {
-	if len(keys) > 1 {
-		var cancel context.CancelFunc
-		ctx, cancel = c.bounded(ctx)
-		defer cancel()
-	}
 	result, err := c.get(ctx, keys, at, route.ReadOptions{})
 	if err != nil {
 		return nil, 0, err

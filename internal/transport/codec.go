@@ -48,6 +48,9 @@ const (
 	requestTimeout = 5
 	requestTxn     = 11
 	txnSent        = 5
+	responseGet    = 10
+	getVersions    = 1
+	versionValue   = 3
 	responsePage   = 12
 	pageRows       = 5
 	packetMessages = 8
@@ -85,6 +88,19 @@ func pagePieces(resp *pb.Response) pieces {
 	rows := page.Rows
 	page.Rows = nil
 	return pieces{marshal(resp)}.with(responsePage, pieces{}.with(pageRows, rows)...)
+}
+
+// getPieces encodes a response to a get. Its values must never change.
+func getPieces(resp *pb.Response) pieces {
+	result := pieces{marshalWithout(resp.GetGet(), getVersions)}
+	for _, v := range resp.GetGet().Versions {
+		if len(v.GetValue()) < chunkBytes {
+			result = result.with(getVersions, marshal(v))
+		} else {
+			result = result.with(getVersions, pieces{marshalWithout(v, versionValue)}.with(versionValue, v.Value)...)
+		}
+	}
+	return pieces{marshalWithout(resp, responseGet)}.with(responseGet, result...)
 }
 
 // packetPieces encodes a packet. Its entries' data must never change.

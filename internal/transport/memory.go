@@ -108,6 +108,17 @@ func (m *Memory) RoomToAnswer(bytes, backlog int64) bool {
 	return false
 }
 
+// GrowAnswer reserves more bytes for an answer that is being read, and holds some already. It may pass the limit only while
+// the others take up under half of it, so of several large ones all but one give way. If not, it counts a refusal.
+func (m *Memory) GrowAnswer(held, more int64) bool {
+	if b := &m.responses; b.fits(b.used.Add(more)-more-held, held+more, 0) {
+		return true
+	}
+	m.responses.used.Add(-more)
+	m.refused.Add(1)
+	return false
+}
+
 // HoldAnswer counts bytes of responses, or gives them back if they are negative.
 func (m *Memory) HoldAnswer(bytes int64) { m.responses.used.Add(bytes) }
 

@@ -142,6 +142,8 @@ func (s *session) answer(resp *pb.Response, read bool, timeoutMs uint32) {
 	var t *transfer
 	if page != nil {
 		t = &transfer{Transfer: new(pb.Transfer), body: pagePieces(resp), recycle: func() { rows.Recycle(page) }}
+	} else if resp.GetGet() != nil && size > maxUnasked {
+		t = &transfer{Transfer: new(pb.Transfer), body: getPieces(resp)}
 	} else {
 		t = transferOf(resp, size)
 	}

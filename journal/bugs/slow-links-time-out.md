@@ -20,6 +20,5 @@ I first took the date from the client's clock as it stood, forgetting that it mo
 Not charging any call on a busy connection was simpler, but a read from a stuck replica would then never move on.
 
 **Cost.** A scan or an import takes a few round trips to reach its full width. A call without a deadline can outlast the client's timeout while its bytes move.
-`GetMany` of several keys must still fit in it.
 
 **Test.** `TestAnswersThatKeepArrivingDoNotTimeOut`, `TestALongWriteIsTimedAndDatedFromItsEnd`, `TestALongWriteGetsANewDateOnlyWhileItsCallerWaits`, `TestTheLimitFollowsTheLink` and `TestNoBatchWaitsLongOnASlowLink`.

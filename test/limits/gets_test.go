@@ -2,37 +2,106 @@ package limits
 
 import (
 	"errors"
-	"fmt"
+	"io"
+	"net"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// A get asks for room only once it has read its values.
-func TestLargeGetsPassTheMemoryLimit(t *testing.T) {
-	const memory = 256 * mib
-	l := newRig(t, devcluster.Options{Nodes: 1, NodeArgs: withMemory(memory)}).newLedger()
-	var all [][]byte
-	for i := range 11 {
+// loadLargest writes the largest value to so many keys, and returns them.
+func (l *ledger) loadLargest(count int) (all [][]byte) {
+	for i := range count {
 		all = append(all, []byte(strconv.Itoa(i)))
 		l.must(l.write(keys.MaxValue, strconv.Itoa(i)))
 	}
+	return all
+}
+
+func (l *ledger) readMany(db *client.Client, all [][]byte, at client.Timestamp) error {
+	versions, _, err := db.GetMany(l.Context(), all, at)
+	for i, v := range versions {
+		err = errors.Join(err, l.judge(string(all[i]), v.Value))
+	}
+	return err
+}
+
+func TestLargeGetsKeepToTheMemoryLimit(t *testing.T) {
+	const memory = 256 * mib
+	l := newRig(t, devcluster.Options{Nodes: 1, NodeArgs: withMemory(memory)}).newLedger()
+	all := l.loadLargest(11)
+	var served atomic.Int64
 	stop := l.repeat(16, func(int, int) error {
-		if _, _, err := l.GetMany(t.Context(), all, client.Current); !errors.Is(err, client.ErrOverloaded) {
-			return err
+		err := l.readMany(l.Client, all, client.Current)
+		if err == nil {
+			served.Add(1)
+		} else if errors.Is(err, client.ErrOverloaded) {
+			return nil
 		}
-		return nil
+		return err
 	})
 	time.Sleep(5 * time.Second)
 	stop()
-	var verdict error
-	if peak := l.node(0).PeakMemory; peak > memory {
-		verdict = fmt.Errorf("the node peaked at %d MiB", peak/mib)
+	t.Log(served.Load(), "were served")
+	l.must(atLeast(int(served.Load()), 3, "gets served"))
+	l.checkMemory(memory)
+}
+
+// slowLink carries connections to an address, and what comes back at a rate while that is not 0.
+func slowLink(l net.Listener, to func() string, bytesPerSec *atomic.Int64) {
+	for {
+		near, err := l.Accept()
+		if err != nil {
+			return
+		}
+		far, err := net.Dial("tcp", to())
+		if err != nil {
+			_ = near.Close()
+			continue
+		}
+		go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+		go func() {
+			defer near.Close()
+			for buf := make([]byte, 32*kib); ; {
+				n, err := far.Read(buf)
+				if rate := bytesPerSec.Load(); rate > 0 {
+					time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+				}
+				if _, unsent := near.Write(buf[:n]); err != nil || unsent != nil {
+					return
+				}
+			}
+		}()
 	}
-	knownbug.Shows(t, "peaked", verdict)
+}
+
+// The node has room for the values of one range at a time, so the other's are refused for longer than the timeout.
+func TestGetOfManyOverASlowLink(t *testing.T) {
+	t.Parallel()
+	link, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer link.Close()
+	var rate atomic.Int64
+	options := devcluster.Options{Dir: t.TempDir(), Nodes: 1, SplitKeys: [][]byte{[]byte("3")}, NodeArgs: func(int) []string {
+		return []string{"--memory", "256MiB", "--advertise", link.Addr().String()}
+	}}
+	go slowLink(link, func() string {
+		saved, _ := devcluster.Saved(options.Dir) // before the node is first dialled
+		return strings.Join(saved, "")
+	}, &rate)
+	l := newRig(t, options).newLedger()
+	all := l.loadLargest(6)
+	db, err := client.Open(client.Options{Endpoints: []string{link.Addr().String()}, Timeout: 2 * time.Second})
+	l.must(err)
+	defer db.Close()
+	rate.Store(3 * mib)
+	l.must(l.readMany(db, all, client.AsOfNow))
 }

@@ -31,16 +31,6 @@ func (r *rig) elections() uint64 {
 	return r.node(0).Elections + r.node(1).Elections + r.node(2).Elections
 }
 
-func (r *rig) checkMemory(limit uint64) {
-	r.Helper()
-	for i := range r.Endpoints() {
-		peak := r.node(i).PeakMemory
-		if r.Logf("process %d peaked at %d MiB", i, peak/mib); peak > limit {
-			r.Errorf("that is over its %d MiB", limit/mib)
-		}
-	}
-}
-
 // rebuild gives process 0 an empty disk, and waits until it has all its replicas back.
 func (r *rig) rebuild() time.Duration {
 	r.Helper()

@@ -92,6 +92,16 @@ func (r *rig) node(i int) client.NodeStatus {
 	return status
 }
 
+func (r *rig) checkMemory(limit uint64) {
+	r.Helper()
+	for i := range r.Endpoints() {
+		peak := r.node(i).PeakMemory
+		if r.Logf("process %d peaked at %d MiB", i, peak/mib); peak > limit {
+			r.Errorf("that is over its %d MiB", limit/mib)
+		}
+	}
+}
+
 func (r *rig) ranges() (all []client.Range) {
 	r.Helper()
 	for one, err := range r.Ranges(r.Context(), client.All()) {

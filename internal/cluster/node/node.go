@@ -20,6 +20,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	// Memory is the store's budget in bytes.
 	Memory    int64
 	Simulated bool
+	// Answers, if set, is the memory in which large answers must find room.
+	Answers replica.Answers
 
 	Network    route.Network
 	SendPacket func(address string, p *pb.Packet)

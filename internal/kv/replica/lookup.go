@@ -139,9 +139,10 @@ func (r *Replica) lookUpKeys(q *Request, bulk, fill bool, read func(*evaluator, 
 			version *pb.Version
 		}
 		var fills []found
+		size := 0
 		e := evaluator{reader: reader, newest: func(key []byte) (*pb.Version, error) {
 			v, err := reader.Get(key, math.MaxInt64)
-			if fill && err == nil {
+			if size += len(v.GetValue()); fill && err == nil && size <= smallAnswer {
 				fills = append(fills, found{key, v})
 			}
 			return v, err

@@ -149,8 +149,11 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 	out.response.Result, out.oneof.Get, out.result.At = &out.oneof, &out.result, at
 	versions, missed, size := out.versions[:0], false, 0
 	for _, key := range keys {
-		v := r.cached(key)
-		if size += len(v.GetValue()); v == nil || v.At > at || size > maxGetBytes {
+		var v *pb.Version
+		if size <= smallAnswer { // each is a copy
+			v = r.cached(key)
+		}
+		if size += len(v.GetValue()); v == nil || v.At > at {
 			v, missed = nil, true
 		}
 		versions = append(versions, v)
@@ -165,18 +168,21 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 		epoch = r.lead.cacheEpoch
 	}
 	return r.offload(q, getsUnless(len(keys) > smallPage), func(reader *mvcc.Reader) (_ *pb.Response, err error) {
-		size := 0
+		size, room := 0, loan{from: env.Answers, to: q}
 		for i, key := range keys {
 			if versions[i] == nil {
 				if versions[i], err = reader.Get(key, at); err != nil {
 					return nil, err
 				}
-				if current {
+				if current && size <= smallAnswer {
 					env.Host.Later(func() { env.Cache.Fill(ticket, epoch, key, versions[i]) })
 				}
 			}
 			if size += len(versions[i].Value); size > maxGetBytes {
 				return nil, pb.Errorf(pb.Code_LIMIT, "the values of one get are limited to %d MiB in a range: ask for fewer keys", maxGetBytes>>20)
+			}
+			if !room.cover(size) {
+				return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is out of memory for answers", env.Node)
 			}
 		}
 		return &out.response, nil

@@ -44,6 +44,8 @@ type Env struct {
 	ChunkBytes int
 	// ListedBytes is the most memory that a lock gives to the keys in the spans that it deletes. If they need more, they are deleted in steps of DeletionBytes.
 	ListedBytes, DeletionBytes int
+	// Answers, if set, is where large gets take room as they read.
+	Answers Answers
 	// FoundBytes is the most of those keys that one command lists for a transaction's home. With more, it takes a lock.
 	FoundBytes int
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.

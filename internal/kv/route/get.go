@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 const (
@@ -131,22 +133,44 @@ func (g *getter) read(ctx context.Context, at int64) (*pb.GetResult, error) {
 func (g *getter) collect(ctx context.Context, at int64) (result *pb.GetResult, lowest int64, err error) {
 	result, lowest = &pb.GetResult{Versions: make([]*pb.Version, len(g.keys))}, math.MaxInt64
 	var mu sync.Mutex
-	err = g.r.Each(ctx, g.spans, getWidth, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		i := g.index(part[0].Start)
-		got, err := g.r.getOnce(ctx, g.keys[i:i+len(part)], at, &g.opts)
-		if err != nil {
+	progressed := g.r.rt.Mono()
+	// A part may be refused for as long as the answers to others fill a slow link. So it is asked again if any of those came.
+	for left := g.spans; len(left) > 0; {
+		var refused []*pb.Span
+		var refusals []error
+		answered := false
+		err = g.r.Each(ctx, left, getWidth, func(ctx context.Context, rg *pb.Range, part []*pb.Span) error {
+			first, last := g.index(part[0].Start), g.index(part[len(part)-1].Start)
+			got, err := g.r.getOnce(ctx, g.keys[first:last+1], at, &g.opts)
+			mu.Lock()
+			defer mu.Unlock()
+			switch now := g.r.rt.Mono(); {
+			case err == nil:
+				copy(result.Versions[first:], got.Versions)
+				result.At, lowest = max(result.At, got.At), min(lowest, got.At)
+				answered, progressed = true, now
+			case pb.Is(err, pb.Code_OVERLOADED) && ctx.Err() == nil && (answered || len(refusals) < getWidth-1):
+				refused, refusals = append(refused, part...), append(refusals, err)
+				return nil
+			case pb.Is(err, pb.Code_WRONG_RANGE) && g.r.outlasts(ctx, now-progressed):
+				return pb.Errorf(pb.Code_UNAVAILABLE, "%s did not answer in time (%v)", describe(rg), err)
+			}
 			return err
+		})
+		if err == nil && !answered {
+			err = refusals[0]
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		copy(result.Versions[i:], got.Versions)
-		result.At, lowest = max(result.At, got.At), min(lowest, got.At)
-		return nil
-	})
-	if err != nil {
-		return nil, 0, err
+		if err != nil {
+			return nil, 0, err
+		}
+		left = slices.SortedFunc(slices.Values(refused), func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	}
 	return result, lowest, nil
+}
+
+// outlasts reports whether a wait has passed the router's timeout, where that applies.
+func (r *Router) outlasts(ctx context.Context, waited time.Duration) bool {
+	return r.cfg.Timeout > 0 && waited > r.cfg.Timeout && r.rt.Remaining(ctx) == sched.Forever
 }
 
 // collectTwice is a linearizable read without locks. It returns nothing if a write got in its way.

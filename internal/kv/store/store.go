@@ -50,6 +50,8 @@ type Config struct {
 	Clock *hlc.Clock
 	// Memory is the node's whole budget, of which the store's caches take a part.
 	Memory int64
+	// Answers is replica.Env's.
+	Answers replica.Answers
 	// Simulated shrinks every size, so that a small run reaches the paths of a large one.
 	Simulated bool
 	Router    *route.Router
@@ -235,7 +237,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
 		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found,
-		Host: host{s}, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		Host: host{s}, Answers: s.cfg.Answers, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,

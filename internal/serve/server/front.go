@@ -44,7 +44,8 @@ type frontConfig struct {
 	address  string          // as advertised
 	certs    *auth.Certs     // nil without TLS
 	memory   int64
-	poller   *socket.Poller // may be nil
+	requests *transport.Memory // shared with the node, or nil
+	poller   *socket.Poller    // may be nil
 	loopback bool
 	version  string
 	logger   *slog.Logger
@@ -79,7 +80,10 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	}
 	f.stalls = newStalls(f.clusterTime, f.node.Ready)
 	f.tasks.Go(func() { f.stalls.watch(ctx) })
-	f.native = transport.NewService(transport.ServiceConfig{Memory: transport.NewMemory(f.memory), Accept: f.admitNative, Poller: f.poller})
+	if f.requests == nil {
+		f.requests = transport.NewMemory(f.memory)
+	}
+	f.native = transport.NewService(transport.ServiceConfig{Memory: f.requests, Accept: f.admitNative, Poller: f.poller})
 	if f.peers != nil {
 		f.native.Share(f.peers, f.address, f.asNeighbour())
 	}

@@ -61,6 +61,7 @@ func Start(config Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Memory = fitMemory(config.Memory, os.DirFS("/"), config.Logger)
 	peers := transport.Config{Node: true, LargePackets: requestMemory(config.Memory) / 2}
 	if !address.IP.IsUnspecified() {
 		peers.Source = address.IP
@@ -88,9 +89,10 @@ func Start(config Config) (_ *Server, err error) {
 	heap, _ := heapLimit(config.Memory)
 	limitHeap(heap)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
+	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
-		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory,
+		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, Fatal: config.Fatal,
 	})
 	if err != nil {
@@ -102,7 +104,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.unshare = shareMemory(config.Memory, s.node.LendCache)
 	s.front = openFront(listener, frontConfig{
 		node: s.node, peers: s.pool, poller: s.poller, address: advertise, certs: certs, memory: requestMemory(config.Memory),
-		loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
+		requests: requests, loopback: address.IP.IsLoopback(), version: config.Version, logger: config.Logger,
 	})
 	s.logger.Info("listening", "address", listener.Addr().String(), "advertise", advertise, "tls", certs != nil, "version", config.Version)
 	if certs == nil && !address.IP.IsLoopback() {
