@@ -19,11 +19,17 @@ func TestOnlyItsOwnerOrAnAdministratorChangesAPin(t *testing.T) {
 		wantCode(t, err, pb.Code_DENIED)
 		wantCode(t, db.DropPin(ctx, "p", rights), pb.Code_DENIED)
 	}
-	pin, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("c"), Owner: "bob"}, 0, &pb.PinRights{User: "bob", Administers: prefix("a")})
-	if err != nil || pin.Owner != "ann" || pin.Expires != 0 || len(pin.Spans) != 2 {
+	bob := &pb.PinRights{User: "bob", Administers: prefix("a")}
+	pin, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("a"), Owner: "bob"}, 0, bob)
+	if err != nil || pin.Owner != "ann" || pin.Expires != 0 {
 		t.Fatalf("an administrator's renewal gave %v, %v", pin, err)
 	}
-	must(t, db.DropPin(ctx, "p", &pb.PinRights{User: "ann"}))
+	pin, err = db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("c"), Owner: "bob"}, 0, bob)
+	if err != nil || pin.Owner != "bob" || len(pin.Spans) != 2 {
+		t.Fatalf("an administrator's widening gave %v, %v", pin, err)
+	}
+	wantCode(t, db.DropPin(ctx, "p", &pb.PinRights{User: "ann"}), pb.Code_DENIED)
+	must(t, db.DropPin(ctx, "p", &pb.PinRights{User: "bob"}))
 }
 
 func TestChangesToAUser(t *testing.T) {
