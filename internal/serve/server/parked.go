@@ -13,8 +13,13 @@ import (
 // awaitCall hands a parked connection to gRPC once it is used.
 func (p *port) awaitCall(conn *sortedConn) {
 	hangUp := func() { _ = conn.Close() }
+	welcome := p.welcome()
+	if welcome.Err() != nil { // a client that is greeted takes the connection for a good one, and stops backing off
+		hangUp()
+		return
+	}
 	defer context.AfterFunc(p.rpc.ctx, hangUp)()
-	defer context.AfterFunc(p.welcome(), hangUp)()
+	defer context.AfterFunc(welcome, hangUp)()
 	_ = conn.SetDeadline(time.Time{})
 	head, err := etcdapi.AwaitCall(conn)
 	if err != nil || !conn.seat.wake() {

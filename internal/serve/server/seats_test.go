@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -167,3 +168,30 @@ func TestAStrangerMayBeginFewLogins(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsCutOffGreetsNoEtcdClient(t *testing.T) {
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	p := &port{rpc: newQueue(nil), welcome: func() context.Context { return gone }}
+	for range 100 {
+		conn := new(greeted)
+		if p.awaitCall(&sortedConn{Conn: conn}); conn.written.Load() {
+			t.Fatal("the client was greeted")
+		}
+	}
+}
+
+// greeted is a connection that notes whether anything is written to it.
+type greeted struct {
+	net.Conn
+	written atomic.Bool
+}
+
+func (c *greeted) Write(data []byte) (int, error) {
+	c.written.Store(true)
+	return len(data), nil
+}
+
+func (*greeted) Read([]byte) (int, error)    { return 0, net.ErrClosed }
+func (*greeted) SetDeadline(time.Time) error { return nil }
+func (*greeted) Close() error                { return nil }
