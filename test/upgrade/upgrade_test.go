@@ -18,20 +18,25 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
-// The nodes are upgraded as the changelog says. Before, between and after, both builds' commands repair an incident.
-func TestRollingUpgrade(t *testing.T) {
+const nodes = 3
+
+// startReleased starts a cluster of the last release, whose nodes restart as this build. It returns the old and the new commands.
+func startReleased(t *testing.T) (*devcluster.Cluster, []program) {
 	if testing.Short() {
 		t.Skip("it only watches other processes")
 	}
-	const nodes = 3
 	released, current := buildRelease(t), devtest.Binary(t)
 	installed := filepath.Join(t.TempDir(), "ebb")
 	check(t, os.Symlink(released, installed))
 	cluster := devtest.Start(t, devcluster.Options{Binary: installed, Nodes: nodes, SplitKeys: [][]byte{[]byte("b"), []byte("j")}})
 	check(t, os.Remove(installed))
 	check(t, os.Symlink(current, installed))
-	programs := []program{{t, "old", released, cluster}, {t, "new", current, cluster}}
+	return cluster, []program{{t, "old", released, cluster.Endpoints()}, {t, "new", current, cluster.Endpoints()}}
+}
 
+// The nodes are upgraded as the changelog says. Before, between and after, both builds' commands repair an incident.
+func TestRollingUpgrade(t *testing.T) {
+	cluster, programs := startReleased(t)
 	var repaired []string
 	for upgraded := 0; upgraded <= nodes; upgraded++ {
 		if upgraded > 0 {
@@ -55,11 +60,11 @@ func TestRollingUpgrade(t *testing.T) {
 type program struct {
 	*testing.T
 	name, path string
-	cluster    *devcluster.Cluster
+	endpoints  []string
 }
 
 func (p program) command(args ...string) *exec.Cmd {
-	return exec.Command(p.path, append([]string{"--endpoints", strings.Join(p.cluster.Endpoints(), ",")}, args...)...)
+	return exec.Command(p.path, append([]string{"--endpoints", strings.Join(p.endpoints, ",")}, args...)...)
 }
 
 // run returns what a command prints, which must succeed.

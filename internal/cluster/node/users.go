@@ -137,14 +137,21 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 	if err != nil {
 		return nil, err
 	}
-	how := &pb.Control_Publish{Revokes: revokes}
-	for err = m.announce(ctx, how); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
-		err = m.announce(ctx, how)
+	for err = m.announceUsers(ctx, revokes); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
+		err = m.announceUsers(ctx, revokes)
 	}
 	if err != nil {
 		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
 	}
 	return resp, nil
+}
+
+func (m *member) announceUsers(ctx context.Context, revokes bool) error {
+	err := m.announce(ctx, &pb.Control_Publish{Revokes: revokes})
+	if known := m.known.Load(); err == nil && revokes && known.Policy.ClusterVersion() < pb.Version3 {
+		return m.control.ConfirmOnAll(ctx, known.Nodes)
+	}
+	return err
 }
 
 // recordUser also says whether the change may take a right away.
