@@ -32,7 +32,7 @@ groups:
         annotations: {summary: "{{ $value }} ranges have had too few replicas for 30 minutes"}
 
       - alert: EbbNeedsAnOperator
-        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished"}) > 0
+        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished|link_failing"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "ebb status has listed {{ $labels.kind }} for 10 minutes"}
@@ -42,6 +42,12 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "The failure of one node or zone would stop some ranges"}
+
+      - alert: EbbUpgradeUnfinished
+        expr: max by (job) (ebb_cluster_problems{kind="version_held"}) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "A node has kept the cluster version back for a day"}
 
       - alert: EbbOldPin
         expr: max by (job) (ebb_cluster_oldest_pin_seconds) > 4 * max by (job) (ebb_retention_seconds)

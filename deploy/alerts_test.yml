@@ -90,3 +90,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: ebb, severity: ticket}
             exp_annotations: {summary: The failure of one node or zone would stop some ranges}
+
+  - name: a link fails, and an upgrade is left half done
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="link_failing"}', values: 1x20}
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="version_held"}', values: 1x1500}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EbbNeedsAnOperator
+        exp_alerts:
+          - exp_labels: {job: ebb, kind: link_failing, severity: ticket}
+            exp_annotations: {summary: ebb status has listed link_failing for 10 minutes}
+      - eval_time: 1450m
+        alertname: EbbUpgradeUnfinished
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: ticket}
+            exp_annotations: {summary: A node has kept the cluster version back for a day}

@@ -145,6 +145,7 @@ const (
 	Problem_DECOMMISSION_STUCK Problem_Kind = 11
 	Problem_FREEZE_UNFINISHED  Problem_Kind = 12
 	Problem_FRAGILE            Problem_Kind = 13
+	Problem_LINK_FAILING       Problem_Kind = 14
 )
 
 // Enum value maps for Problem_Kind.
@@ -164,6 +165,7 @@ var (
 		11: "DECOMMISSION_STUCK",
 		12: "FREEZE_UNFINISHED",
 		13: "FRAGILE",
+		14: "LINK_FAILING",
 	}
 	Problem_Kind_value = map[string]int32{
 		"RANGE_UNAVAILABLE":  0,
@@ -180,6 +182,7 @@ var (
 		"DECOMMISSION_STUCK": 11,
 		"FREEZE_UNFINISHED":  12,
 		"FRAGILE":            13,
+		"LINK_FAILING":       14,
 	}
 )
 
@@ -2496,12 +2499,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\x83\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\x95\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x89\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x9b\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2518,7 +2521,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12DECOMMISSION_STUCK\x10\v\x12\x15\n" +
 	"\x11FREEZE_UNFINISHED\x10\f\x12\v\n" +
-	"\aFRAGILE\x10\r\"\xb2\a\n" +
+	"\aFRAGILE\x10\r\x12\x10\n" +
+	"\fLINK_FAILING\x10\x0e\"\xb2\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +

@@ -256,6 +256,8 @@ func (d *diagnosis) stores() {
 			case p.Kind == pb.Problem_NODE_SLOW, p.Kind == pb.Problem_NODE_DOWN:
 				d.addf(p.Kind, 0, id, "node %d (%s) %s", id, s.Node.Address, p.Message)
 			case p.Kind == pb.Problem_COPY_FAILING && !d.live[p.Node]: // which says it all
+			case p.Kind == pb.Problem_LINK_FAILING && !d.settled(p.Node):
+			case p.Kind == pb.Problem_LINK_FAILING && slices.ContainsFunc(d.status.Problems, func(o *pb.Problem) bool { return o.Message == p.Message }):
 			case p.Kind != pb.Problem_RANGE_UNAVAILABLE:
 				d.add(p)
 			case !d.told[subject{kind: p.Kind, rangeID: p.Range}]:
@@ -271,6 +273,12 @@ func (d *diagnosis) stores() {
 				id, s.Node.Address, offset.Round(time.Millisecond))
 		}
 	}
+}
+
+// settled reports whether a node is up, and its neighbours have had the time to notice.
+func (d *diagnosis) settled(id uint32) bool {
+	i, found := slices.BinarySearchFunc(d.status.Nodes, id, func(s *pb.NodeStatus, id uint32) int { return cmp.Compare(s.Node.Id, id) })
+	return found && d.live[id] && !d.told[subject{kind: pb.Problem_NODE_DOWN, node: id}] && !d.status.Nodes[i].Starting
 }
 
 // history names whatever keeps versions that retention alone would let go, the oldest first.

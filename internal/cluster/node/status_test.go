@@ -94,3 +94,29 @@ func TestStatusNamesWhatOneFailureWouldStop(t *testing.T) {
 		l.healthy(c, active(3)...)
 	})
 }
+
+// The link is between the followers of every range, so nothing falls behind. But those ranges could not do without their leader.
+func TestStatusNamesALinkThatFails(t *testing.T) {
+	for words, limit := range map[string]int{"do not hear each other": 0, "only small messages": 1400} {
+		t.Run(words, func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(3, client.Settings{})
+				l.must(c.SetNodeState(ctx, 2, client.Draining))
+				l.must(c.SetNodeState(ctx, 3, client.Draining))
+				l.driver.Sleep(10 * time.Second)
+				ends := addresses(machines[1:])
+				l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+					return 0, from != to && slices.Contains(ends, from) && slices.Contains(ends, to) && message.(interface{ SizeVT() int }).SizeVT() >= limit
+				}
+				l.names(c, "link_failing", words)
+				l.network.Divert = nil
+				l.healthy(c, client.Active, client.Draining, client.Draining)
+
+				l.stop(machines[2])
+				l.driver.Sleep(20 * time.Second)
+				problems := l.status(c).Problems
+				l.check(!slices.ContainsFunc(problems, func(p client.Problem) bool { return p.Kind == "link_failing" }), "a dead node gives %v", problems)
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,12 +33,16 @@ const (
 	greetFor, greetEvery = time.Second, 50 * time.Millisecond
 	// linkTestTimeout is over twice the longest round trip that leases allow.
 	linkTestTimeout = time.Second
+	// cutAfter is how long a neighbour is silent before status hears of it.
+	cutAfter = 5 * time.Second
 )
 
 // linkState is the latest verdict on this node's links.
 type linkState struct {
 	suspect atomic.Bool
 	passed  atomic.Uint64
+	// narrow lists the nodes at the far ends of narrow links.
+	narrow atomic.Pointer[[]uint32]
 }
 
 // link is what the tests have shown of the way to one node.
@@ -276,6 +281,13 @@ func (s *Store) judgeLinks(known links) {
 		})
 	}
 	s.links.suspect.Store(known.mostFailed(1))
+	var narrow []uint32
+	for node, l := range known {
+		if l.failures >= narrowAfter {
+			narrow = append(narrow, node)
+		}
+	}
+	s.links.narrow.Store(&narrow)
 	var found *ailment
 	if choked {
 		found = &ailment{serveOn, "exchanges only small messages with most of its neighbours; check the MTU of its network"}
@@ -284,4 +296,25 @@ func (s *Store) judgeLinks(known links) {
 		found.retreat = standAside
 	}
 	s.ail(narrowLinks, found)
+}
+
+// failingLinks names the neighbours that are hard to reach. It runs on the loop. Only the meta leader knows which of them are up.
+func (s *Store) failingLinks() (problems []*pb.Problem) {
+	narrow := s.links.narrow.Load()
+	for _, p := range s.env.Leases.Peers() {
+		var how string
+		switch {
+		case p.Shared == 0:
+			continue
+		case narrow != nil && slices.Contains(*narrow, p.Node):
+			how = "only small messages pass between nodes %d and %d; check the MTU of that link"
+		case s.now()-p.Heard() >= cutAfter:
+			how = "nodes %d and %d are both up, and do not hear each other; check the network between them, and its MTU"
+		default:
+			continue
+		}
+		message := fmt.Sprintf(how, min(s.cfg.Node, p.Node), max(s.cfg.Node, p.Node)) // the same from both ends
+		problems = append(problems, &pb.Problem{Kind: pb.Problem_LINK_FAILING, Node: p.Node, Message: message})
+	}
+	return problems
 }

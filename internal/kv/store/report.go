@@ -30,6 +30,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		}
 		s.count(state)
 		state.Problems = append(state.Problems, s.failingCopies()...)
+		state.Problems = append(state.Problems, s.failingLinks()...)
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
