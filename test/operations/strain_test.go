@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -79,14 +80,22 @@ func (s *site) metaMajority() []uint32 {
 			}
 		}
 	}
-	s.t.Fatal("no three of the meta range's nodes can stop without another range stopping")
+	s.t.Fatalf("no three of the meta range's nodes %v can stop without another range stopping", found.Meta.Range.Voters())
 	return nil
 }
 
 func TestMetaDownForAMinute(t *testing.T) {
-	s := newSite(t, devcluster.Options{Nodes: 12, NodeArgs: smallNodes})
-	traffic := s.load("--invoices", "20000", "--ranges", "4", "--rate", "2000")
-	time.Sleep(20 * time.Second) // for the ranges to spread
+	// In a cluster of this size the founding keeps the meta range's nodes apart. Ranges that are split off later spread by chance.
+	const nodes = 20
+	data := drill.Default()
+	data.Invoices, data.Corrupt, data.Ranges, data.Seed = 20_000, 0, 4, 1
+	splits, err := data.SplitKeys()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newSite(t, devcluster.Options{Nodes: nodes, NodeArgs: smallNodes, SplitKeys: splits})
+	traffic := s.load("--invoices", fmt.Sprint(data.Invoices), "--ranges", fmt.Sprint(data.Ranges), "--rate", "2000")
+	time.Sleep(20 * time.Second) // for the ranges to settle
 	down := s.metaMajority()
 	for _, id := range down {
 		s.Kill(int(id) - 1)
@@ -94,7 +103,7 @@ func TestMetaDownForAMinute(t *testing.T) {
 	var slowest time.Duration
 	for began, i := time.Now(), 0; time.Since(began) < time.Minute; i++ {
 		time.Sleep(time.Second)
-		if door := i % 12; !slices.Contains(down, uint32(door+1)) {
+		if door := i % nodes; !slices.Contains(down, uint32(door+1)) {
 			fresh, start := s.connect(10*time.Second, s.Endpoints()[door]), time.Now()
 			_, err := fresh.Put(s.ctx, fmt.Appendf(nil, "new/%d", i), nil)
 			s.must(err)
@@ -111,7 +120,7 @@ func TestMetaDownForAMinute(t *testing.T) {
 	for _, id := range down {
 		s.must(s.Restart(int(id) - 1))
 	}
-	s.await(30*time.Second, healthy(12))
+	s.await(30*time.Second, healthy(nodes))
 	if r := traffic.finish(); r.Failed > 0 {
 		t.Fatalf("%d requests failed, the first with: %s", r.Failed, r.FirstError)
 	}
