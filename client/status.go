@@ -25,7 +25,8 @@ type Status struct {
 // Problem is something wrong with the cluster.
 type Problem struct {
 	// Kind is range_unavailable, node_down, disk_full, under_replicated, node_slow, rewind_stuck, closed_lag,
-	// clock_offset, collection_held, version_held, copy_failing, decommission_stuck, freeze_unfinished, fragile or link_failing.
+	// clock_offset, collection_held, version_held, copy_failing, decommission_stuck, freeze_unfinished, fragile,
+	// link_failing or certificate_expiring.
 	Kind    string
 	Message string
 	// Range and Node are 0 unless the problem is with one.

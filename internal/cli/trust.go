@@ -25,7 +25,9 @@ If you can start those, do that instead. Otherwise give your word for two things
   1. The node's folder has not been restored from a backup or snapshot since it last caught up.
   2. Every neighbour that it cannot reach has stopped, and is not merely paused or cut off.
 
-If either is untrue, acknowledged writes may be lost. The nodes that are down may still return with their disks.`,
+A cluster of one also waits when it is started from a copy of its folder. Trust it if no node has joined since the copy was made.
+
+If this is untrue, acknowledged writes may be lost. The nodes that are down may still return with their disks.`,
 		Example: "  ebb nodes trust 2",
 		Args:    arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
@@ -65,7 +67,7 @@ func attestation(w client.Waiting) string {
 	word := fmt.Sprintf("the folder of node %d has not been restored from a copy since the node last caught up", w.Node)
 	switch len(w.Unreachable) {
 	case 0:
-		return word + ", and no address in its --join is that of a member"
+		return word + " (or the cluster has never had another node), and no address in its --join is that of a member"
 	case 1:
 		return word + ", and " + text.Nodes(w.Unreachable) + " has stopped, and is not merely paused or cut off"
 	default:

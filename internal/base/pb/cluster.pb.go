@@ -131,21 +131,22 @@ func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
 type Problem_Kind int32
 
 const (
-	Problem_RANGE_UNAVAILABLE  Problem_Kind = 0
-	Problem_NODE_DOWN          Problem_Kind = 1
-	Problem_DISK_FULL          Problem_Kind = 2
-	Problem_UNDER_REPLICATED   Problem_Kind = 3
-	Problem_NODE_SLOW          Problem_Kind = 4
-	Problem_REWIND_STUCK       Problem_Kind = 5
-	Problem_CLOSED_LAG         Problem_Kind = 6
-	Problem_CLOCK_OFFSET       Problem_Kind = 7
-	Problem_COLLECTION_HELD    Problem_Kind = 8
-	Problem_VERSION_HELD       Problem_Kind = 9
-	Problem_COPY_FAILING       Problem_Kind = 10
-	Problem_DECOMMISSION_STUCK Problem_Kind = 11
-	Problem_FREEZE_UNFINISHED  Problem_Kind = 12
-	Problem_FRAGILE            Problem_Kind = 13
-	Problem_LINK_FAILING       Problem_Kind = 14
+	Problem_RANGE_UNAVAILABLE    Problem_Kind = 0
+	Problem_NODE_DOWN            Problem_Kind = 1
+	Problem_DISK_FULL            Problem_Kind = 2
+	Problem_UNDER_REPLICATED     Problem_Kind = 3
+	Problem_NODE_SLOW            Problem_Kind = 4
+	Problem_REWIND_STUCK         Problem_Kind = 5
+	Problem_CLOSED_LAG           Problem_Kind = 6
+	Problem_CLOCK_OFFSET         Problem_Kind = 7
+	Problem_COLLECTION_HELD      Problem_Kind = 8
+	Problem_VERSION_HELD         Problem_Kind = 9
+	Problem_COPY_FAILING         Problem_Kind = 10
+	Problem_DECOMMISSION_STUCK   Problem_Kind = 11
+	Problem_FREEZE_UNFINISHED    Problem_Kind = 12
+	Problem_FRAGILE              Problem_Kind = 13
+	Problem_LINK_FAILING         Problem_Kind = 14
+	Problem_CERTIFICATE_EXPIRING Problem_Kind = 15
 )
 
 // Enum value maps for Problem_Kind.
@@ -166,23 +167,25 @@ var (
 		12: "FREEZE_UNFINISHED",
 		13: "FRAGILE",
 		14: "LINK_FAILING",
+		15: "CERTIFICATE_EXPIRING",
 	}
 	Problem_Kind_value = map[string]int32{
-		"RANGE_UNAVAILABLE":  0,
-		"NODE_DOWN":          1,
-		"DISK_FULL":          2,
-		"UNDER_REPLICATED":   3,
-		"NODE_SLOW":          4,
-		"REWIND_STUCK":       5,
-		"CLOSED_LAG":         6,
-		"CLOCK_OFFSET":       7,
-		"COLLECTION_HELD":    8,
-		"VERSION_HELD":       9,
-		"COPY_FAILING":       10,
-		"DECOMMISSION_STUCK": 11,
-		"FREEZE_UNFINISHED":  12,
-		"FRAGILE":            13,
-		"LINK_FAILING":       14,
+		"RANGE_UNAVAILABLE":    0,
+		"NODE_DOWN":            1,
+		"DISK_FULL":            2,
+		"UNDER_REPLICATED":     3,
+		"NODE_SLOW":            4,
+		"REWIND_STUCK":         5,
+		"CLOSED_LAG":           6,
+		"CLOCK_OFFSET":         7,
+		"COLLECTION_HELD":      8,
+		"VERSION_HELD":         9,
+		"COPY_FAILING":         10,
+		"DECOMMISSION_STUCK":   11,
+		"FREEZE_UNFINISHED":    12,
+		"FRAGILE":              13,
+		"LINK_FAILING":         14,
+		"CERTIFICATE_EXPIRING": 15,
 	}
 )
 
@@ -2012,7 +2015,9 @@ type NodeStatus struct {
 	// The process is shutting down, and takes no leaderships.
 	Stopping bool `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// Some replica has not heard from a leader since the process started.
-	Starting      bool      `protobuf:"varint,8,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting bool `protobuf:"varint,8,opt,name=starting,proto3" json:"starting,omitempty"`
+	// When the node's certificate or its authority's runs out, or 0.
+	CertExpires   int64     `protobuf:"varint,9,opt,name=cert_expires,json=certExpires,proto3" json:"cert_expires,omitempty"`
 	Versions      *Versions `protobuf:"bytes,15,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2102,6 +2107,13 @@ func (x *NodeStatus) GetStarting() bool {
 		return x.Starting
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCertExpires() int64 {
+	if x != nil {
+		return x.CertExpires
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetVersions() *Versions {
@@ -2499,12 +2511,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\x95\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xaf\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x9b\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xb5\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2522,7 +2534,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12DECOMMISSION_STUCK\x10\v\x12\x15\n" +
 	"\x11FREEZE_UNFINISHED\x10\f\x12\v\n" +
 	"\aFRAGILE\x10\r\x12\x10\n" +
-	"\fLINK_FAILING\x10\x0e\"\xb2\a\n" +
+	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
+	"\x14CERTIFICATE_EXPIRING\x10\x0f\"\xb2\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2561,7 +2574,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\x1b \x01(\v2\x0f.ebb.v1.WaitingR\awaiting\x12\"\n" +
 	"\rshort_of_room\x18\x1d \x01(\bR\vshortOfRoom\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
-	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\xae\x02\n" +
+	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\xd1\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2573,7 +2586,8 @@ const file_cluster_proto_rawDesc = "" +
 	"peakMemory\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1a\n" +
-	"\bstarting\x18\b \x01(\bR\bstarting\x12,\n" +
+	"\bstarting\x18\b \x01(\bR\bstarting\x12!\n" +
+	"\fcert_expires\x18\t \x01(\x03R\vcertExpires\x12,\n" +
 	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\x9a\x02\n" +
 	"\x06Status\x12+\n" +
 	"\bproblems\x18\x01 \x03(\v2\x0f.ebb.v1.ProblemR\bproblems\x12(\n" +

@@ -635,6 +635,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Version = m.Version
 	r.Stopping = m.Stopping
 	r.Starting = m.Starting
+	r.CertExpires = m.CertExpires
 	r.Versions = m.Versions.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2430,6 +2431,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.CertExpires != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertExpires))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Starting {
 		i--
 		if m.Starting {
@@ -3365,6 +3371,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Starting {
 		n += 2
+	}
+	if m.CertExpires != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertExpires))
 	}
 	if m.Versions != nil {
 		l = m.Versions.SizeVT()
@@ -7668,6 +7677,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starting = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertExpires", wireType)
+			}
+			m.CertExpires = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertExpires |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
@@ -12435,6 +12463,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Starting = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertExpires", wireType)
+			}
+			m.CertExpires = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertExpires |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)

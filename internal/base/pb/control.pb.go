@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The other steps need Version3.
+type Bootstrap_Step int32
+
+const (
+	Bootstrap_ENTER Bootstrap_Step = 0
+	// Enter no other cluster for as long as the node at leader pursues this one.
+	Bootstrap_RESERVE Bootstrap_Step = 1
+	// Fail with NOT_FOUND unless this node is starting the cluster, or belongs to it.
+	Bootstrap_INQUIRE Bootstrap_Step = 2
+)
+
+// Enum value maps for Bootstrap_Step.
+var (
+	Bootstrap_Step_name = map[int32]string{
+		0: "ENTER",
+		1: "RESERVE",
+		2: "INQUIRE",
+	}
+	Bootstrap_Step_value = map[string]int32{
+		"ENTER":   0,
+		"RESERVE": 1,
+		"INQUIRE": 2,
+	}
+)
+
+func (x Bootstrap_Step) Enum() *Bootstrap_Step {
+	p := new(Bootstrap_Step)
+	*p = x
+	return p
+}
+
+func (x Bootstrap_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Bootstrap_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Bootstrap_Step) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[0]
+}
+
+func (x Bootstrap_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Bootstrap_Step.Descriptor instead.
+func (Bootstrap_Step) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Bootstrap gives an empty node its place in a new cluster.
 type Bootstrap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -32,6 +84,8 @@ type Bootstrap struct {
 	Meta          *Range                 `protobuf:"bytes,4,opt,name=meta,proto3" json:"meta,omitempty"`
 	Ranges        []*Range               `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"` // the node's own
 	Settings      *Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Step          Bootstrap_Step         `protobuf:"varint,7,opt,name=step,proto3,enum=ebb.v1.Bootstrap_Step" json:"step,omitempty"`
+	Leader        string                 `protobuf:"bytes,8,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +160,20 @@ func (x *Bootstrap) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Bootstrap) GetStep() Bootstrap_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Bootstrap_ENTER
+}
+
+func (x *Bootstrap) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 // Join registers an empty node.
@@ -1034,9 +1102,10 @@ func (x *Control_Nudge) GetFull() bool {
 type Control_Meet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender, the nodes that have moved or gone and, in the answer, those above highest.
-	Nodes         []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Meta          *Route  `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
-	Highest       uint32  `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the sender knows every node up to this id
+	Nodes         []*Node       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meta          *Route        `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	Highest       uint32        `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the sender knows every node up to this id
+	Turn          *Control_Turn `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1161,67 @@ func (x *Control_Meet) GetHighest() uint32 {
 	return 0
 }
 
+func (x *Control_Meet) GetTurn() *Control_Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+// Turn asks a node to let no other be given up for a while. An answer repeats the turn that is in the way, if any.
+type Control_Turn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  uint64                 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	// The node to be given up. 0 ends the call's turn.
+	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_Turn) Reset() {
+	*x = Control_Turn{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_Turn) ProtoMessage() {}
+
+func (x *Control_Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_Turn.ProtoReflect.Descriptor instead.
+func (*Control_Turn) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7, 2}
+}
+
+func (x *Control_Turn) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Control_Turn) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 // Survey asks a node for the full report that it would send.
 type Control_Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1101,7 +1231,7 @@ type Control_Survey struct {
 
 func (x *Control_Survey) Reset() {
 	*x = Control_Survey{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1243,7 @@ func (x *Control_Survey) String() string {
 func (*Control_Survey) ProtoMessage() {}
 
 func (x *Control_Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1256,7 @@ func (x *Control_Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Survey.ProtoReflect.Descriptor instead.
 func (*Control_Survey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 2}
+	return file_control_proto_rawDescGZIP(), []int{7, 3}
 }
 
 // Publish asks the meta leader to put its records in force on the live nodes.
@@ -1140,7 +1270,7 @@ type Control_Publish struct {
 
 func (x *Control_Publish) Reset() {
 	*x = Control_Publish{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1282,7 @@ func (x *Control_Publish) String() string {
 func (*Control_Publish) ProtoMessage() {}
 
 func (x *Control_Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1295,7 @@ func (x *Control_Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Publish.ProtoReflect.Descriptor instead.
 func (*Control_Publish) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 3}
+	return file_control_proto_rawDescGZIP(), []int{7, 4}
 }
 
 func (x *Control_Publish) GetRevokes() bool {
@@ -1185,7 +1315,7 @@ type Control_CompareUsers struct {
 
 func (x *Control_CompareUsers) Reset() {
 	*x = Control_CompareUsers{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1327,7 @@ func (x *Control_CompareUsers) String() string {
 func (*Control_CompareUsers) ProtoMessage() {}
 
 func (x *Control_CompareUsers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1340,7 @@ func (x *Control_CompareUsers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_CompareUsers.ProtoReflect.Descriptor instead.
 func (*Control_CompareUsers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 4}
+	return file_control_proto_rawDescGZIP(), []int{7, 5}
 }
 
 func (x *Control_CompareUsers) GetEdition() *Edition {
@@ -1230,7 +1360,7 @@ type Control_Reserve struct {
 
 func (x *Control_Reserve) Reset() {
 	*x = Control_Reserve{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1372,7 @@ func (x *Control_Reserve) String() string {
 func (*Control_Reserve) ProtoMessage() {}
 
 func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1385,7 @@ func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Reserve.ProtoReflect.Descriptor instead.
 func (*Control_Reserve) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 5}
+	return file_control_proto_rawDescGZIP(), []int{7, 6}
 }
 
 func (x *Control_Reserve) GetCount() uint64 {
@@ -1278,7 +1408,7 @@ type Control_TestLink struct {
 
 func (x *Control_TestLink) Reset() {
 	*x = Control_TestLink{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1420,7 @@ func (x *Control_TestLink) String() string {
 func (*Control_TestLink) ProtoMessage() {}
 
 func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1433,7 @@ func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_TestLink.ProtoReflect.Descriptor instead.
 func (*Control_TestLink) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 6}
+	return file_control_proto_rawDescGZIP(), []int{7, 7}
 }
 
 func (x *Control_TestLink) GetPadding() []byte {
@@ -1332,14 +1462,20 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\vusers.proto\"\xd5\x01\n" +
+	"data.proto\x1a\vusers.proto\"\xc6\x02\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\"\n" +
 	"\x05nodes\x18\x03 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x04 \x01(\v2\r.ebb.v1.RangeR\x04meta\x12%\n" +
 	"\x06ranges\x18\x05 \x03(\v2\r.ebb.v1.RangeR\x06ranges\x12,\n" +
-	"\bsettings\x18\x06 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\"(\n" +
+	"\bsettings\x18\x06 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12*\n" +
+	"\x04step\x18\a \x01(\x0e2\x16.ebb.v1.Bootstrap.StepR\x04step\x12\x16\n" +
+	"\x06leader\x18\b \x01(\tR\x06leader\"+\n" +
+	"\x04Step\x12\t\n" +
+	"\x05ENTER\x10\x00\x12\v\n" +
+	"\aRESERVE\x10\x01\x12\v\n" +
+	"\aINQUIRE\x10\x02\"(\n" +
 	"\x04Join\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\"\x85\x01\n" +
 	"\n" +
@@ -1370,7 +1506,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xa4\x06\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xff\x06\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1382,11 +1518,15 @@ const file_control_proto_rawDesc = "" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x1ag\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x1a\x91\x01\n" +
 	"\x04Meet\x12\"\n" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x18\n" +
-	"\ahighest\x18\x03 \x01(\rR\ahighest\x1a\b\n" +
+	"\ahighest\x18\x03 \x01(\rR\ahighest\x12(\n" +
+	"\x04turn\x18\x04 \x01(\v2\x14.ebb.v1.Control.TurnR\x04turn\x1a.\n" +
+	"\x04Turn\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x1a\b\n" +
 	"\x06Survey\x1a#\n" +
 	"\aPublish\x12\x18\n" +
 	"\arevokes\x18\x01 \x01(\bR\arevokes\x1a9\n" +
@@ -1436,83 +1576,88 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_control_proto_goTypes = []any{
-	(*Bootstrap)(nil),            // 0: ebb.v1.Bootstrap
-	(*Join)(nil),                 // 1: ebb.v1.Join
-	(*JoinResult)(nil),           // 2: ebb.v1.JoinResult
-	(*Edition)(nil),              // 3: ebb.v1.Edition
-	(*Update)(nil),               // 4: ebb.v1.Update
-	(*Report)(nil),               // 5: ebb.v1.Report
-	(*ReportResult)(nil),         // 6: ebb.v1.ReportResult
-	(*Control)(nil),              // 7: ebb.v1.Control
-	(*ControlResult)(nil),        // 8: ebb.v1.ControlResult
-	(*PinRecord)(nil),            // 9: ebb.v1.PinRecord
-	(*Identity)(nil),             // 10: ebb.v1.Identity
-	(*Known)(nil),                // 11: ebb.v1.Known
-	(*Control_Nudge)(nil),        // 12: ebb.v1.Control.Nudge
-	(*Control_Meet)(nil),         // 13: ebb.v1.Control.Meet
-	(*Control_Survey)(nil),       // 14: ebb.v1.Control.Survey
-	(*Control_Publish)(nil),      // 15: ebb.v1.Control.Publish
-	(*Control_CompareUsers)(nil), // 16: ebb.v1.Control.CompareUsers
-	(*Control_Reserve)(nil),      // 17: ebb.v1.Control.Reserve
-	(*Control_TestLink)(nil),     // 18: ebb.v1.Control.TestLink
-	(*Node)(nil),                 // 19: ebb.v1.Node
-	(*Range)(nil),                // 20: ebb.v1.Range
-	(*Settings)(nil),             // 21: ebb.v1.Settings
-	(*Route)(nil),                // 22: ebb.v1.Route
-	(*Policy)(nil),               // 23: ebb.v1.Policy
-	(*UserList)(nil),             // 24: ebb.v1.UserList
-	(*NodeStatus)(nil),           // 25: ebb.v1.NodeStatus
-	(*RangeState)(nil),           // 26: ebb.v1.RangeState
-	(*Order)(nil),                // 27: ebb.v1.Order
-	(*Pin)(nil),                  // 28: ebb.v1.Pin
-	(*User)(nil),                 // 29: ebb.v1.User
+	(Bootstrap_Step)(0),          // 0: ebb.v1.Bootstrap.Step
+	(*Bootstrap)(nil),            // 1: ebb.v1.Bootstrap
+	(*Join)(nil),                 // 2: ebb.v1.Join
+	(*JoinResult)(nil),           // 3: ebb.v1.JoinResult
+	(*Edition)(nil),              // 4: ebb.v1.Edition
+	(*Update)(nil),               // 5: ebb.v1.Update
+	(*Report)(nil),               // 6: ebb.v1.Report
+	(*ReportResult)(nil),         // 7: ebb.v1.ReportResult
+	(*Control)(nil),              // 8: ebb.v1.Control
+	(*ControlResult)(nil),        // 9: ebb.v1.ControlResult
+	(*PinRecord)(nil),            // 10: ebb.v1.PinRecord
+	(*Identity)(nil),             // 11: ebb.v1.Identity
+	(*Known)(nil),                // 12: ebb.v1.Known
+	(*Control_Nudge)(nil),        // 13: ebb.v1.Control.Nudge
+	(*Control_Meet)(nil),         // 14: ebb.v1.Control.Meet
+	(*Control_Turn)(nil),         // 15: ebb.v1.Control.Turn
+	(*Control_Survey)(nil),       // 16: ebb.v1.Control.Survey
+	(*Control_Publish)(nil),      // 17: ebb.v1.Control.Publish
+	(*Control_CompareUsers)(nil), // 18: ebb.v1.Control.CompareUsers
+	(*Control_Reserve)(nil),      // 19: ebb.v1.Control.Reserve
+	(*Control_TestLink)(nil),     // 20: ebb.v1.Control.TestLink
+	(*Node)(nil),                 // 21: ebb.v1.Node
+	(*Range)(nil),                // 22: ebb.v1.Range
+	(*Settings)(nil),             // 23: ebb.v1.Settings
+	(*Route)(nil),                // 24: ebb.v1.Route
+	(*Policy)(nil),               // 25: ebb.v1.Policy
+	(*UserList)(nil),             // 26: ebb.v1.UserList
+	(*NodeStatus)(nil),           // 27: ebb.v1.NodeStatus
+	(*RangeState)(nil),           // 28: ebb.v1.RangeState
+	(*Order)(nil),                // 29: ebb.v1.Order
+	(*Pin)(nil),                  // 30: ebb.v1.Pin
+	(*User)(nil),                 // 31: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
-	19, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
-	20, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
-	20, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
-	21, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
-	19, // 4: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	22, // 5: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
-	4,  // 6: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
-	3,  // 7: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
-	23, // 8: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
-	19, // 9: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
-	24, // 10: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	25, // 11: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	26, // 12: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
-	3,  // 13: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
-	4,  // 14: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	27, // 15: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	22, // 16: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
-	12, // 17: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
-	13, // 18: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
-	14, // 19: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
-	15, // 20: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	17, // 21: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	18, // 22: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	16, // 23: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	13, // 24: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	5,  // 25: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	18, // 26: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	4,  // 27: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	28, // 28: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	3,  // 29: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	23, // 30: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	19, // 31: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	29, // 32: ebb.v1.Known.users:type_name -> ebb.v1.User
-	22, // 33: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	22, // 34: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	19, // 35: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	22, // 36: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	3,  // 37: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
+	22, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
+	22, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
+	23, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
+	0,  // 4: ebb.v1.Bootstrap.step:type_name -> ebb.v1.Bootstrap.Step
+	21, // 5: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	24, // 6: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	5,  // 7: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
+	4,  // 8: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
+	25, // 9: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	21, // 10: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	26, // 11: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	27, // 12: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	28, // 13: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	4,  // 14: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
+	5,  // 15: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
+	29, // 16: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	24, // 17: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	13, // 18: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	14, // 19: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	16, // 20: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	17, // 21: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	19, // 22: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	20, // 23: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	18, // 24: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	14, // 25: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 26: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 27: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 28: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	30, // 29: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 30: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	25, // 31: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 32: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	31, // 33: ebb.v1.Known.users:type_name -> ebb.v1.User
+	24, // 34: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	24, // 35: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 36: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	24, // 37: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 38: ebb.v1.Control.Meet.turn:type_name -> ebb.v1.Control.Turn
+	4,  // 39: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1537,13 +1682,14 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,
+		EnumInfos:         file_control_proto_enumTypes,
 		MessageInfos:      file_control_proto_msgTypes,
 	}.Build()
 	File_control_proto = out.File

@@ -10,7 +10,8 @@ func (s *StoreState) Has(kind Problem_Kind) bool {
 // Harmless reports whether stopping or restoring a node is as safe beside a problem of this kind as the cluster's layout allows.
 func (k Problem_Kind) Harmless() bool {
 	switch k {
-	case Problem_CLOCK_OFFSET, Problem_COLLECTION_HELD, Problem_VERSION_HELD, Problem_DECOMMISSION_STUCK, Problem_FREEZE_UNFINISHED, Problem_FRAGILE:
+	case Problem_CLOCK_OFFSET, Problem_COLLECTION_HELD, Problem_VERSION_HELD, Problem_DECOMMISSION_STUCK, Problem_FREEZE_UNFINISHED, Problem_FRAGILE,
+		Problem_CERTIFICATE_EXPIRING:
 		return true
 	default:
 		return false

@@ -18,6 +18,7 @@ const (
 	worryingLag     = 5 * time.Second
 	worryingOffset  = 500 * time.Millisecond
 	worryingHorizon = time.Minute
+	worryingExpiry  = 30 * 24 * time.Hour
 	problemsOfAKind = 5
 )
 
@@ -142,6 +143,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	}
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
 	s.Starting, s.Stopping, s.Versions = last.GetStarting(), last.GetStopping(), last.GetVersions()
+	d.certificate(n, last.GetCertExpires(), f.Now)
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch _, failed := f.failures[n.Id]; {
 	case s.Live && failed:
@@ -171,6 +173,18 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	default:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) has been down for at least %v; its replicas are rebuilt wherever there is a node for them",
 			n.Id, n.Address, silent.Round(time.Second))
+	}
+}
+
+// certificate also speaks of a node that is down, since this may be why.
+func (d *diagnosis) certificate(n *pb.Node, expires, now int64) {
+	switch {
+	case expires == 0 || expires > now+worryingExpiry.Microseconds():
+	case expires > now:
+		d.addf(pb.Problem_CERTIFICATE_EXPIRING, 0, n.Id, "the certificate of node %d (%s) runs out at %s; renew it", n.Id, n.Address, hlc.Format(expires))
+	default:
+		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "the certificate of node %d (%s) ran out at %s, so no new connection to it opens; renew it",
+			n.Id, n.Address, hlc.Format(expires))
 	}
 }
 

@@ -79,7 +79,17 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 	if plan.Settings.Version, err = foundingVersion(hellos); err != nil {
 		return nil, err
 	}
-	if err := n.bootstrapAll(ctx, plan); err != nil {
+	n.starting.Store(cluster)
+	defer n.starting.Store(0)
+	order := byToken(founders) // for builds that take no reservations, the first to enter is the only lock
+	if begun == 0 && plan.Settings.Version >= pb.Version3 {
+		if err := n.reserveAll(ctx, plan); err != nil {
+			return nil, err
+		}
+		own := slices.IndexFunc(order, func(f *pb.Node) bool { return f.Token == n.token })
+		order[0], order[own] = order[own], order[0]
+	}
+	if err := n.bootstrapAll(ctx, plan, order); err != nil {
 		return nil, err
 	}
 	m, err := n.active()
@@ -191,30 +201,19 @@ func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {
 	return max(1, xxhash.Sum64(plan))
 }
 
-// bootstrapAll gives each founder its share of a plan that lists every range.
-//
-// A node accepts only one plan, so the founder with the lowest token goes first, as a lock. Of several
-// runs of Init that have numbered the same founders differently, only one gets past it.
-func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap) error {
+// bootstrapAll gives each founder its share of a plan that lists every range. The first in order enters before the rest.
+func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap, order []*pb.Node) error {
 	own := map[uint32][]*pb.Range{}
 	for _, r := range plan.Ranges {
 		for _, member := range r.Members {
 			own[member.Node] = append(own[member.Node], r)
 		}
 	}
-	start := func(f *pb.Node) error {
+	return inTwoSteps(n.cfg.Runtime, order, 1, func(f *pb.Node) error {
 		return n.startFounder(ctx, f.Address, &pb.Bootstrap{
 			Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Ranges: own[f.Id], Settings: plan.Settings,
 		})
-	}
-	founders := slices.SortedFunc(slices.Values(plan.Nodes), func(a, b *pb.Node) int { return cmp.Compare(a.Token, b.Token) })
-	if err := start(founders[0]); err != nil {
-		return err
-	}
-	rest := founders[1:]
-	failures := make([]error, len(rest))
-	sched.Parallel(n.cfg.Runtime, len(rest), foundingWidth, func(i int) { failures[i] = start(rest[i]) })
-	return cmp.Or(failures...)
+	})
 }
 
 // startFounder gives a silent founder all the time that there is, for a half-started cluster is of no use to anyone.
@@ -237,6 +236,12 @@ func (n *Node) startFounder(ctx context.Context, address string, share *pb.Boots
 // bootstrap serves Bootstrap.
 func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	b := req.GetBootstrap()
+	switch b.GetStep() {
+	case pb.Bootstrap_RESERVE:
+		return &pb.Response{}, cameSecond(n.reserve(ctx, b))
+	case pb.Bootstrap_INQUIRE:
+		return &pb.Response{}, n.answerInquiry(ctx, b.Cluster)
+	}
 	if meta.FindNode(b.GetNodes(), b.GetNode()).GetToken() != n.token || b.Cluster == 0 || b.Meta == nil {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "%s has another disk than when the cluster was planned; start it on that one or, %s", n.cfg.Address, startAfresh)
 	}
@@ -246,10 +251,14 @@ func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, er
 	}
 	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
 	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, ranges)
+	return &pb.Response{}, cameSecond(err)
+}
+
+func cameSecond(err error) error {
 	if pb.Is(err, pb.Code_CONFLICT) {
-		err = pb.Errorf(pb.Code_CONFLICT, "another `ebb init` came first: %v; if that one does not finish, run it again", err)
+		return pb.Errorf(pb.Code_CONFLICT, "another `ebb init` came first: %v; if that one does not finish, run it again", err)
 	}
-	return &pb.Response{}, err
+	return err
 }
 
 // awaitLeaders returns when every founder has the policy, and every range a leader that the directory knows.

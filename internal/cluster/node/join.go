@@ -127,6 +127,9 @@ func (m *member) sponsor(ctx context.Context, join *pb.Join) (*pb.Response, erro
 func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {
 	m, err := sched.WithLock(ctx, n.entering, func() (*member, error) {
 		if n.member.Load() == nil && n.ctx.Err() == nil {
+			if err := n.checkFree(ctx, id.Cluster); err != nil {
+				return nil, err
+			}
 			err := n.writeMembership(id, known, ranges)
 			if err == nil {
 				err = n.open(id, known)
@@ -141,9 +144,13 @@ func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, rang
 		return n.member.Load(), n.ctx.Err()
 	})
 	if err == nil && (m.cluster != id.Cluster || m.id != id.Node) {
-		return pb.Errorf(pb.Code_CONFLICT, "%s is already node %d of cluster %016x", n.cfg.Address, m.id, m.cluster)
+		return n.taken(m)
 	}
 	return err
+}
+
+func (n *Node) taken(m *member) error {
+	return pb.Errorf(pb.Code_CONFLICT, "%s is already node %d of cluster %016x", n.cfg.Address, m.id, m.cluster)
 }
 
 func (n *Node) writeMembership(id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {

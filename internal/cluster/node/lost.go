@@ -28,20 +28,28 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 		if held, err = m.rangesOn(ctx, id); err != nil {
 			return err
 		}
-		if err := spare(m.known.Load().Nodes); err != nil {
+	}
+	ctx, cancel := m.rt.WithTimeout(ctx, turnLasts/2)
+	defer cancel()
+	if len(held) > 0 {
+		if err := m.takeTurn(ctx, id, spare); err != nil {
 			return err
 		}
 	}
 	brief, cancel := m.patiently(ctx, metaPatience)
 	defer cancel()
-	err := m.records.SetNodeStateIf(brief, id, pb.Node_LOST, spare) // another node may be being given up
-	if !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
-		return m.publish(ctx, err)
-	}
-	if m.router.Expired(ctx) {
+	err := m.records.SetNodeStateIf(brief, id, pb.Node_LOST, spare)
+	switch {
+	case err == nil && len(held) == 0:
+		return m.publish(ctx, nil)
+	case err == nil:
+		_ = m.publish(ctx, nil)
+	case !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_UNKNOWN_OUTCOME), m.router.Expired(ctx):
 		return err
+	case len(held) == 0 && !m.tellMost(ctx, id):
+		return m.reachesFew(pb.AsError(err).Code, id)
 	}
-	return m.spreadLoss(ctx, n, spare, err)
+	return m.spreadLoss(ctx, n)
 }
 
 // isRunning reports whether a node answers, if only through a relay.
@@ -94,25 +102,19 @@ func (m *member) rangesOn(ctx context.Context, id uint32) (held []*pb.Range, _ e
 	}
 }
 
-// spreadLoss tells the nodes directly while the meta range is down, and they pass it on when they can next report.
-// A node that reaches few others is more likely cut off itself, and keeps the error with which the meta range failed it.
-func (m *member) spreadLoss(ctx context.Context, n *pb.Node, spare func([]*pb.Node) error, failure error) error {
-	rest := slices.DeleteFunc(m.activeNodes(), func(other *pb.Node) bool { return other.Id == n.Id })
-	mostHear := func() bool {
-		answers := m.control.AskAll(ctx, rest, m.meetRequest())
-		return 2*len(slices.DeleteFunc(answers, func(answer *pb.Response) bool { return answer.Error != nil })) > len(rest)
-	}
-	if !mostHear() {
-		return pb.Errorf(pb.AsError(failure).Code, "node %d reaches neither the meta range nor most nodes, so it cannot tell whether node %d runs", m.id, n.Id)
-	}
-	if err := spare(m.known.Load().Nodes); err != nil {
-		return err
-	}
+// spreadLoss tells the nodes directly, which ends the turn. If the meta range is down, they pass the word on when they can next report.
+func (m *member) spreadLoss(ctx context.Context, n *pb.Node) error {
 	lost := n.CloneVT()
 	lost.State = pb.Node_LOST
-	if m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}}); !mostHear() {
+	if m.hear(&pb.Control_Meet{Nodes: []*pb.Node{lost}}); !m.tellMost(ctx, n.Id) {
 		// This node may be stopping, and take the word with it.
 		return pb.Errorf(pb.Code_INTERRUPTED, "node %d could tell few others that node %d is lost", m.id, n.Id)
 	}
 	return nil
+}
+
+// reachesFew is the refusal of a node that is more likely cut off than the one that it is to give up.
+func (m *member) reachesFew(code pb.Code, id uint32) error {
+	return pb.Errorf(code, "node %d does not reach most nodes, so it cannot tell whether node %d runs, or another is being given up; "+
+		"start the nodes that are down, and try again", m.id, id)
 }

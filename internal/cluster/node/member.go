@@ -70,6 +70,9 @@ type member struct {
 	accounted atomic.Int64
 	// soleAsks is notified while a sole voter waits for that.
 	soleAsks sched.Signal
+	// copied is set from the start on a folder with a broken seal until its replicas have rejoined.
+	copied atomic.Bool
+	turns  turns
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -101,6 +104,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		n.member.Store(m)
 		return nil
 	}
+	m.copied.Store(m.sealBroken())
 	m.records = meta.New(m.rt, m.router)
 	m.announcer = announce.New(announce.Config{
 		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,
@@ -143,6 +147,9 @@ func (m *member) run() {
 	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)
 	beside.Go(m.keepCallingFirst)
+	if m.isSealed() {
+		beside.Go(m.keepSealed)
+	}
 	newReporter(m).run()
 	beside.Wait()
 	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
@@ -215,6 +222,9 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	s := &pb.NodeStatus{
 		Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load(), Starting: !m.rejoined.Load(),
 		Versions: m.node.cfg.Versions,
+	}
+	if expires := m.node.cfg.CertExpires; expires != nil {
+		s.CertExpires = expires().UnixMicro()
 	}
 	if usage := m.node.cfg.Usage; usage != nil {
 		s.CpuSeconds, s.PeakMemory = usage()

@@ -42,7 +42,7 @@ func TestInterruptedInitIsFinishedAtAnotherNode(t *testing.T) {
 		options := client.InitOptions{SplitKeys: [][]byte{[]byte("m")}}
 		l.network.Divert = func(_, to string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			return 0, req.GetBootstrap() != nil && to == machines[2].address
+			return 0, req.GetBootstrap().GetMeta() != nil && to == machines[2].address
 		}
 		l.check(l.client(machines[0]).Init(ctx, options) != nil, "init succeeded without one founder")
 		l.stop(machines[0])

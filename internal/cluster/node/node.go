@@ -49,6 +49,10 @@ type Config struct {
 	Loop sched.Loop
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
+	// Born, if set, returns when a file of FS was created, or 0 if that is not known.
+	Born func(path string) int64
+	// CertExpires, if set, returns when the node's certificate runs out.
+	CertExpires func() time.Time
 	// Fatal is told why the node cannot go on. It should end the process.
 	Fatal func(error)
 }
@@ -71,6 +75,10 @@ type Node struct {
 	// founding is taken to lead a cluster's start, and entering to become a member.
 	founding, entering sched.Mutex
 	member             atomic.Pointer[member]
+	// starting is the cluster whose start the node leads, or 0.
+	starting atomic.Uint64
+	// reserved, under entering, is the inquiry into the cluster that the node was last reserved for.
+	reserved *pb.Bootstrap
 	// stranded is set while nothing in --join leads anywhere.
 	stranded atomic.Pointer[pb.Error]
 	// usersCheck counts every check of the users, and leaderCheck only those with the meta leader.

@@ -29,7 +29,10 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		return &pb.ControlResult{}, nil
 	case *pb.Control_Meet_:
 		m.hear(op.Meet)
-		return &pb.ControlResult{Meet: m.news(op.Meet.GetHighest())}, nil
+		rival := m.turns.grant(op.Meet.GetTurn(), m.rt.Mono(), m.known.Load().Nodes)
+		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other turns
+		news.Turn = rival
+		return &pb.ControlResult{Meet: news}, nil
 	case *pb.Control_CompareUsers_:
 		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil
 	case *pb.Control_TestLink_:

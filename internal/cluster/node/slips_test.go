@@ -38,6 +38,93 @@ func TestInitsAtOnceMakeOneCluster(t *testing.T) {
 	})
 }
 
+// The runs share two founders, and each reaches one of those first.
+func TestInitsWithDifferentFoundersSplitNothing(t *testing.T) {
+	for _, ends := range [][2]int{{0, 3}, {3, 0}, {1, 2}} {
+		t.Run(fmt.Sprint(ends), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				var all []*machine
+				for range 4 {
+					all = append(all, l.add(1)...)
+				}
+				shared := slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return m == all[ends[0]] || m == all[ends[1]] })
+				runs := [][]*machine{{all[ends[0]], shared[0], shared[1]}, {all[ends[1]], shared[1], shared[0]}}
+				l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+					req, _ := message.(*pb.Request)
+					if req.GetBootstrap() != nil && slices.ContainsFunc(runs, func(run []*machine) bool { return from == run[0].address && to == run[2].address }) {
+						return 50 * time.Millisecond, false
+					}
+					return 0, false
+				}
+				outcomes := make([]error, 2)
+				sched.Parallel(l.driver, 2, 2, func(i int) { outcomes[i] = l.client(runs[i]...).Init(ctx, client.InitOptions{}) })
+				won := slices.Index(outcomes, nil)
+				l.check(won >= 0, "both failed: %v", outcomes)
+				l.refused(outcomes[1-won], client.ErrConflict)
+				l.healthy(l.client(runs[won]...), active(3)...)
+				l.check(runs[1-won][0].node.Router() == nil, "the run that failed has left a node in a cluster")
+			})
+		})
+	}
+}
+
+// The first run gets no further than its own node. The founders wait for it while that belongs to the cluster, and no longer.
+func TestFoundersOfAnInterruptedInitAreKeptForIt(t *testing.T) {
+	inLab(t, func(l *lab) {
+		first, rest := l.add(1)[0], l.add(3)
+		l.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetBootstrap().GetMeta() != nil && to != first.address
+		}
+		l.check(l.client(first, rest[0], rest[1]).Init(ctx, client.InitOptions{}) != nil, "init succeeded without its founders")
+		l.stop(first)
+		l.network.Divert = nil
+		l.refused(l.client(rest...).Init(ctx, client.InitOptions{}), client.ErrConflict)
+		l.start(first)
+		l.refused(l.client(rest...).Init(ctx, client.InitOptions{}), client.ErrConflict)
+		l.stop(first)
+		first.disk = vfs.NewMem()
+		l.start(first)
+		l.must(l.client(rest...).Init(ctx, client.InitOptions{}))
+	})
+}
+
+// Two of a range's three nodes are off, and no range has a leader. Each command is sent to a node of its own.
+func TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(7, client.Settings{})
+		two := l.ranges(c)[0].Voters[:2]
+		l.stop(machines[two[0]-1], machines[two[1]-1])
+		running := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil })
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetControl().GetMeet() != nil {
+				return 30 * time.Millisecond, false
+			} else if p, _ := message.(*pb.Packet); p != nil {
+				return 0, true
+			}
+			return 0, false
+		}
+		l.driver.Sleep(5 * time.Second)
+		outcomes := make([]error, 2)
+		sched.Parallel(l.driver, 2, 2, func(i int) {
+			patient, cancel := l.driver.WithTimeout(ctx, 30*time.Second)
+			defer cancel()
+			outcomes[i] = l.client(running[i]).SetNodeState(patient, two[i], client.Lost)
+		})
+		won := slices.Index(outcomes, nil)
+		l.check(won >= 0, "both failed: %v", outcomes)
+		l.refused(outcomes[1-won], client.ErrConflict)
+
+		l.network.Divert = nil
+		l.start(machines[two[1-won]-1])
+		l.trust(c, two[1-won])
+		l.within(30*time.Second, func() error {
+			_, err := c.Put(ctx, []byte("k"), nil)
+			return err
+		})
+	})
+}
+
 // Two of the three machines in every --join have left, and have become another cluster.
 func TestAgedJoinListStopsNoRestart(t *testing.T) {
 	for _, missed := range []bool{false, true} {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
@@ -109,6 +111,63 @@ func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
 		l.driver.Sleep(4 * time.Second)
 		v, err := alone.Get(ctx, []byte("k"))
 		l.check(err != nil || string(v.Value) == "newest", "the copy still answers %q", v.Value)
+	})
+}
+
+// datedCluster is a cluster of one, whose files count as created anew whenever its disk is replaced.
+func (l *lab) datedCluster() (*machine, *client.Client) {
+	machines, c := l.cluster(1, client.Settings{}, "k")
+	m := machines[0]
+	var disks []*vfs.MemFS
+	m.born = func(string) int64 {
+		if !slices.Contains(disks, m.disk) {
+			disks = append(disks, m.disk)
+		}
+		return int64(slices.Index(disks, m.disk) + 1)
+	}
+	for range 2 {
+		l.stop(m)
+		l.start(m)
+		l.expect(c, "k", "k")
+	}
+	return m, c
+}
+
+func TestCopyOfTheFilesOfOneNodeWaitsForTheOthers(t *testing.T) {
+	inLab(t, func(l *lab) {
+		first, alone := l.datedCluster()
+		old := l.copyDisk(first)
+		c := l.client(l.add(2, first.address)...)
+		l.healthy(c, active(3)...)
+		l.put(c, "k", "newest")
+
+		heal := l.isolate(first)
+		for range 2 { // a restart does not make it an original
+			l.stop(first)
+			first.disk = old
+			l.start(first)
+			v, err := alone.Get(ctx, []byte("k"))
+			l.check(err != nil, "the copy answers %q", v.Value)
+		}
+		l.names(alone, "range_unavailable", "ebb nodes trust 1")
+		heal()
+		l.healthy(c, active(3)...)
+		l.expect(alone, "k", "newest")
+	})
+}
+
+func TestRestoredClusterOfOneIsTrustedOnce(t *testing.T) {
+	inLab(t, func(l *lab) {
+		m, c := l.datedCluster()
+		l.stop(m)
+		m.disk = l.copyDisk(m)
+		l.start(m)
+		l.trust(c, 1)
+		l.expect(c, "k", "k")
+		l.driver.Sleep(time.Second)
+		l.stop(m)
+		l.start(m)
+		l.expect(c, "k", "k")
 	})
 }
 

@@ -120,3 +120,22 @@ func TestStatusNamesALinkThatFails(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusNamesACertificateThatRunsOut(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{})
+		expires := l.driver.Wall().Add(31 * 24 * time.Hour)
+		l.stop(machines[1])
+		machines[1].certExpires = func() time.Time { return expires }
+		l.start(machines[1])
+		l.healthy(c, active(3)...)
+
+		expires = l.driver.Wall().Add(time.Minute)
+		l.names(c, "certificate_expiring", "node 2")
+		l.check(l.status(c).Problems[0].Harmless(), "a certificate that is still good fails the check")
+		l.driver.Sleep(time.Minute)
+		l.names(c, "node_down", "ran out")
+		expires = expires.AddDate(1, 0, 0)
+		l.healthy(c, active(3)...)
+	})
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// A folder that was copied while its node was the whole cluster names no other node. Only the
-// others' packets and calls, which come from strangers, can tell it that the cluster has grown since.
+// A folder that was copied while its node was the whole cluster names no other node. Its seal may show that it is a copy, but
+// only the others' packets and calls, which come from strangers, can tell it that the cluster has grown since.
 
 const (
 	// firstNode is the only one that can have been a whole cluster.
@@ -48,7 +48,7 @@ func (m *member) noteStranger(id uint32) {
 }
 
 // others returns the active nodes but this one, and the last stranger unless it has left the cluster.
-// It is unsure until accountForOthers has dealt with all that it knows of.
+// It is unsure until accountForOthers has dealt with all that it knows of, and while a copy knows of nobody.
 func (m *member) others() (others []uint32, unsure bool) {
 	nodes, stranger := m.known.Load().Nodes, m.stranger.Load()
 	if unsure = int(m.accounted.Load()) != len(nodes); unsure {
@@ -62,7 +62,7 @@ func (m *member) others() (others []uint32, unsure bool) {
 	if stranger != 0 && meta.FindNode(nodes, stranger) == nil {
 		others = append(others, stranger)
 	}
-	return others, unsure
+	return others, unsure || len(others) == 0 && m.copied.Load()
 }
 
 // accountForOthers works whenever a sole voter asks. It has every known node give its news, which names any that joined after

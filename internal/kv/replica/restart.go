@@ -107,7 +107,8 @@ func (r *Replica) whyWaiting() string {
 		return fmt.Sprintf("node %d has restarted and needs to hear from %s; %s", r.env.Node, text.Nodes(nodes), text.TrustAdvice(r.env.Node))
 	}
 	if r.group.Unsure() {
-		return fmt.Sprintf("node %d has restarted as its only replica, and needs to hear from every address in its --join, in case the cluster has grown; %s",
+		return fmt.Sprintf("node %d has restarted as its only replica, and the cluster may have grown since its folder was written: "+
+			"that is a copy, or an address in its --join does not answer; %s",
 			r.env.Node, text.TrustAdvice(r.env.Node))
 	}
 	if node := r.group.Stuck(); node != 0 {

@@ -67,11 +67,12 @@ func Start(config Config) (_ *Server, err error) {
 		peers.Source = address.IP
 	}
 	var certs *auth.Certs
+	var certExpires func() time.Time
 	if config.Certs != "" {
 		if certs, err = auth.LoadCerts(config.Certs); err != nil {
 			return nil, pb.Errorf(pb.Code_INVALID, "--certs: %v", err)
 		}
-		peers.TLS = certs.ClientTLS()
+		peers.TLS, certExpires = certs.ClientTLS(), certs.Expires
 	}
 	s := &Server{logger: config.Logger}
 	if s.folder, err = lockFolder(config.Dir); err != nil {
@@ -93,7 +94,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
 		Address: advertise, Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests,
-		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, Fatal: config.Fatal,
+		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, Born: born, CertExpires: certExpires, Fatal: config.Fatal,
 	})
 	if err != nil {
 		s.pool.Close()
