@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/placement"
 )
 
@@ -31,17 +32,32 @@ func successors(nodes []*pb.Node, live func(*pb.Node) bool) map[uint32]uint32 {
 // A node is a stand-in until every earlier one at its address is declared lost. It vanishes when such a node's
 // volume is mounted again, and so may every other stand-in.
 func heedAddresses(nodes []placement.Node) {
-	registered, live, first := make([]*pb.Node, len(nodes)), map[uint32]bool{}, map[string]uint32{}
+	registered, live := make([]*pb.Node, len(nodes)), map[uint32]bool{}
 	for i, n := range nodes {
-		if registered[i], live[n.Id] = n.Node, n.Live; !n.Gone() {
-			first[n.Address] = min(cmp.Or(first[n.Address], n.Id), n.Id)
-		}
+		registered[i], live[n.Id] = n.Node, n.Live
 	}
+	standsIn := predecessors(registered)
 	successor := successors(registered, func(n *pb.Node) bool { return live[n.Id] })
 	for i := range nodes {
 		n := &nodes[i]
-		n.Dead, n.StandIn = n.Dead || successor[n.Id] != 0, !n.Gone() && first[n.Address] != n.Id
+		n.Dead, n.StandIn = n.Dead || successor[n.Id] != 0, standsIn[n.Id] != 0
 	}
+}
+
+// predecessors maps each stand-in to the first member at its address.
+func predecessors(nodes []*pb.Node) map[uint32]uint32 {
+	first, found := map[string]uint32{}, map[uint32]uint32{}
+	for _, n := range nodes {
+		if !n.Gone() {
+			first[n.Address] = min(cmp.Or(first[n.Address], n.Id), n.Id)
+		}
+	}
+	for _, n := range nodes {
+		if !n.Gone() && first[n.Address] != n.Id {
+			found[n.Id] = first[n.Address]
+		}
+	}
+	return found
 }
 
 // superseded names the members of a range whose addresses have passed to others.
@@ -57,8 +73,10 @@ func (d *diagnosis) superseded(rg *pb.Range) {
 
 // standIns names the superseded nodes that are in no range. They matter only while they keep a later stand-in from taking replicas.
 func (d *diagnosis) standIns(nodes []*pb.Node) {
+	takers, barred := d.takers(nodes)
+	inTheWay := d.awaitsStandIn || len(barred) > 0 && takers < meta.Replicas && d.status.UnderReplicated > 0
 	for _, n := range nodes {
-		if next := d.successors[n.Id]; next > n.Id && d.awaitsStandIn {
+		if next := d.successors[n.Id]; next > n.Id && inTheWay {
 			d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d stands in for node %d, so no other stand-in joins its ranges. "+
 				"Start node %[2]d with its own folder or, if that is gone for good, run `ebb nodes lost %[2]d`", next, n.Id)
 		}

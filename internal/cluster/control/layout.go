@@ -56,17 +56,34 @@ func (d *diagnosis) fragile(members int, zones zoneTally) {
 	}
 }
 
-// decommissions names those that cannot end as things stand. It follows the nodes and the ranges.
-func (d *diagnosis) decommissions() {
-	takers := 0
+// takers counts the nodes that could hold one range together, of which only one may be a stand-in.
+// If that leaves some out, it also returns the nodes that the stand-ins stand in for.
+func (d *diagnosis) takers(nodes []*pb.Node) (takers int, replaced []uint32) {
+	standsIn := predecessors(nodes)
 	for _, s := range d.status.Nodes {
-		if s.Live && s.Node.State != pb.Node_DECOMMISSIONING && !s.Store.Has(pb.Problem_DISK_FULL) {
+		switch {
+		case !s.Live || s.Node.State == pb.Node_DECOMMISSIONING || s.Store.Has(pb.Problem_DISK_FULL):
+		case standsIn[s.Node.Id] != 0:
+			replaced = append(replaced, standsIn[s.Node.Id])
+		default:
 			takers++
 		}
 	}
+	if len(replaced) < 2 {
+		return takers + len(replaced), nil
+	}
+	return takers + 1, replaced
+}
+
+// decommissions names those that cannot end as things stand. It follows the nodes and the ranges.
+func (d *diagnosis) decommissions(nodes []*pb.Node) {
+	takers, replaced := d.takers(nodes)
 	for _, s := range d.status.Nodes {
 		switch n := s.Node; {
 		case n.State != pb.Node_DECOMMISSIONING:
+		case takers < meta.Replicas && len(replaced) > 0:
+			d.addf(pb.Problem_DECOMMISSION_STUCK, 0, n.Id, "node %d (%s) cannot be decommissioned: no range takes two stand-ins, and %s have been replaced but not given up. "+
+				"Run `ebb nodes lost` for each whose disk is gone for good", n.Id, n.Address, text.Nodes(replaced))
 		case takers < meta.Replicas:
 			d.addf(pb.Problem_DECOMMISSION_STUCK, 0, n.Id, "node %d (%s) cannot be decommissioned: each range needs %d nodes, and the rest include %d that are up with room. "+
 				"Start or add one, or run `ebb nodes resume %[1]d`", n.Id, n.Address, meta.Replicas, takers)

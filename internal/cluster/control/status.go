@@ -70,7 +70,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	})
 	d.standIns(f.Nodes)
 	d.stores()
-	d.decommissions()
+	d.decommissions(f.Nodes)
 	d.fragile(members, zones)
 	d.history(f)
 	d.version(f)

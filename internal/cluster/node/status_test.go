@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -136,6 +138,60 @@ func TestStatusNamesACertificateThatRunsOut(t *testing.T) {
 		l.driver.Sleep(time.Minute)
 		l.names(c, "node_down", "ran out")
 		expires = expires.AddDate(1, 0, 0)
+		l.healthy(c, active(3)...)
+	})
+}
+
+// Two disks of four have been replaced, and neither old node has been declared lost.
+func TestStatusNamesTheStandInsThatAreInTheWay(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		t.Run(fmt.Sprint("dies=", dies), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(4, client.Settings{RepairAfter: time.Second}, "a", "b", "c")
+				for i, m := range machines[:2] {
+					l.stop(m)
+					m.disk = vfs.NewMem()
+					l.start(m)
+					l.driver.Sleep(5 * time.Second)
+					l.healthy(c, active(5+i)...)
+				}
+				if dies {
+					l.stop(machines[3])
+					l.names(c, "node_down", "ebb nodes lost 1")
+					return
+				}
+				l.must(c.SetNodeState(ctx, 4, client.Decommissioning))
+				l.names(c, "decommission_stuck", "ebb nodes lost")
+				l.must(c.SetNodeState(ctx, 1, client.Lost))
+				l.healthy(c, client.Lost, client.Active, client.Active, client.Removed, client.Active, client.Active)
+			})
+		})
+	}
+}
+
+// Leaders of older builds do not say who is behind, so the node must.
+func TestNodeSaysThatItIsBehindDuringAnUpgrade(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		for _, m := range machines {
+			l.upgrade(m, &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
+		}
+		c := l.client(machines...)
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.healthy(c, active(3)...)
+		l.stop(machines[2])
+		l.must(c.Split(ctx, []byte("m")))
+		l.put(c, "z", "z")
+		l.driver.Sleep(10 * time.Second)
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			p, _ := message.(*pb.Packet)
+			return 0, req.GetSnapshotChunk() != nil || slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == 2 && len(m.Entries) > 0 })
+		}
+		l.start(machines[2])
+		l.driver.Sleep(10 * time.Second)
+		l.names(c, "under_replicated", "node 3 has yet to catch up since it started")
+		l.network.Divert = nil
 		l.healthy(c, active(3)...)
 	})
 }

@@ -28,6 +28,9 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if p := s.ailing(); p != nil {
 			state.Problems = append(state.Problems, p)
 		}
+		if p := s.catchingUp(); p != nil {
+			state.Problems = append(state.Problems, p)
+		}
 		s.count(state)
 		state.Problems = append(state.Problems, s.failingCopies()...)
 		state.Problems = append(state.Problems, s.failingLinks()...)
