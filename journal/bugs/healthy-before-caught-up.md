@@ -22,4 +22,9 @@ A gate that a pin keeps shut gets ignored, and a held cluster version would shut
 
 **Tests.** `TestHealthyOnlyOnceARestoredNodeHasEveryRange`, `TestStatusAsksEveryNodeOfALargeCluster` and `TestPinDoesNotFailTheCheck`.
 
-**Cost.** A healthy status makes every node report twice. A node is ready no sooner than 0.9 s after its start. A leader of an older build reports nobody as behind.
+**Cost.** A healthy status makes every node report twice. A node is ready no sooner than 0.9 s after its start.
+
+**During an upgrade it came back.** An independent model's test of the operator's tools saw the check pass after a second, while the upgraded node lacked a range of 450 MB. Leaders of the second release report nobody as behind,
+and the verdict may be an old meta leader's. So below version 3 a restarted node speaks for itself, with a problem that old leaders pass on (`store/catch_up.go`). It lasts until each replica has closed a time of this life,
+and no range has asked for a missing replica for 1.5 s. Comparing counts of replicas in the command would miss a replica that is there and far behind. The finder's script now waits 20 s, and nothing stalls.
+`TestNodeSaysThatItIsBehindDuringAnUpgrade` shows it. Each step of an upgrade takes at least 1.5 s more.

@@ -6,7 +6,20 @@
 
 **Cause.** My guard looked at the registry before the transaction that changes it, so each command saw the other node as still there.
 
-**Fix.** The transaction repeats the check against the registry that it commits on. While the meta range is down there is no transaction: the check is
-repeated after the node has heard from most others, which narrows the race and does not close it.
+**The first fix was not enough.** The transaction repeats the check against the registry that it commits on. While the meta range is down there is no transaction, and both
+commands still passed. A node also ignored the news in the answers that it got, so it could miss a loss that was long over.
 
-**Test.** `TestLossesAtOnceLeaveAMajority`.
+**Fix.** Giving up a voter takes a turn from most of the nodes that would remain (`node/turns.go`), whether the meta range is up or not. Two such majorities share a node, and it gives
+the second turn only with the news of the first loss. A call that gets too few gives them back, and tries again after a random pause. A turn of a call that has died ends after a minute.
+
+| Option | Why not |
+|---|---|
+| Refuse while the meta range is down | That is when a node is most often given up. |
+| Announce, and then look for other announcements | Two rounds, and both calls refuse without a further rule. |
+| Take the turn from the range's own voters | They may be the nodes that are off, while the directory still knows the range. |
+
+**What it assumes.** Turns are in memory, so the shared node must not restart in the seconds between one call's turn and its news. A node of the second release grants every turn.
+
+**Tests.** `TestLossesAtOnceLeaveAMajority` and `TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority`.
+
+**Cost.** A node that still votes somewhere cannot be given up while half of the other nodes are down. Each loss takes two more rounds, of 125 ms each beside a silent node.

@@ -18,3 +18,5 @@ the fixes put two of three nodes in one zone, and lost every range again. It als
 The rule is now the planner's, by range: no range takes a second stand-in, and a node is one whether it runs or not. `TestNoRangeComesToDependOnTwoStandIns` tries four layouts of zones.
 
 Once the volumes are back and the stand-ins are declared lost, status asks for `ebb nodes trust` on one node, since a stand-in may have voted. My copy of the script follows that advice, and passes.
+The original cannot: it wants a healthy status beside two stand-ins of three nodes, and that takes giving them every range's majority, which is the bug. Nor can the trust be left out. The range in question was left
+with a restarted replica and a stand-in that is off for good, which is any restart beside a dead node. The manual now names that step.

@@ -8,8 +8,14 @@
 
 **Fix.** The founder with the lowest token is bootstrapped alone first. A node takes one plan only, so the other runs fail there, with a conflict, before they have changed anything.
 Sorting the founders would make the plans equal only while the split keys are, and would stop node ids from following `--endpoints`.
-Nodes that are split already, or by runs with different founders, are told that the folders must be emptied.
+Nodes that are split already are told that the folders must be emptied.
 
-**Test.** `TestInitsAtOnceMakeOneCluster`.
+**That was not enough** for runs with different founders, whose lowest tokens differ. Each took some of the shared nodes, and neither could be finished.
+A run now reserves every founder before any enters, and its own node enters first (`node/reserve.go`). A reserved node that is asked by another run asks the first run's node whether it still means to go on.
+A timer would either free the founders of a slow run, or hold up the repeat of a failed one. Reservations are in memory: a founder that restarts during an interrupted `init` is free for another.
+Founders that include a node of the second release have only the lowest token as their lock.
 
-**Cost.** One more round trip and sync in `ebb init`.
+**Tests.** `TestInitsAtOnceMakeOneCluster`, `TestInitsWithDifferentFoundersSplitNothing` and `TestFoundersOfAnInterruptedInitAreKeptForIt`.
+`TestInterruptedInitIsFinishedAtAnotherNode` now loses the message that makes a founder enter, and not its reservation, without which nothing is begun.
+
+**Cost.** Up to 17 more round trips one after another in `ebb init`, and one more call to each founder.
