@@ -62,7 +62,7 @@ func TestRepairUnderAPinOfOnlyTheDamage(t *testing.T) {
 		c.require("a write that leaves no trace", &c.admin.put("worse", "a", "g").Call, check.OK)
 		last := c.write("g")
 		for _, m := range c.machines {
-			c.eventually("the history to go", func() error { return errors.Join(c.collectedPast(m, "k", last), c.collectedPast(m, "g", last)) })
+			c.eventually("the history to go", func() error { return errors.Join(c.collectedPast(m, "k", to), c.collectedPast(m, "g", last-1)) })
 		}
 		repair := func(tag string, leave ...string) *rewind {
 			r := rewindOf(points("a", "b"), to, tag)

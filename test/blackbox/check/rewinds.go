@@ -23,6 +23,15 @@ func (t *trial) preview(op *record.Op) *eager.Job {
 	return job
 }
 
+// verify compares a report with a job. An undo that cuts may have had to do without the history of a later rewind.
+func (t *trial) verify(job *eager.Job, op *record.Op, r eager.Report, same func(got, want eager.Version) bool) error {
+	err := job.Verify(r, same)
+	if err == nil || job.Undoes == nil {
+		return err
+	}
+	return job.VerifyUnchecked(r, int64(t.horizon(op)), same)
+}
+
 // applyRewind enters a rewind in the model, checks the account in its record, and returns the keys that it wrote.
 func (t *trial) applyRewind(c *commit) (keys []record.Key) {
 	job := t.preview(c.op)
@@ -30,7 +39,7 @@ func (t *trial) applyRewind(c *commit) (keys []record.Key) {
 	if i := slices.IndexFunc(t.round.Jobs, func(j record.Job) bool { return j.ID == c.job }); i >= 0 {
 		report.Counts = t.round.Jobs[i].Counts
 	}
-	if err := job.Verify(report, nil); err != nil {
+	if err := t.verify(job, c.op, report, nil); err != nil {
 		t.violate(WrongAccount, c.op, firstKey(c.op), "it committed at %d: %v", c.at, err)
 	}
 	t.model.Apply(job, int64(c.at), record.RewindTag(c.job), "")
@@ -55,7 +64,7 @@ func (t *trial) checkReport(op *record.Op) {
 	if op.Job == 0 {
 		job = t.preview(op)
 	}
-	if err := job.Verify(op.Report, func(got, want eager.Version) bool { return got == want || !want.Exists && got == eager.Version{} }); err != nil {
+	if err := t.verify(job, op, op.Report, func(got, want eager.Version) bool { return got == want || !want.Exists && got == eager.Version{} }); err != nil {
 		t.violate(WrongAccount, op, firstKey(op), "as of %d: %s", op.At, fmt.Sprintf("%.2000v", err))
 	}
 }
