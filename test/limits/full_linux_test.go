@@ -217,3 +217,34 @@ func TestSettlingLeavesRoom(t *testing.T) {
 	}))
 	l.audit()
 }
+
+// The node that fills first misses the deletes, and has no room to compact.
+func TestDeletingMakesRoomOnANodeThatIsLeftBehind(t *testing.T) {
+	for _, free := range []int64{8 * mib, 0} {
+		t.Run(fmt.Sprint(free), func(t *testing.T) {
+			l := onSmallDisks(t, 1200*mib)
+			l.load(25_000, 8*kib, numbered("a"))
+			l.load(25_000, 8*kib, numbered("b"))
+			filler, err := os.Create(filepath.Join(l.DataDir(0), "filler"))
+			l.must(err)
+			size := int64(0)
+			for chunk := make([]byte, mib); err == nil; size += mib {
+				_, err = filler.Write(chunk)
+			}
+			l.must(errors.Join(filler.Truncate(size-mib-free), filler.Close()))
+			l.eventually(10*time.Second, l.reportedFull)
+			_, err = l.Txn(t.Context(), client.Txn{Then: []client.Write{client.DeleteSpan(client.All())}})
+			l.must(err)
+			clear(l.allowed)
+			_, err = l.Configure(t.Context(), client.Settings{Retention: 2 * time.Second})
+			l.must(err)
+			t.Logf("the room was back after %v", l.eventually(time.Minute, func() error {
+				if used := l.node(0).DiskBytes; used > 300*mib {
+					return fmt.Errorf("it still uses %d MiB", used/mib)
+				}
+				return l.healthy()
+			}))
+			l.audit()
+		})
+	}
+}

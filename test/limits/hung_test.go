@@ -28,6 +28,8 @@ type bench struct {
 	hangs atomic.Pointer[func(address string, op errorfs.Op) bool]
 	// noInodes says that n1 can make no table, though it has bytes to spare.
 	noInodes atomic.Bool
+	// refuses, if set, picks the calls of n1 that fail.
+	refuses atomic.Pointer[func(errorfs.Op) error]
 }
 
 func newBench(t *testing.T, splitKeys ...[]byte) *bench {
@@ -44,6 +46,9 @@ func (b *bench) start(address string) {
 	fs := errorfs.Wrap(memDisk{vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if b.noInodes.Load() && address == "n1" && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
 			return syscall.ENOSPC
+		}
+		if refuses := b.refuses.Load(); refuses != nil && address == "n1" {
+			return (*refuses)(op)
 		}
 		if hangs := b.hangs.Load(); hangs != nil && (*hangs)(address, op) {
 			for b.hangs.Load() == hangs {
@@ -65,6 +70,7 @@ func (b *bench) start(address string) {
 	b.nodes.Store(address, n)
 	b.Cleanup(func() {
 		b.hangs.Store(nil)
+		b.refuses.Store(nil)
 		b.noInodes.Store(false)
 		b.nodes.Delete(address)
 		b.must(n.Close())

@@ -159,7 +159,7 @@ func (f *folder) readFormat(name string, m pb.Stored) (format byte, err error) {
 }
 
 // write replaces a small file, atomically and durably.
-func (f *folder) write(name string, m interface{ MarshalVT() ([]byte, error) }) error {
+func (f *folder) write(name string, m marshaler) error {
 	body, err := m.MarshalVT()
 	if err != nil {
 		return err
@@ -178,4 +178,15 @@ func (f *folder) write(name string, m interface{ MarshalVT() ([]byte, error) }) 
 		return err
 	}
 	return f.syncDir(f.dir)
+}
+
+type marshaler interface{ MarshalVT() ([]byte, error) }
+
+// write replaces a small file of the folder, and on a full disk draws on the store's ballast.
+func (m *member) write(name string, contents marshaler) error {
+	for {
+		if err := m.node.folder.write(name, contents); !m.store.MakeRoom(err) {
+			return err
+		}
+	}
 }

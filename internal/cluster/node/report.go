@@ -256,7 +256,7 @@ func (r *reporter) save() {
 	if !worthSaving(r.saved, known) {
 		return
 	}
-	err := r.node.folder.write(knownFile, known)
+	err := r.write(knownFile, known)
 	if err == nil {
 		r.saved = known
 	} else if !r.saveFailed {

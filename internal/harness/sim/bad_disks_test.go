@@ -140,3 +140,25 @@ func TestDeletingOtherKeysMakesRoomBesideAMarker(t *testing.T) {
 		c.require("a read", &c.admin.get(0, "a", "b").Call, check.OK)
 	})
 }
+
+// The log and its spare files are the only room that a node can free without writing.
+func TestLogGivesUpItsRoomOnAFullDisk(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		m := c.replicasOf("a")[1]
+		for range 100 {
+			c.admin.putLarge("a")
+		}
+		c.driver.Sleep(6 * time.Second)
+		for range 16 {
+			c.admin.putLarge("a")
+		}
+		m.disk.Full.Store(true)
+		defer m.disk.Full.Store(false)
+		c.within(5*time.Second, "the log to shrink", func() error {
+			if files, _ := m.disk.List(logDir); len(files) > 6 {
+				return fmt.Errorf("it has %d files", len(files))
+			}
+			return nil
+		})
+	})
+}

@@ -46,7 +46,7 @@ type disk struct {
 	room  room
 	// settled is how much settling had stored at each of the last few measurements of room, oldest first.
 	settled [8]uint64
-	// ballast is nil in a simulation. It is filled whenever there is room again.
+	// ballast is nil in a simulation. filled belongs to the task that measures the room.
 	ballast *ballast.FS
 	filled  bool
 	opened  atomic.Bool
@@ -153,9 +153,28 @@ func (s *Store) dropLog(rangeID uint64) {
 // checkLog shortens the log when it is due.
 func (s *Store) checkLog() {
 	d := &s.disk
-	if s.dropChasers(); !d.flushing && (s.log.Bytes() > s.logFactor()*s.sizes.logLimit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
+	s.dropChasers()
+	limit := s.logFactor() * s.sizes.logLimit
+	if s.log.SetFrugal(s.logGivesWay()); s.logGivesWay() {
+		// What has been flushed goes first, which may make room for a flush of the rest.
+		if s.fail(s.log.Reclaim(s.logKeep())); d.room.free > 0 {
+			limit = 2 * s.sizes.segment
+		}
+	}
+	if !d.flushing && (s.log.Bytes() > limit || len(d.buried) > 0 && s.now()-d.buriedSince > buriedLogWait) {
 		s.shortenLog()
 	}
+}
+
+// logGivesWay reports whether the work that gets a disk its room back needs the log's share. Members that are behind then take snapshots.
+func (s *Store) logGivesWay() bool { return s.env.Room == pb.Room_SPENT || s.disk.room.starved }
+
+// logKeep returns how much of the log is kept for members that are behind.
+func (s *Store) logKeep() int64 {
+	if s.logGivesWay() {
+		return s.sizes.segment
+	}
+	return s.logFactor() * s.sizes.logKeep
 }
 
 // logFactor keeps the log longer around snapshots. A member that finds the entries after its
@@ -196,7 +215,7 @@ func (s *Store) shortenLog() {
 					s.log.Remove(b.rangeID, b.log.Member())
 				}
 			}
-			s.fail(s.log.Reclaim(s.logFactor() * s.sizes.logKeep))
+			s.fail(s.log.Reclaim(s.logKeep()))
 		})
 	})
 }

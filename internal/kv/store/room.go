@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -15,7 +17,7 @@ import (
 //	2 reserves   settling, unless collection or a rewind is waiting for it
 //	1            users' puts, and new replicas: the disk is FULL
 //	1/2          all settling that stores anything, and snapshots, but for those that halve a replica
-//	1/4          users' deletes: the disk is SPENT
+//	1/4          users' deletes: the disk is SPENT, and the log gives up all that it can
 //	1/8          compactions
 //	0            flushes; the log and the manifest go on into the ballast
 
@@ -30,16 +32,21 @@ const (
 
 // room is one measurement of the disk, in bytes. It is zero, and never short, if the file system does not say.
 type room struct {
-	// free counts what compactions under way will give back.
+	// free counts what compactions under way will give back, and not what the next flush will take.
 	free, reserve uint64
 	// data is the size of the engine.
 	data uint64
 	// stuck is why the engine cannot write tables. Nothing then counts as free.
 	stuck error
+	// starved says that compactions find no room.
+	starved bool
 }
 
 // short reports whether work that can wait should.
 func (r room) short() bool { return r.free < 2*r.reserve }
+
+// cramped reports whether a compaction may not fit.
+func (r room) cramped() bool { return r.starved || r.free < r.reserve/2 }
 
 // whyFull is for the operator of a node that takes no more data.
 func (r room) whyFull() string {
@@ -108,14 +115,44 @@ func (s *Store) measureRoom() (r room, ok bool) {
 	}
 	r.data = s.engine.DiskBytes()
 	r.free, r.reserve = usage.AvailBytes, min(max(r.data/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
-	if r.stuck = s.engine.Stuck(); r.stuck != nil {
-		r.free = 0
-	} else if r.short() {
+	if r.short() {
 		r.free += s.engine.TransientBytes()
 	}
+	r.free -= min(r.free, s.engine.UnflushedBytes())
+	if r.stuck = s.engine.Stuck(); r.stuck == nil {
+		r.stuck = s.fillBallast(r)
+	}
+	if r.stuck != nil {
+		r.free = 0
+	}
+	r.starved = r.short() && s.engine.Starved()
 	s.engine.SetRoom(r.reserve/8, r.short())
 	return r, true
 }
+
+// fillBallast sets space aside whenever there is room again. It returns an error only for a quota, which the free bytes do not show.
+func (s *Store) fillBallast(r room) error {
+	d := &s.disk
+	if r.level(pb.Room_FULL) != pb.Room_AMPLE {
+		d.filled = false
+		return nil
+	}
+	if d.ballast == nil || d.filled && !d.ballast.Spent() {
+		return nil
+	}
+	err := d.ballast.Fill()
+	if d.filled = !errors.Is(err, syscall.EDQUOT); !d.filled {
+		return err
+	}
+	if err != nil {
+		s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
+	}
+	return nil
+}
+
+// MakeRoom draws on the ballast for a small file beside the store, whose write has ended with err. It reports whether to try again.
+// It may be called from any task, and after Close.
+func (s *Store) MakeRoom(err error) bool { return s.disk.ballast != nil && s.disk.ballast.Draw(err) }
 
 func (s *Store) setRoom(measured room) {
 	d, was := &s.disk, s.env.Room
@@ -131,16 +168,6 @@ func (s *Store) setRoom(measured room) {
 	copy(d.settled[:], d.settled[1:])
 	d.settled[len(d.settled)-1] = s.env.Settled
 	s.env.Settling = s.roomToSettle()
-	if s.diskFull() {
-		d.filled = false
-	} else if d.ballast != nil && (!d.filled || d.ballast.Spent()) {
-		d.filled = true
-		s.tasks.Go(func() {
-			if err := d.ballast.Fill(); err != nil {
-				s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
-			}
-		})
-	}
 }
 
 // roomToSettle counts what has lately been settled as used. It may not be on the disk yet, and between two

@@ -93,6 +93,9 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	}
 	data, err := s.engine.NewIncoming(desc.Id, replica.Space(desc.Id), desc.Span)
 	if err == nil {
+		if s.disk.room.cramped() {
+			data.Cramped()
+		}
 		n.incoming = append(n.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.now()})
 	}
 	return nil, err

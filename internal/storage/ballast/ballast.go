@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -77,7 +78,12 @@ func (fs *FS) release() bool {
 }
 
 // retry reports whether an operation that ended with err should be tried again.
-func (fs *FS) retry(err error) bool { return vfs.IsNoSpaceError(err) && (fs.release() || fs.wait()) }
+func (fs *FS) retry(err error) bool { return fs.Draw(err) || noRoom(err) && fs.wait() }
+
+// Draw frees a piece if err is for lack of room, and reports whether it has.
+func (fs *FS) Draw(err error) bool { return noRoom(err) && fs.release() }
+
+func noRoom(err error) bool { return vfs.IsNoSpaceError(err) || errors.Is(err, syscall.EDQUOT) }
 
 func (fs *FS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	f, err := open()

@@ -50,6 +50,7 @@ type Incoming struct {
 	table *sstable.Writer // the last of them, while it is open
 	// prepared says that the tables are complete.
 	prepared bool
+	cramped  bool
 	err      error
 }
 
@@ -66,6 +67,9 @@ func (e *Engine) NewIncoming(rangeID uint64, s Space, span *pb.Span) (*Incoming,
 }
 
 func (e *Engine) incomingDir() string { return e.options.FS.PathJoin(e.options.Dir, "incoming") }
+
+// Cramped has even a small snapshot cut the old data out of its tables, and not leave that to a compaction, which needs room.
+func (in *Incoming) Cramped() { in.cramped = true }
 
 // Add takes the next piece. After an error the snapshot can only be aborted.
 func (in *Incoming) Add(data []byte) error {
@@ -196,7 +200,7 @@ func (in *Incoming) Abort() {
 // Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
 // From now on, no reader may be made for the snapshot's span.
 func (in *Incoming) Prepare() (ingests bool, err error) {
-	if in.err == nil && len(in.paths) > 0 && !in.prepared {
+	if in.err == nil && (len(in.paths) > 0 || in.cramped) && !in.prepared {
 		// Tables bypass the memtable, so earlier batches must reach the disk first, and so must the end of the dead spans.
 		b := in.engine.NewBatch()
 		b.replace(in.space, in.span)
@@ -279,6 +283,11 @@ func (in *Incoming) commitTables(lower, upper []byte) error {
 }
 
 func (in *Incoming) finishTables() error {
+	if in.cramped && !in.small.Empty() {
+		if err := drain(&in.small, in.addToTable); err != nil {
+			return err
+		}
+	}
 	if !in.recordTable {
 		if err := in.beginRecordTable(); err != nil {
 			return err

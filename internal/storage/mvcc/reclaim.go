@@ -75,6 +75,9 @@ func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
 		ratio := uint64(reclaimRatio)
 		if u.short.Load() {
 			ratio = shortRatio
+			if m.Levels[0].Sublevels > 1 {
+				garbage += float64(m.Levels[0].TablesSize)
+			}
 		}
 		// While Pebble is behind with its own compactions, more would only be in their way.
 		wanted := eager() || garbage >= allowed && m.Compact.NumInProgress == 0
@@ -87,6 +90,9 @@ func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
 			return err
 		}
 		tables := worthCompacting(levels, ratio)
+		if u.short.Load() {
+			tables = append(tables, overLevel0(levels[0])...)
+		}
 		if g.working.Store(len(tables) > 0); len(tables) == 0 {
 			g.fruitless, g.fruitlessRatio = garbage, ratio
 			return nil
@@ -158,4 +164,20 @@ func worthCompacting(levels [][]pebble.SSTableInfo, ratio uint64) (worth []candi
 	}
 	slices.SortStableFunc(worth, func(a, b candidate) int { return cmp.Compare(b.yield, a.yield) })
 	return worth
+}
+
+// overLevel0 returns the tables of level 0 whose deletions may cover much in its other tables. Pebble's estimates leave that out.
+func overLevel0(tables []pebble.SSTableInfo) (over []candidate) {
+	for _, t := range tables {
+		var beneath uint64
+		for _, older := range tables {
+			if older.LargestSeqNum < t.LargestSeqNum && compare(older.Smallest.UserKey, t.Largest.UserKey) <= 0 && compare(t.Smallest.UserKey, older.Largest.UserKey) <= 0 {
+				beneath += older.Size
+			}
+		}
+		if t.TableStats.NumDeletions > 0 && beneath >= minReclaim {
+			over = append(over, candidate{first: t.Smallest.UserKey})
+		}
+	}
+	return over
 }

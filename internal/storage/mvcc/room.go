@@ -26,6 +26,15 @@ func (e *Engine) TransientBytes() uint64 {
 	return uint64(m.Compact.InProgressBytes) + m.Table.Local.ObsoleteSize + m.BlobFiles.Local.ObsoleteSize
 }
 
+// UnflushedBytes returns about how much space the batches that are only in memory have yet to take.
+func (e *Engine) UnflushedBytes() uint64 {
+	stored := e.upkeep.stored.Load()
+	return e.upkeep.written.Load() - stored
+}
+
+// Starved reports whether compactions keep failing for lack of room. Pebble tries the same one again before any other.
+func (e *Engine) Starved() bool { return outOfSpace(e.upkeep.failedCompactions.lasting()) }
+
 // Reclaiming reports whether deleted data's space is on its way back.
 func (e *Engine) Reclaiming() bool { return e.upkeep.garbage.working.Load() }
 

@@ -41,8 +41,8 @@ type upkeep struct {
 	lastError    atomic.Int64 // in Unix seconds
 	lastFlush    time.Time    // under Engine.flushMu
 
-	// flushBegan is what written was when the latest flush began.
-	flushBegan atomic.Uint64
+	// flushBegan is what written was when the latest flush began, and stored the same for the latest that has succeeded.
+	flushBegan, stored atomic.Uint64
 	// Callers of Flush are awaiting one, and perhaps first room in level 0.
 	awaitingFlush atomic.Int32
 	awaitingRoom  atomic.Bool
@@ -70,7 +70,7 @@ func newUpkeep(o Options) *upkeep {
 func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
 		FlushBegin:         func(pebble.FlushInfo) { u.flushBegins() },
-		FlushEnd:           func(info pebble.FlushInfo) { u.failedFlushes.note(info.Err); u.notify() },
+		FlushEnd:           u.flushEnds,
 		CompactionEnd:      func(info pebble.CompactionInfo) { u.failedCompactions.note(info.Err); u.notify() },
 		BlobFileRewriteEnd: u.rewriteEnds,
 		BlobFileDeleted:    func(pebble.BlobFileDeleteInfo) { u.notify() },
@@ -87,6 +87,13 @@ func (u *upkeep) listener() *pebble.EventListener {
 func (u *upkeep) flushBegins() {
 	u.flushBegan.Store(u.written.Load())
 	u.garbage.unflushed.Store(0)
+	u.notify()
+}
+
+func (u *upkeep) flushEnds(info pebble.FlushInfo) {
+	if u.failedFlushes.note(info.Err); !outOfSpace(info.Err) {
+		u.stored.Store(u.flushBegan.Load())
+	}
 	u.notify()
 }
 

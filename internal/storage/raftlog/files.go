@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -76,6 +77,8 @@ type folder struct {
 	segments []*segment // those with an open file
 	spares   []string   // reclaimed files that wait to be written over
 	mark     mark
+	// frugal is set by the loop, and says to keep no spares.
+	frugal atomic.Bool
 }
 
 func openFolder(opts Options) (*folder, error) {
@@ -167,6 +170,14 @@ func (f *folder) retire(s *segment) error {
 		err = errors.Join(err, f.FS.Remove(f.path(s.name())))
 	}
 	return errors.Join(err, f.handle.Sync())
+}
+
+func (f *folder) dropSpares() (err error) {
+	for _, name := range f.spares {
+		err = errors.Join(err, f.FS.Remove(f.path(name)))
+	}
+	f.spares = nil
+	return err
 }
 
 func (f *folder) close() error {

@@ -14,6 +14,9 @@ func (l *Log) Bytes() int64 {
 	return int64(l.end() - l.segments[0].start)
 }
 
+// SetFrugal says whether the files that have been reclaimed must be deleted at each sync, and not kept to be written over.
+func (l *Log) SetFrugal(frugal bool) { l.writer.folder.frugal.Store(frugal) }
+
 // Reclaim drops the oldest segments until keepBytes or only the newest is left, and buffers a copy of whatever
 // in them is still needed. Their files go once that copy is synced.
 //

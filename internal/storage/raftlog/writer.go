@@ -119,6 +119,9 @@ func (w *writer) write(b *batch) error {
 			return err
 		}
 	}
+	if w.folder.frugal.Load() {
+		return w.folder.dropSpares()
+	}
 	return nil
 }
 
