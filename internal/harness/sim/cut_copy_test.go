@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -33,7 +32,7 @@ func TestRepairGoesRoundALinkThatIsCutInTheCopy(t *testing.T) {
 	})
 }
 
-// Each snapshot takes longer over its link than the writes take to turn over all the log that is kept for it.
+// Each snapshot takes longer over its link than the writes take to turn the log over many times.
 func TestWritesOutrunASnapshot(t *testing.T) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention, s.settings.RangeBytes = nil, time.Second, 64<<20
@@ -43,22 +42,69 @@ func TestWritesOutrunASnapshot(t *testing.T) {
 		defer c.meanwhile(15*time.Millisecond, func(a *actor) { a.putLarge("a") })()
 		c.during(c.isolate(follower), 4*time.Second)
 		c.network.Sturdy = true
-		copies := 0
+		copies := c.countCopies("a")
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			if req.GetSnapshotChunk().GetLast() {
-				copies++
-			}
+			copies.see(req)
 			return time.Duration(len(req.GetSnapshotChunk().GetData())) * time.Second / (128 << 10), false
 		}
-		verdict := c.caughtUp(follower, "a")
-		for until := c.world.Now() + time.Minute; verdict != nil && c.world.Now() < until; c.driver.Sleep(time.Second) {
-			verdict = c.caughtUp(follower, "a")
+		c.within(time.Minute, "the follower to catch up", func() error { return c.caughtUp(follower, "a") })
+		if c.network.Divert = nil; copies.whole != 1 {
+			c.fail("scenario", "it took %d whole snapshots", copies.whole)
 		}
-		if verdict != nil {
-			verdict = fmt.Errorf("behind after %d whole snapshots: %w", copies, verdict)
-		}
-		knownbug.Shows(t, `^behind after [2-9] whole snapshots`, verdict)
-		c.network.Divert = nil
 	})
+}
+
+// The entries logged during the copy take twelve seconds to follow, in which the log turns over many times.
+func TestLogIsKeptUntilAReceiverHasCaughtUp(t *testing.T) {
+	s := calm(3)
+	s.splitKeys, s.settings.Retention, s.settings.RangeBytes = []string{"e"}, time.Second, 64<<20
+	play(t, s, func(c *cluster) {
+		follower, copies := c.replicasOf("a")[1], c.countCopies("a")
+		defer c.meanwhile(30*time.Millisecond, func(a *actor) { a.putLarge("a") })()
+		c.during(c.isolate(follower), 4*time.Second)
+		c.network.Sturdy = true
+		copying, free := true, time.Duration(0)
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			if copies.see(req); copying && copies.streams[req.GetSnapshotChunk().GetStream()] {
+				return time.Second, false
+			}
+			if p, ok := message.(*pb.Packet); ok && to == follower.address && slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == copies.of && len(m.Entries) > 0 }) {
+				if c.world.Now() < free { // the link carries 2 MiB of them a second, and loses the rest
+					return 0, true
+				}
+				free = c.world.Now() + time.Duration(p.SizeVT())*time.Second/(2<<20)
+			}
+			return 0, false
+		}
+		c.await(5*time.Second, func(req *pb.Request) bool { return copies.streams[req.GetSnapshotChunk().GetStream()] })
+		for range 48 {
+			c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes("b", 512<<10).Call })
+		}
+		copying = false
+		c.within(time.Minute, "the follower to catch up", func() error { return c.caughtUp(follower, "a") })
+		if c.network.Divert = nil; copies.whole != 1 {
+			c.fail("scenario", "it took %d whole snapshots", copies.whole)
+		}
+	})
+}
+
+// copies counts the snapshots of one range.
+type copies struct {
+	of      uint64
+	streams map[uint64]bool
+	whole   int
+}
+
+func (c *cluster) countCopies(key string) *copies {
+	return &copies{of: c.routeOf(key).Range.Id, streams: map[uint64]bool{}}
+}
+
+func (n *copies) see(req *pb.Request) {
+	if chunk := req.GetSnapshotChunk(); chunk.GetRange().GetId() == n.of {
+		n.streams[chunk.Stream] = true
+	} else if chunk.GetLast() && n.streams[chunk.Stream] {
+		n.whole++
+	}
 }

@@ -3,31 +3,76 @@ package store
 import (
 	"slices"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
-// chaser is a receiver that has its snapshot, and is fetching the entries logged since.
+const (
+	// A receiver that has its snapshot is forgotten once it has kept up for keptUpTime, or fetched no entry for stalledTime.
+	keptUpTime, stalledTime = 3 * time.Second, 30 * time.Second
+	// memoryPerHeldEntry lets the log's index of the entries that chasers need take a sixteenth of the memory.
+	memoryPerHeldEntry = 16 * 24
+)
+
+// chaser is the receiver of a snapshot, from when that is taken until it has the entries logged since. If it
+// found them gone it would need another snapshot, and under steady writes would never catch up.
 type chaser struct {
 	transfer
-	// When it last moved, it was at match in a log that ended at last.
-	match, last uint64
-	moved       time.Duration
+	copying bool
+	// match is how far it has got, since moved.
+	match uint64
+	moved time.Duration
+	// last is where the log ended at looked, and behind is when the chaser was last more than a second short of that.
+	last           uint64
+	looked, behind time.Duration
 }
 
-// needsLog reports whether the chaser has advanced within catchUpTime, and was then more than a second behind.
+// needsLog reports whether the chaser, which has its snapshot, has neither kept up nor stopped.
 func (c *chaser) needsLog(now time.Duration, match, last uint64) bool {
-	if c.last == 0 || now-c.moved >= time.Second && c.match < match && match < c.last {
-		c.match, c.last, c.moved = match, last, now
+	if c.last == 0 || match > c.match {
+		c.match, c.moved = max(c.match, match), now
 	}
-	return now-c.moved <= catchUpTime
+	if c.last == 0 || now-c.looked >= time.Second {
+		if c.last == 0 || match < c.last {
+			c.behind = now
+		}
+		c.last, c.looked = last, now
+	}
+	return now-c.behind <= keptUpTime && now-c.moved <= stalledTime
 }
 
-// dropChasers forgets those that have caught up, or have stopped.
-func (s *Store) dropChasers() {
-	s.snapshots.chasers = slices.DeleteFunc(s.snapshots.chasers, func(c *chaser) bool {
+// endCopy is told whether a snapshot has arrived.
+func (n *snapshots) endCopy(t transfer, arrived bool) {
+	i := slices.IndexFunc(n.chasers, func(c *chaser) bool { return c.copying && c.transfer == t })
+	if i >= 0 && arrived {
+		n.chasers[i].copying = false
+	} else if i >= 0 {
+		n.chasers = slices.Delete(n.chasers, i, i+1)
+	}
+}
+
+// holdForChasers has the log keep what the chasers need, and forgets those that have caught up or stopped.
+// It gives them all up once that takes half of the room that the disk would have, or too much memory.
+func (s *Store) holdForChasers() {
+	n, holds, entries := &s.snapshots, map[*raftlog.Group]uint64{}, uint64(0)
+	n.chasers = slices.DeleteFunc(n.chasers, func(c *chaser) bool {
 		if c.replica.Stopped() {
 			return true
 		}
 		match, last := c.replica.Group().Progress(c.to)
-		return !c.needsLog(s.now(), match, last)
+		if !c.copying && !c.needsLog(s.now(), match, last) {
+			return true
+		}
+		log := c.replica.Group().Log()
+		if after, held := holds[log]; !held || c.match < after {
+			holds[log] = c.match
+		}
+		entries += last - min(c.match, last)
+		return false
 	})
+	r := s.disk.room
+	if r.short() || r.reserve > 0 && uint64(s.log.AsideBytes()) > r.free || entries > uint64(s.cfg.Memory/memoryPerHeldEntry) {
+		n.chasers, holds = nil, nil
+	}
+	s.log.Hold(holds)
 }

@@ -10,7 +10,7 @@ func TestLogIsKeptWhileAReceiverGains(t *testing.T) {
 	for name, c := range map[string]struct{ fetches, keptFrom, keptUpTo uint64 }{
 		"it gains slowly": {120, 45, 50},
 		"it gains fast":   {1000, 1, 6},
-		"it has stopped":  {0, 1, 5},
+		"it has stopped":  {0, 28, 32},
 	} {
 		var receiver chaser
 		second := uint64(0)

@@ -22,10 +22,6 @@ const (
 	ceilingSlack = time.Second
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
-	// snapshotLogFactor is how much longer the log may grow for a snapshot's receiver, and
-	// catchUpTime how long the receiver may then go without fetching entries.
-	snapshotLogFactor = 8
-	catchUpTime       = 3 * time.Second
 )
 
 // disk tracks what is durable.
@@ -153,8 +149,8 @@ func (s *Store) dropLog(rangeID uint64) {
 // checkLog shortens the log when it is due.
 func (s *Store) checkLog() {
 	d := &s.disk
-	s.dropChasers()
-	limit := s.logFactor() * s.sizes.logLimit
+	s.holdForChasers()
+	limit := s.sizes.logLimit
 	if s.log.SetFrugal(s.logGivesWay()); s.logGivesWay() {
 		// What has been flushed goes first, which may make room for a flush of the rest.
 		if s.fail(s.log.Reclaim(s.logKeep())); d.room.free > 0 {
@@ -174,16 +170,7 @@ func (s *Store) logKeep() int64 {
 	if s.logGivesWay() {
 		return s.sizes.segment
 	}
-	return s.logFactor() * s.sizes.logKeep
-}
-
-// logFactor keeps the log longer around snapshots. A member that finds the entries after its
-// snapshot gone needs another, and under steady writes would never catch up.
-func (s *Store) logFactor() int64 {
-	if (s.now() < s.snapshots.wantLogUntil || len(s.snapshots.chasers) > 0) && !s.disk.room.short() {
-		return snapshotLogFactor
-	}
-	return 1
+	return s.sizes.logKeep
 }
 
 // shortenLog flushes the engine and then drops old entries. The log is the engine's only
@@ -215,6 +202,7 @@ func (s *Store) shortenLog() {
 					s.log.Remove(b.rangeID, b.log.Member())
 				}
 			}
+			s.holdForChasers()
 			s.fail(s.log.Reclaim(s.logKeep()))
 		})
 	})

@@ -16,6 +16,8 @@ import (
 const (
 	// maxSending bounds the snapshots on their way out. Small ones arriving together share a flush.
 	maxSending = 16
+	// sendingPerLog bounds their total size, as a multiple of the log that is always kept.
+	sendingPerLog = 8
 	// snapshotRate, in bytes a second, is shared by all that a node sends, which leaves the network room for traffic.
 	snapshotRate = 64 << 20
 	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
@@ -36,9 +38,7 @@ type snapshots struct {
 	failing []*failingTransfer
 	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
 	paidUntil time.Duration
-	// wantLogUntil is how long the receivers of the latest data need the entries that follow it.
-	wantLogUntil time.Duration
-	chasers      []*chaser
+	chasers   []*chaser
 
 	incoming  []*incoming
 	installed uint64
@@ -60,12 +60,12 @@ func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
 }
 
 // startSnapshots starts, in order, the snapshots that fit beside those under way. A receiver needs the log from
-// the moment that its snapshot starts, and they share one rate. So together they may be no larger than the
-// log that is kept for them, or writes at a fraction of that rate would outrun them all, again and again.
+// the moment that its snapshot starts, and they share one rate. So their total size is bounded, and with
+// it the time for which that must be kept.
 //
 // Small ones may overtake. They can take only a quarter of the room, and none counts for more than the rest, so each gets its turn.
 func (s *Store) startSnapshots() {
-	n, budget := &s.snapshots, snapshotLogFactor*s.sizes.logKeep
+	n, budget := &s.snapshots, sendingPerLog*s.sizes.logKeep
 	room, queued, places := budget, false, s.sizes.largeSnapshots
 	take := func(bytes int64) {
 		if room -= bytes; s.isLarge(bytes) {
@@ -107,9 +107,7 @@ func (s *Store) runTransfer(t transfer) {
 		delete(s.snapshots.sending, t)
 		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
-		if err == nil {
-			s.snapshots.chasers = append(s.snapshots.chasers, &chaser{transfer: t})
-		}
+		s.snapshots.endCopy(t, err == nil)
 		s.startSnapshots()
 	})
 }
@@ -129,6 +127,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 		} else {
 			s.commit()
 			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}
+			s.snapshots.chasers = append(s.snapshots.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
 	})
@@ -170,9 +169,6 @@ func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
 		n := &s.snapshots
 		wait = max(0, n.paidUntil-s.now())
 		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data))*time.Second/snapshotRate
-		if chunk.Sequence > 0 {
-			n.wantLogUntil = n.paidUntil + catchUpTime
-		}
 		t.replica.Prolong()
 	}); err != nil {
 		return err

@@ -37,6 +37,8 @@ type segment struct {
 
 func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.start, segmentSuffix) }
 
+func (s *segment) spareName() string { return s.name() + spareSuffix }
+
 func (s *segment) offset(position uint64) int64 { return segmentHeaderBytes + int64(position-s.start) }
 
 func (s *segment) corrupt(position uint64, what string) error {
@@ -159,17 +161,19 @@ func (f *folder) create(s *segment) error {
 	return f.handle.Sync()
 }
 
-// retire recycles or deletes a segment's file. Each goes durably before the next, so a crash leaves no gap.
+// retire takes a segment out of the log. Each goes durably before the next, so a crash leaves no gap.
 func (f *folder) retire(s *segment) error {
 	f.segments = slices.DeleteFunc(f.segments, func(other *segment) bool { return other == s })
-	err := s.file.Close()
-	if spare := s.name() + spareSuffix; len(f.spares) < maxSpares && s.size <= 2*f.SegmentBytes {
-		f.spares = append(f.spares, spare)
-		err = errors.Join(err, f.FS.Rename(f.path(s.name()), f.path(spare)))
-	} else {
-		err = errors.Join(err, f.FS.Remove(f.path(s.name())))
+	return errors.Join(s.file.Close(), f.FS.Rename(f.path(s.name()), f.path(s.spareName())), f.handle.Sync())
+}
+
+// release recycles or deletes the file of a segment that has been retired.
+func (f *folder) release(s *segment) error {
+	if len(f.spares) < maxSpares && s.size <= 2*f.SegmentBytes {
+		f.spares = append(f.spares, s.spareName())
+		return nil
 	}
-	return errors.Join(err, f.handle.Sync())
+	return f.FS.Remove(f.path(s.spareName()))
 }
 
 func (f *folder) dropSpares() (err error) {

@@ -18,7 +18,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -56,6 +55,7 @@ type Log struct {
 	current  *segment   // takes new frames; nil after Open, since a crash may have left anything in the last file
 	open     batch      // at most one frame, which ends the stream
 	evicted  uint64     // the end of the stream at the last eviction
+	aside    aside
 	writer   writer
 }
 
@@ -157,6 +157,7 @@ func (l *Log) Synced() int64 { return int64(l.writer.durable) }
 
 // Close syncs what is buffered and closes the files. Nothing else may be using the log.
 func (l *Log) Close() error {
+	l.Hold(nil)
 	l.Seal()
 	_, err := l.Sync()
 	if err == nil && l.current != nil {
@@ -218,7 +219,10 @@ func (l *Log) readAt(p []byte, position uint64) error {
 	if l.open.readAt(p, position) || l.writer.readAt(p, position) {
 		return nil
 	}
-	s := l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > position })-1]
+	if position < l.segments[0].start {
+		return l.aside.readAt(l.writer.folder, p, position)
+	}
+	s := l.segments[segmentAt(l.segments, position)]
 	_, err := s.file.ReadAt(p, s.offset(position))
 	return err
 }

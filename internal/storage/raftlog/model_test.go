@@ -144,6 +144,8 @@ func (w *world) sync() {
 
 func (w *world) step() {
 	switch n := w.rng.IntN(100); {
+	case n < 3:
+		w.hold()
 	case n < 55:
 		w.stepGroup(w.rng.Uint64N(5))
 	case n < 58:
@@ -154,8 +156,17 @@ func (w *world) step() {
 	case n < 85:
 		w.sync()
 	case n < 92:
+		held := map[*Group]uint64{}
+		for g, after := range w.log.aside.holds {
+			held[g] = max(after, g.base.index) + 1
+		}
 		if err := w.log.Reclaim(w.rng.Int64N(4 * w.opts.SegmentBytes)); err != nil {
 			w.t.Fatal(err)
+		}
+		for g, first := range held {
+			if now, _ := g.FirstIndex(); now > first {
+				w.t.Fatalf("the entries from %d were held, and now begin at %d", first, now)
+			}
 		}
 	case n < 97:
 		w.crashIn = 1 + w.rng.IntN(12)
@@ -176,6 +187,16 @@ func (w *world) step() {
 			w.t.Fatal(err)
 		}
 	}
+}
+
+func (w *world) hold() {
+	holds := map[*Group]uint64{}
+	for id := range uint64(5) {
+		if g := w.log.groups[id]; g != nil && w.rng.IntN(3) == 0 {
+			holds[g] = w.rng.Uint64N(g.last() + 1)
+		}
+	}
+	w.log.Hold(holds)
 }
 
 func (w *world) stepGroup(id uint64) {

@@ -18,7 +18,7 @@ func (l *Log) Bytes() int64 {
 func (l *Log) SetFrugal(frugal bool) { l.writer.folder.frugal.Store(frugal) }
 
 // Reclaim drops the oldest segments until keepBytes or only the newest is left, and buffers a copy of whatever
-// in them is still needed. Their files go once that copy is synced.
+// in them is still needed. Their files go once that copy is synced, unless Hold keeps them.
 //
 // It stops early rather than copy much. So a log that stays long is waiting for Flushed.
 func (l *Log) Reclaim(keepBytes int64) error {
@@ -41,7 +41,9 @@ func (l *Log) Reclaim(keepBytes int64) error {
 	}
 	l.record(floorRecord, floor)
 	l.open.retires = append(l.open.retires, l.segments[:n]...)
+	l.aside.segments = append(l.aside.segments, l.segments[:n]...)
 	l.segments = slices.Delete(l.segments, 0, n)
+	l.releaseAside()
 	return nil
 }
 
@@ -80,7 +82,7 @@ func (l *Log) worthCutting(floor uint64, copyLimit int64) bool {
 // leave makes the group independent of the stream before floor.
 func (g *Group) leave(floor uint64) error {
 	if old := g.lastBefore(floor); old <= g.flushed {
-		g.compact(old)
+		g.compactUnheld(old)
 		if g.written < floor {
 			g.write(nil)
 		}
@@ -91,7 +93,9 @@ func (g *Group) leave(floor uint64) error {
 	if err != nil {
 		return err
 	}
-	g.restart(entryID{g.flushed, g.termAt(g.flushed)})
+	g.truncate(g.flushed)
+	g.compactUnheld(g.flushed)
+	g.recent = nil
 	g.write(entries)
 	return nil
 }

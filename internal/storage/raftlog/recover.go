@@ -74,7 +74,7 @@ func (l *Log) recover() error {
 	l.open.start = end
 	if end == last.start { // it holds nothing, and the next segment needs its name
 		l.segments = l.segments[:len(l.segments)-1]
-		if err := errors.Join(dir.unmark(), dir.retire(last)); err != nil || len(l.segments) == 0 {
+		if err := errors.Join(dir.unmark(), dir.retire(last), dir.release(last)); err != nil || len(l.segments) == 0 {
 			return err
 		}
 	}

@@ -11,10 +11,11 @@ const keptBufferBytes = 4 << 20
 
 // batch is a stretch of the stream that is not yet durable, with the changes to files that go with it.
 type batch struct {
-	start   uint64
-	data    []byte     // whole frames
-	begins  []*segment // to create; each starts at a frame of data
-	retires []*segment // to delete once data is durable
+	start    uint64
+	data     []byte     // whole frames
+	begins   []*segment // to create; each starts at a frame of data
+	retires  []*segment // to take out of the log once data is durable
+	releases []*segment // to recycle or delete after that
 }
 
 func (b *batch) end() uint64 { return b.start + uint64(len(b.data)) }
@@ -37,6 +38,7 @@ func (b *batch) moveTo(next *batch) {
 		next.data = append(next.data, b.data...)
 		next.begins = append(next.begins, b.begins...)
 		next.retires = append(next.retires, b.retires...)
+		next.releases = append(next.releases, b.releases...)
 	}
 	b.reset(end)
 }
@@ -116,6 +118,11 @@ func (w *writer) write(b *batch) error {
 	}
 	for _, s := range b.retires {
 		if err := w.folder.retire(s); err != nil {
+			return err
+		}
+	}
+	for _, s := range b.releases {
+		if err := w.folder.release(s); err != nil {
 			return err
 		}
 	}
