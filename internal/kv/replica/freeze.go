@@ -98,16 +98,21 @@ func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
 // applyFreeze merges a copy of a freeze into the range's own, and drops those that have expired.
 func (r *Replica) applyFreeze(logged *pb.Freeze) {
 	b, f := r.env.Batch, logged.CloneVT() // logged points into its entry
-	for _, old := range slices.Clone(r.freezes) {
-		if sameFreeze(old, f) {
-			f.Spans = keys.Normalize(slices.Concat(f.Spans, old.Spans))
-			f.Expires, f.Released = max(f.Expires, old.Expires), f.Released || old.Released
-		} else if old.Expires > r.applied.Stamp {
-			continue
-		}
+	if old := r.findFreeze(f); old != nil {
+		f.Spans = keys.Normalize(slices.Concat(f.Spans, old.Spans))
+		f.Expires, f.Released = max(f.Expires, old.Expires), f.Released || old.Released
 		r.dropFreeze(b, old)
 	}
+	r.dropExpiredFreezes()
 	r.addFreeze(b, f)
+}
+
+func (r *Replica) dropExpiredFreezes() {
+	for _, f := range slices.Clone(r.freezes) {
+		if f.Expires <= r.applied.Stamp {
+			r.dropFreeze(r.env.Batch, f)
+		}
+	}
 }
 
 // divideFreezes gives each half of a split its part of the freezes.

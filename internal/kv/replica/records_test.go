@@ -54,3 +54,15 @@ func TestReleasedFreezeKeepsNoKeysAndStillWins(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredFreezesGoWhenTheThresholdRises(t *testing.T) {
+	r := newTestHost(t, &pb.Member{Node: 1, Since: 1}).replicas[0]
+	now := r.applied.Stamp
+	for i, released := range []bool{true, false, true} {
+		r.applyFreeze(&pb.Freeze{Name: "f", Added: int64(1 + i), Spans: []*pb.Span{keys.All()}, Expires: now + int64(1+i), Released: released})
+	}
+	r.applied.Stamp += 2
+	if r.applyThresholds(&pb.Command{Threshold: 1}); len(r.freezes) != 1 || r.freezes[0].Added != 3 {
+		t.Errorf("the range keeps %v", r.freezes)
+	}
+}

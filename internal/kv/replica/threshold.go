@@ -111,6 +111,7 @@ func (r *Replica) applyThresholds(c *pb.Command) {
 		a.FirstWrite = 0
 	}
 	r.setPinned(r.env.Batch, next)
+	r.dropExpiredFreezes()
 	r.checkMaintenance()
 }
 
