@@ -162,3 +162,35 @@ func TestLogGivesUpItsRoomOnAFullDisk(t *testing.T) {
 		})
 	})
 }
+
+func TestLargeRewindSettlesOnAFullDisk(t *testing.T) { settleOnAFullDisk(t, 1) }
+
+// The later rewinds hold all that lies beneath the first.
+func TestStackedRewindsSettleOnAFullDisk(t *testing.T) { settleOnAFullDisk(t, 3) }
+
+// settleOnAFullDisk makes rewinds that each bring back seven times what the disk can lend.
+func settleOnAFullDisk(t *testing.T, rewinds int) {
+	const halfReserve, toLend = 256 << 20, 32 << 10
+	s := calm(3)
+	s.splitKeys, s.settings.RangeBytes = nil, 64<<20
+	play(t, s, func(c *cluster) {
+		m := c.machines[0]
+		defer c.onAll(c.machines, func(m *machine) func() { return c.leaveFree(m, shortOfRoom) })()
+		for _, key := range keySpace {
+			c.require("a put", &c.admin.putBytes(key, 16<<10).Call, check.OK)
+		}
+		good := c.write("a")
+		for range rewinds {
+			c.write(keySpace...)
+			c.require("a rewind", &c.admin.rewind(rewindOf(everything, good, "")).Call, check.OK)
+		}
+		size := halfReserve + toLend + c.storeOf(m).Bytes
+		// The others have as little, so that the node is not left behind.
+		c.awaitStore(m, "the markers to be settled", func(s *pb.StoreState) bool {
+			for _, each := range c.machines {
+				each.disk.Free.Store(size - c.storeOf(each).Bytes)
+			}
+			return s.Markers == 0
+		})
+	})
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -15,6 +16,8 @@ type maintenance struct {
 
 	marker     *pb.Marker
 	settleFrom []byte
+	// settledAhead are the markers whose versions have been stored before their turn.
+	settledAhead []*pb.Marker
 	// lackedRoom is the threshold under which a step last needed room that the disk did not have.
 	lackedRoom int64
 	// stored says that versions have been settled since collection last looked beneath the marker.
@@ -73,6 +76,19 @@ func (r *Replica) maySettle() bool {
 	}
 }
 
+// nextToSettle returns the index of a marker. A disk that is short first stores the versions of the later ones that are overdue,
+// from the newest down. Otherwise they would hold all that lies beneath them, and settling could take room and give none back.
+func (r *Replica) nextToSettle() int {
+	if s := r.env.Settling; s.short() && s != SettleNone {
+		for i := len(r.markers) - 1; i > 0; i-- {
+			if m := r.markers[i]; m.At <= r.applied.Threshold && !slices.Contains(r.maintenance.settledAhead, m) {
+				return i
+			}
+		}
+	}
+	return 0
+}
+
 func (r *Replica) mayCollect() bool { return r.applied.Collected < r.applied.Threshold }
 
 // collectAgain has collection look again at the keys written after a time, since something has let go of their history.
@@ -119,6 +135,8 @@ type MaintenanceStep struct {
 	threshold int64
 	// The step's work is to settle, or the survey or the rebuild if one is set, or else to collect.
 	settles bool
+	// ahead is the index of the marker, if that is not the oldest.
+	ahead   int
 	survey  *mvcc.Survey
 	rebuild *mvcc.Rebuild
 	reader  *mvcc.Reader
@@ -141,8 +159,8 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	step = &MaintenanceStep{r: r, threshold: r.applied.Threshold, strides: stridesPerStep}
 	switch {
 	case r.maySettle() && (!r.env.Settling.short() || !r.mayCollect()):
-		if step.settles = true; t.marker != r.markers[0] {
-			t.marker, t.settleFrom = r.markers[0], nil
+		if step.settles, step.ahead = true, r.nextToSettle(); t.marker != r.markers[step.ahead] {
+			t.marker, t.settleFrom = r.markers[step.ahead], nil
 		}
 		if r.env.Settling.short() { // End must see that there is room for each
 			step.strides = 1
@@ -171,6 +189,10 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 func (c *MaintenanceStep) Run(budget int) (err error) {
 	defer c.reader.Close()
 	switch {
+	case c.ahead > 0:
+		err = c.stride(c.at.settleFrom, budget, func(from []byte, budget int) (*mvcc.Edits, []byte, error) {
+			return c.reader.SettleAhead(c.ahead, from, budget)
+		})
 	case c.settles:
 		err = c.stride(c.at.settleFrom, budget, c.reader.Settle)
 	case c.survey != nil:
@@ -210,7 +232,9 @@ func (r *Replica) count(c mvcc.Change) {
 	r.applied.Bytes += c.Added
 	r.applied.Bytes -= min(r.applied.Bytes, c.Freed)
 	r.env.Settled, r.env.Collected = r.env.Settled+c.Added, r.env.Collected+c.Freed
-	r.maintenance.stored = r.maintenance.stored || c.Added > 0
+	if c.Added > 0 { // the next step that finds no room will have this collected
+		r.maintenance.stored, r.maintenance.lackedRoom = true, 0
+	}
 	r.maintenance.surveyor.Add(c.Deletions)
 	r.applied.Unsurveyed = r.applied.Unsurveyed || r.surveyDue()
 }
@@ -240,7 +264,12 @@ func (c *MaintenanceStep) End() {
 	r.count(c.edits.Change)
 	if c.settles {
 		if t.settleFrom = c.resume; c.resume == nil {
-			r.dropMarker(b, c.at.marker)
+			if c.ahead > 0 {
+				t.settledAhead = append(t.settledAhead, c.at.marker)
+			} else {
+				r.dropMarker(b, c.at.marker)
+				t.settledAhead = slices.DeleteFunc(t.settledAhead, func(m *pb.Marker) bool { return m == c.at.marker })
+			}
 			if r.collectAgain(c.at.marker.To); len(r.markers) == 0 {
 				t.marker = nil
 			}

@@ -23,14 +23,34 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 	if len(r.view.Markers) == 0 {
 		return nil, nil, errors.New("there is no marker to settle")
 	}
-	m := r.view.Markers[0]
+	edits, resume, err = r.storeVersions(0, from, budget)
+	if err == nil && resume == nil {
+		var done bool
+		if done, err = r.settleSpanDeletes(edits, max(budget, 1)); !done {
+			resume = pastEveryKey
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return edits, resume, nil
+}
+
+// SettleAhead is Settle for a later marker, and for only those keys whose threshold has passed it. It cannot be dropped
+// afterwards. But its versions hide the earlier markers', so that those need no room and hold no history.
+func (r *Reader) SettleAhead(marker int, from []byte, budget int) (edits *Edits, resume []byte, err error) {
+	return r.storeVersions(marker, from, budget)
+}
+
+func (r *Reader) storeVersions(marker int, from []byte, budget int) (edits *Edits, resume []byte, err error) {
+	m := r.view.Markers[marker]
 	edits = &Edits{}
 	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, SeesLater: r.view.Threshold > m.At, Budget: budget}
 	resume, err = r.Each(walk, func(c *Cursor) bool {
 		if edits.Added >= maxEditBytes {
 			return false
 		}
-		if v := c.Newest(); v.marker == 1 && !c.buried(m.At) {
+		if v := c.Newest(); v.marker == marker+1 && (marker == 0 || c.threshold() >= m.At) && !c.buried(m.At) {
 			var switched []byte
 			if m.Rule.Selective() {
 				writes := c.Chain(m.To, m.At)
@@ -47,16 +67,7 @@ func (r *Reader) Settle(from []byte, budget int) (edits *Edits, resume []byte, e
 		return true
 	})
 	edits.standalone = resume != nil && r.view.Space == User
-	if err == nil && resume == nil {
-		var done bool
-		if done, err = r.settleSpanDeletes(edits, max(budget, 1)); !done {
-			resume = pastEveryKey
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return edits, resume, nil
+	return edits, resume, err
 }
 
 // buried reports whether a stored version hides the present key's at ts from every read and every marker.
