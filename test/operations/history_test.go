@@ -26,22 +26,23 @@ func TestDiskLevelsOff(t *testing.T) {
 	const valueSize, rate = 2048, 5000
 	s := newSite(t, devcluster.Options{Settings: shortWindow})
 	traffic := s.load("--invoices", "20000", "--ranges", "20", "--mix", "plain", "--rate", fmt.Sprint(rate), "--value-size", fmt.Sprint(valueSize))
-	var peaks []uint64 // of any node, in each minute
+	// The log and the tables each rise and fall by over a minute's writes, in their own time, so the peaks show no trend.
+	var means []uint64 // of the nodes, in each minute
 	for range 10 {
-		var peak uint64
+		var sum, samples uint64
 		for range 12 {
 			time.Sleep(5 * time.Second)
 			status, err := s.client.Status(s.ctx)
 			s.must(err)
 			for _, n := range status.Nodes {
-				peak = max(peak, n.DiskBytes>>20)
+				sum, samples = sum+n.DiskBytes>>20, samples+1
 			}
 		}
-		peaks = append(peaks, peak)
+		means = append(means, sum/samples)
 	}
 	const writtenAMinute = rate / 5 * valueSize * 60 >> 20
-	t.Logf("peak MiB on a node in each minute: %v, with %d MiB written a minute", peaks, writtenAMinute)
-	if early, late := slices.Max(peaks[2:5]), slices.Max(peaks[7:]); late > early+writtenAMinute/2 {
+	t.Logf("mean MiB on a node in each minute: %v, with %d MiB written a minute", means, writtenAMinute)
+	if early, late := (means[2]+means[3]+means[4])/3, (means[7]+means[8]+means[9])/3; late > early+writtenAMinute/2 {
 		t.Errorf("disk use grew from %d to %d MiB over five minutes", early, late)
 	}
 
