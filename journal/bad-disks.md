@@ -39,7 +39,7 @@ A marker still held its whole range at its T, so deleting only the range's other
 version hides its own. When it goes, collection looks again at what was written since its T. A disk that is short collects before it settles, and settling that runs out of room has what it has stored so far
 collected, so that one marker of any size should get through, though no test fills a disk that way (`TestDeletingOtherKeysMakesRoomBesideAMarker`, `TestAMarkerHoldsOnlyTheKeysThatItShows`).
 
-**Left open.** A stack of markers over the same keys, whose settling needs more than can be borrowed, holds those keys' history until they are deleted or overwritten, or something else makes room.
+Neither a large marker nor a stack of them did get through, until [a later fix](bugs/rewinds-never-settle-on-a-full-disk.md).
 
 A compaction now fails at an eighth of the reserve, so that flushes and the log keep theirs. What compactions will give back counts as free, or each large one would make the node full for a moment.
 

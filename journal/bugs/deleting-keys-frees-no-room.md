@@ -14,5 +14,20 @@ At first the flush waited for 1 MiB of garbage, which is more than one large val
 
 **What is left.** A node that is left behind needs one of its ranges to have shrunk to half of its free space. Dropping the replica before copying it would lift that, but leaves the range on two copies meanwhile, and was not tried.
 
-**The third is still open.** Its case passed after the fix, and failed in a later run on a busy machine. The full node had 21 MiB free and was two minutes behind in one
-range, and the other nodes still held 157 MiB each. That fits what is left above, but I did not trace it, and it has no test.
+## The third, again
+
+Its case went on failing in about half of its runs. We took that for the limit above, and were wrong: the node had taken all its empty snapshots, and still held all its tables.
+A small snapshot only writes a deletion over the old data. The node had 12 MiB free, just under the floor for compactions, and so none ever carried those down.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Pebble tries a compaction that has failed again at once, ahead of any that we ask for. So the one that would free the room never runs. | Under half a reserve, or while compactions find no room, every snapshot is ingested and cuts the old data out of its tables. That needs no compaction. | `TestEmptySnapshotsMakeRoomWhereNothingCanBeCompacted` |
+| Pebble's estimate of what a deletion covers leaves out the rest of level 0, where up to three memtables can lie for ever. | A disk that is short compacts a table of level 0 that has deletions and lies over others. | `TestShortDiskGetsBackWhatIsClearedInLevel0` |
+| The log kept 160 MiB that nobody needed, and could have kept 450 with its spare files. | On a spent disk, or while compactions find no room, it keeps one segment and no spares. | `TestLogGivesUpItsRoomOnAFullDisk` |
+| The node said that it was full at 100 MiB free, and its next flush took it to 23. | What is not yet flushed counts as used. | None of its own |
+
+Shortening the log as soon as the disk is full would only let users' data take that room too. Lowering the floor would not help the compaction that rewrites dead data, which is the one that Pebble picks.
+
+The case then passed six runs of six at once. `TestDeletingMakesRoomOnANodeThatIsLeftBehind` is its like among the `long` tests.
+
+**Cost.** Members that are behind a node with a spent disk need snapshots sooner. A short disk compacts level 0 about twice as often.

@@ -8,6 +8,8 @@
 
 **Fix.** Such a node answers the leader's nudge with `DISK_FULL`, and a revocation counts it among the nodes that have not confirmed. Grants and status take that answer as a report: failing every nudge would have kept anyone from adding a user while one disk is full.
 
-**Cost.** The `cluster` file does not draw on the ballast. So a full disk delays a removal as a stopped node does, and in the case above the command names both nodes and exits with 7.
+The `cluster` and `stopped` files now draw on the ballast too (`TestUsersAreSavedOnAFullDisk`).
+
+**Cost.** A full disk whose ballast is spent delays a removal as a stopped node does.
 
 **Test.** `TestANodeDoesNotConfirmARemovalThatItCannotSave`.

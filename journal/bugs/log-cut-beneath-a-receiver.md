@@ -6,9 +6,8 @@
 
 **Cause.** The sender kept its longer log for only 3 s after the last piece. The entries logged during the copy needed far longer to follow, so the log was cut beneath a receiver that was gaining.
 
-**Fix.** The longer log is kept for as long as a receiver advances and is more than a second behind.
+**Fix.** Its entries are [kept](writes-outrun-a-snapshot.md) until it has been within a second of the leader for 3 s, or has fetched none for 30 s.
+At first that was 3 s as well, which one window of 8 MiB can take on a slow link.
 
-**Test.** `TestLogIsKeptWhileAReceiverGains` tests that rule alone. I spent four tries on a simulated scenario, and none told the fix from its absence:
-the simulator shrinks the log but not Raft's window of 8 MiB, so any backlog that the log can hold leaves in one message. Only real processes show the whole.
-
-**Cost.** A receiver that advances and never gains keeps the sender's log at up to 2 GiB.
+**Tests.** `TestLogIsKeptUntilAReceiverHasCaughtUp`, and `TestLogIsKeptWhileAReceiverGains` for the rule alone. Four early tries at a scenario told nothing, since any backlog that the simulated log could hold left in one message.
+Two more stalled for good. They delayed only the packets with entries, so that later ones overtook them. The link now loses what it cannot carry.

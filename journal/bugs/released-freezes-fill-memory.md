@@ -10,4 +10,5 @@
 
 **Test.** `TestReleasedFreezeKeepsNoKeysAndStillWins`. In the finder's case the nodes held 187 MiB at most, and the split was instant.
 
-**Left.** About 100 bytes stay for each released freeze, until its expiry.
+About 100 bytes stay for each released freeze until its expiry. They used to stay until the range's next freeze, and now also go when its threshold rises (`TestExpiredFreezesGoWhenTheThresholdRises`).
+A range that nobody writes or freezes again keeps its last few.

@@ -22,8 +22,8 @@ A follower that has the split and does not know it to be committed may still be 
 | Place | Verdict |
 |---|---|
 | Installing a snapshot | The same fault, and the same guard. |
-| `shortenLog` | It went on to drop entries after a flush had failed, if its call reached the loop's last mail. It now stops. Found by reading; no test shows it. |
-| `Replica.Resume` | It told the log that all applied entries were flushed, which beside a `shortenLog` could drop unflushed ones. Only loading and restoring say so now. Found by reading; no test shows it. |
+| `shortenLog` | It seemed to drop entries after a flush had failed, and now stops there. That was no bug, since the loop runs no call once the store has failed. `TestLogIsShortenedOnlyAfterAFlushHasSucceeded` fails only without both guards. |
+| `Replica.Resume` | It told the log that all applied entries were flushed, which beside a `shortenLog` could drop unflushed ones. Only loading and restoring say so now (`TestResumedReplicaKeepsTheEntriesThatAreNotFlushed`). |
 | Settling and collection | A split or a snapshot voids their steps. |
 | Removing a node | [Another bug](stale-replica-ends-a-decommission.md). |
 
