@@ -39,7 +39,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		}
 		state.Neighbours, state.Earliest = uint32(len(env.Leases.Peers())), env.Window.Earliest(clock.Now(), s.now())
 		state.ShortOfRoom = s.disk.room.short()
-		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes())
+		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed
