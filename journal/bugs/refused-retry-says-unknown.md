@@ -7,6 +7,6 @@
 **Cause.** Once a try was in doubt, the router turned every refusal into an unknown outcome. But the anchor had already searched for the earlier try, found none, and barred it.
 
 **Fix.** The anchor marks such a refusal as settled, and the router passes it on. The code alone would not do, since a node can call a request invalid before it reaches its anchor.
-A freeze's refusal in one range is concluded as a failed condition is, so that no later leader accepts the earlier try either. A full disk's refusal is not, because concluding may need a log entry, and so it still leaves the outcome unknown.
+A freeze's refusal in one range is concluded as a failed condition is, so that no later leader accepts the earlier try either. So is a full disk's refusal of a retry. That may take a log entry of a few bytes, for which there is the ballast.
 
-**Test.** `TestRefusedRetryIsNotInDoubt`. It delivers the first try after the freeze has been released.
+**Tests.** `TestRefusedRetryIsNotInDoubt` and `TestRetryThatAFullDiskRefusesIsNotInDoubt`. They deliver the first try after the cause has gone.

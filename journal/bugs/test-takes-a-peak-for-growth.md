@@ -4,7 +4,7 @@
 
 **How it showed.** `TestDiskLevelsOff` once saw the disk grow from 595 to 664 MiB in five minutes. It allows 58.
 
-**Cause.** The test was wrong. We ran its load for half an hour and measured each node's files every two seconds. The log goes from 128 to 260 MiB and back every 70 s.
+**Cause.** The test was wrong. We ran its load for half an hour, of which the table has the first 27 minutes, and measured each node's files every two seconds. The log goes from 128 to 260 MiB and back every 70 s.
 The tables go between about 170 and 350, in a rhythm of their own, and past 450 for a moment in a compaction. The test compared the peaks of the sum.
 
 | Change over five minutes, for each of 18 starting minutes | Least | Most | Over 58 |

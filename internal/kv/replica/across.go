@@ -58,7 +58,7 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 
 // settled marks a refusal of a retry as true of the whole request. The anchor must have found no earlier try, and have concluded.
 func settled(t *pb.Txn, response *pb.Response) *pb.Response {
-	if code := response.Error.GetCode(); t.Attempt > 0 && (code == pb.Code_FROZEN || code == pb.Code_INVALID || code == pb.Code_LIMIT) {
+	if code := response.Error.GetCode(); t.Attempt > 0 && (code == pb.Code_FROZEN || code == pb.Code_INVALID || code == pb.Code_LIMIT || code == pb.Code_DISK_FULL) {
 		return pb.Failure(&pb.Error{Code: code, Message: response.Error.Message, Settled: true})
 	}
 	return response

@@ -67,6 +67,11 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{})
 		})
 	}
+	if err := r.checkWrite(t, keys.Branch(t, succeeded)); pb.Is(err, pb.Code_DISK_FULL) && c.Id == nil && t.Attempt > 0 {
+		return r.conclude(q, safe, func(int64) *pb.Response { return settled(t, pb.Failure(err)) })
+	} else if err != nil {
+		return q.fail(err)
+	}
 	return r.logCommit(q, c, here, here.count()+elsewhere.GetCount(), succeeded, wrote)
 }
 
@@ -79,9 +84,6 @@ func (r *Replica) checkUndecided(c *pb.Commit, at int64) error {
 }
 
 func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64, succeeded, wrote bool) (answered bool) {
-	if err := r.checkWrite(c.Txn, keys.Branch(c.Txn, succeeded)); err != nil {
-		return q.fail(err)
-	}
 	t, at := c.Txn, r.env.Clock.Stamp()
 	if err := r.checkUndecided(c, at); err != nil {
 		return q.fail(err)
