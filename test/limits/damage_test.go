@@ -196,7 +196,7 @@ func TestHiddenDamageHeals(t *testing.T) {
 		"old log":    func(r *rig, old string) { r.replaceFolder(r.largest("store/raft"), filepath.Join(old, "store/raft")) },
 		"old tables": func(r *rig, old string) { r.replaceFolder(r.largest("store/data"), filepath.Join(old, "store/data")) },
 		"log cut, and its mark too": func(r *rig, _ string) {
-			r.must(errors.Join(halve(r.largest("store/raft/*.log")), halve(r.largest("store/raft/*.newest"))))
+			r.must(errors.Join(halve(r.largest("store/raft/*.log")), os.Truncate(r.largest("store/raft/*.newest"), 6)))
 		},
 		"manifest flipped, and its mark too": func(r *rig, _ string) {
 			r.must(errors.Join(flip(1)(r.largest("store/data/MANIFEST-*")), flip(1)(r.largest("store/data/synced-manifest"))))
