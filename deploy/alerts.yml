@@ -32,7 +32,7 @@ groups:
         annotations: {summary: "{{ $value }} ranges have had too few replicas for 30 minutes"}
 
       - alert: EbbNeedsAnOperator
-        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished|link_failing"}) > 0
+        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished|link_failing|node_down"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "ebb status has listed {{ $labels.kind }} for 10 minutes"}

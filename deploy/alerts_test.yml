@@ -107,3 +107,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: ebb, severity: ticket}
             exp_annotations: {summary: A node has kept the cluster version back for a day}
+
+  - name: status calls a node down that is scraped well, or not at all
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="node_down"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: EbbNeedsAnOperator
+        exp_alerts:
+          - exp_labels: {job: ebb, kind: node_down, severity: ticket}
+            exp_annotations: {summary: ebb status has listed node_down for 10 minutes}

@@ -45,7 +45,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		done(resp)
 	}
 	if m != nil {
-		if err := m.router.Admit(req); err != nil {
+		if err := cmp.Or(m.checkMayJudge(req), m.router.Admit(req)); err != nil {
 			reply(pb.Failure(err))
 			return
 		}

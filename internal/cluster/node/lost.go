@@ -6,7 +6,9 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 // declareLost gives a node up for good, unless it runs or a range cannot do without it.
@@ -50,6 +52,20 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 		return m.reachesFew(pb.AsError(err).Code, id)
 	}
 	return m.spreadLoss(ctx, n)
+}
+
+// checkMayJudge refuses a loss while the node is a sole voter that still waits. Its folder may be a copy from before the other
+// node took replicas, so it cannot tell whether a range needs that one. Nor would it learn the time, which the request needs.
+func (m *member) checkMayJudge(req *pb.Request) error {
+	set := req.GetSetNode()
+	if set.GetState() != pb.Node_LOST || m.clock.IsSet() || m.rt.Mono()-m.started < lease.Quiet+callTimeout {
+		return nil
+	}
+	if own, _ := m.store.MetaRoute(); !m.votesAlone(own.GetRange()) {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CONFLICT, "node %d has restarted alone, and if its folder is an old copy, a range may need node %d; %s, and then repeat this",
+		m.id, set.Node, text.TrustAdvice(m.id))
 }
 
 // isRunning reports whether a node answers, if only through a relay.

@@ -144,10 +144,10 @@ func (n *Node) Router() *route.Router {
 const rejoinPatience = 10 * time.Second
 
 // Ready reports whether the node should be sent requests: it is a member, its replicas are back in
-// their ranges, it has reached the meta leader or found it down, and it is not stopping.
+// their ranges, it has reached the meta leader or found it down, and it neither stops nor stands aside.
 func (n *Node) Ready() bool {
 	m, err := n.active()
-	return err == nil && m.introduced.Load() && !m.stopping.Load() && (m.rejoined.Load() || m.rt.Mono()-m.started > rejoinPatience)
+	return err == nil && m.introduced.Load() && !m.stopping.Load() && m.store.Serving() && (m.rejoined.Load() || m.rt.Mono()-m.started > rejoinPatience)
 }
 
 // Users returns the users as last heard, or nil if the node has never heard. The caller must not modify them.

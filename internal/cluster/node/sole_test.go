@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // The copy knows of node 2, which never gets a replica and truly says so. Only its news tells of the nodes that have.
@@ -192,20 +192,48 @@ func TestClusterOfOnePassesItsCheckOnceAJoinerIsLost(t *testing.T) {
 	})
 }
 
-// The node cannot take a dated request until it has been elected, and that waits for the joiner or for an operator's trust.
-func TestSoleVoterThatWaitsCannotGiveUpTheJoiner(t *testing.T) {
-	inLab(t, func(l *lab) {
-		machines, c := l.cluster(1, client.Settings{}, "k")
-		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			_, packet := message.(*pb.Packet)
-			return 0, packet
-		}
-		joiner := l.add(1, machines[0].address)[0]
-		l.driver.Sleep(2 * time.Second)
-		l.stop(joiner, machines[0])
-		l.start(machines[0])
-		knownbug.Shows(t, "to know the time", c.SetNodeState(ctx, 2, client.Lost))
-		l.trust(c, 1)
-		l.must(c.SetNodeState(ctx, 2, client.Lost))
-	})
+// The same folder is the latest in one run, and in the other a copy of a cluster whose only range needs node 2. The node cannot tell which.
+func TestSoleVoterThatWaitsGivesUpTheJoinerOnlyOnceTrusted(t *testing.T) {
+	for _, grew := range []bool{false, true} {
+		t.Run(fmt.Sprint("grew=", grew), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(1, client.Settings{}, "k")
+				first := machines[0]
+				l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+					_, packet := message.(*pb.Packet)
+					return 0, packet
+				}
+				joiner := l.add(1, first.address)[0]
+				l.driver.Sleep(2 * time.Second)
+				l.stop(joiner, first)
+				l.network.Divert = nil
+				if old := l.copyDisk(first); grew {
+					l.start(first, joiner)
+					l.within(30*time.Second, func() error {
+						if ranges := l.ranges(c); slices.ContainsFunc(ranges, func(r client.Range) bool { return len(r.Voters) < 2 }) {
+							return fmt.Errorf("the ranges are %v", ranges)
+						}
+						return nil
+					})
+					l.driver.Sleep(5 * time.Second)
+					l.put(c, "k", "newest")
+					l.stop(joiner, first)
+					first.disk = old
+				}
+				l.start(first)
+				err := c.SetNodeState(ctx, 2, client.Lost)
+				l.refused(err, client.ErrConflict)
+				l.check(strings.Contains(err.Error(), "ebb nodes trust 1"), "the refusal is %v", err)
+				if grew {
+					l.start(joiner)
+					l.driver.Sleep(10 * time.Second)
+					l.expect(c, "k", "newest")
+					return
+				}
+				l.trust(c, 1)
+				l.expect(c, "k", "k")
+				l.must(c.SetNodeState(ctx, 2, client.Lost))
+			})
+		})
+	}
 }

@@ -195,3 +195,19 @@ func TestNodeSaysThatItIsBehindDuringAnUpgrade(t *testing.T) {
 		l.healthy(c, active(3)...)
 	})
 }
+
+// Its links carry only small messages. Those keep it from counting as cut off.
+func TestNodeThatStandsAsideIsNotReady(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{})
+		l.healthy(c, active(3)...)
+		m := machines[2]
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			return 0, (from == m.address) != (to == m.address) && message.(interface{ SizeVT() int }).SizeVT() > 1400
+		}
+		l.names(c, "node_down", "node 3 (m2:7100) is down")
+		l.check(!m.node.Ready(), "the node is ready")
+		l.network.Divert = nil
+		l.asSoonAs(m.node.Ready)
+	})
+}

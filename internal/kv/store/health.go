@@ -91,6 +91,9 @@ func (s *Store) ailment() (worst ailment) {
 // aside reports whether the node is playing dead.
 func (s *Store) aside() bool { return s.ailment().retreat == standAside }
 
+// Serving reports whether the node takes requests, and is not playing dead.
+func (s *Store) Serving() bool { return !s.aside() }
+
 // checkAside returns an error while the node is playing dead.
 func (s *Store) checkAside() *pb.Error {
 	if a := s.ailment(); a.retreat == standAside {
