@@ -25,3 +25,17 @@ func TestAStoppingNodeAnswersEveryCall(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAStoppingNodeAnswersACallThatIsOnItsWay(t *testing.T) {
+	c := start(t)
+	link := newHoldUp(t, c.Endpoints()[0])
+	ctx, kv := patient(t), etcd.NewKVClient(dial(t, link.address))
+	must(kv.Put(ctx, &etcd.PutRequest{Key: []byte("k")}))
+	link.Lock()
+	answer := make(chan error, 1)
+	go func() { answer <- errorOf(kv.Range(ctx, &etcd.RangeRequest{Key: []byte("k")})) }()
+	time.Sleep(100 * time.Millisecond)
+	time.AfterFunc(2*time.Second, link.Unlock)
+	c.Terminate(0)
+	check(t, <-answer)
+}

@@ -32,9 +32,7 @@ const (
 	// minLife keeps a short deadline from passing only because the node's clock moves in steps.
 	minLife = time.Second
 
-	// quietFor is how long there must have been no call for every client to have left. After finishLimit
-	// the calls are interrupted, and have answerLimit to say whether they may have written.
-	quietFor    = 50 * time.Millisecond
+	// A node that stops interrupts its calls after finishLimit, and they have answerLimit to say whether they may have written.
 	finishLimit = defaultTimeout
 	answerLimit = 3 * time.Second
 )
@@ -62,9 +60,8 @@ type Service struct {
 	memory *transport.Memory
 	port   Port
 
-	hello        atomic.Pointer[pb.HelloResult] // set once the node has joined
-	begun, ended atomic.Uint64
-	remainders   remainders
+	hello      atomic.Pointer[pb.HelloResult] // set once the node has joined
+	remainders remainders
 	// serving ends once the node can wait no longer for its calls.
 	serving   context.Context
 	interrupt context.CancelFunc
@@ -91,23 +88,17 @@ func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transpo
 	return s
 }
 
-// Finish waits for calls to stop coming, and for each to be answered.
-func (s *Service) Finish() {
-	if !s.awaitQuiet(finishLimit) {
-		s.interrupt()
-		s.awaitQuiet(answerLimit)
-	}
-}
-
-func (s *Service) awaitQuiet(limit time.Duration) bool {
-	var seen uint64
-	for end := time.Now().Add(limit); time.Now().Before(end); time.Sleep(quietFor) {
-		if s.begun.Load() == seen {
-			return true
+// Finish waits until the server has drained: every client has been told to go elsewhere, and has had its answers.
+// gRPC gives up on a client that does not reply within 5 s.
+func (s *Service) Finish(drained <-chan struct{}) {
+	for _, limit := range []time.Duration{finishLimit, answerLimit} {
+		select {
+		case <-drained:
+			return
+		case <-time.After(limit):
+			s.interrupt()
 		}
-		seen = s.ended.Load()
 	}
-	return false
 }
 
 // call is one RPC in progress.
@@ -129,8 +120,6 @@ func method[T any, Req interface {
 }, Resp proto.Message](s *Service, name string, serve func(*call, Req) (Resp, error)) grpc.StreamDesc {
 	handler := func(_ any, stream grpc.ServerStream) error {
 		ctx := stream.Context()
-		s.begun.Add(1)
-		defer s.ended.Add(1)
 		req, c := Req(new(T)), &call{Service: s, router: s.node.Router()}
 		_, anonymous := any(req).(*etcd.AuthenticateRequest)
 		var err error

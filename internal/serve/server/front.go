@@ -105,8 +105,12 @@ func (f *front) close() {
 	_ = f.web.Close()
 	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
 	// elsewhere, and their calls finish.
-	f.tasks.Go(f.rpc.GracefulStop)
-	f.etcd.Finish()
+	drained := make(chan struct{})
+	f.tasks.Go(func() {
+		f.rpc.GracefulStop()
+		close(drained)
+	})
+	f.etcd.Finish(drained)
 	f.native.Close()
 	f.rpc.Stop()
 	f.tasks.Wait()
