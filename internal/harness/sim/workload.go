@@ -300,7 +300,7 @@ func (a *actor) repair() {
 	r := a.anyRewind()
 	if a.world.OneIn(4) {
 		a.preview(r)
-	} else if len(r.Tags) > 0 && r.Until == 0 && a.world.OneIn(4) {
+	} else if len(r.Tags) > 0 && r.Until == 0 && a.world.OneIn(4) && !r.Untagged {
 		r.To, r.FindsTo = 0, true
 	}
 	if a.rewind(r).Outcome == check.OK && a.world.OneIn(2) {
