@@ -75,3 +75,40 @@ func TestAncientReplicaEndsNoDecommission(t *testing.T) {
 		startSecond()
 	})
 }
+
+// A node that has left still names the others, as they were when it did.
+func TestClientLeavesTheRemovedNodeThatAnsweredIt(t *testing.T) {
+	play(t, calm(5), func(c *cluster) {
+		c.write("a")
+		c.driver.Sleep(time.Second)
+		var asked *machine
+		c.ambush = func(_, to string, message any) {
+			if req, _ := message.(*pb.Request); req.GetLookup().GetWithNodes() {
+				asked = c.at(to)
+			}
+		}
+		ctx, cancel := c.admin.context()
+		defer cancel()
+		_, err := c.admin.client.Nodes(ctx)
+		if c.ambush = nil; err != nil {
+			c.fail("scenario", "listing the nodes: %v", err)
+		}
+		c.retire(asked)
+		c.driver.Sleep(3 * time.Second)
+		drained := c.at(c.others(asked)[0]).id
+		c.during(c.meanwhile(time.Second, func(a *actor) {
+			ctx, cancel := a.context()
+			defer cancel()
+			_ = a.client.SetNodeState(ctx, drained, client.Draining) // it is tried again
+		}), 3*time.Second)
+		c.within(10*time.Second, "the list of nodes to show it", func() error {
+			ctx, cancel := c.admin.context()
+			defer cancel()
+			nodes, err := c.admin.client.Nodes(ctx)
+			if !slices.ContainsFunc(nodes, func(n client.Node) bool { return n.State == client.Draining }) {
+				return fmt.Errorf("%+v: %w", nodes, err)
+			}
+			return nil
+		})
+	})
+}

@@ -123,6 +123,9 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 func (r *Router) absorb(resp *pb.Response) {
 	result := resp.GetLookup()
 	r.dir.mergeNodes(result.GetNodes(), false)
+	if f := r.favourite.Load(); f != nil && len(result.GetNodes()) > 0 && r.hasLeft(*f) {
+		r.favourite.CompareAndSwap(f, nil)
+	}
 	r.dir.SetMeta(result.GetMeta())
 	r.dir.Learn(result.GetRoutes()...)
 	r.window.Store(&window{retention: result.GetRetention(), now: resp.Clock, heard: r.rt.Mono()})

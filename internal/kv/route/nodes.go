@@ -116,6 +116,20 @@ func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
 	}
 }
 
+// hasLeft reports whether a target is known to have left the cluster. It may still answer a survey, with what it knew then.
+func (r *Router) hasLeft(to target) bool {
+	if to.node != 0 {
+		n := r.dir.node(to.node)
+		return n != nil && n.Gone()
+	}
+	for _, n := range *r.dir.nodes.Load() {
+		if n.Address == to.address && n.Gone() {
+			return true
+		}
+	}
+	return false
+}
+
 // shuffled returns a few of the known nodes at random, then the seeds that are not among them.
 // With others set, this node comes last.
 func (r *Router) shuffled(others bool) []target {
