@@ -56,9 +56,11 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 		then := read(reader, l)
 		reader.Close()
 		host.Soon(func() {
-			if l.done = true; l.err != nil && pb.AsError(l.err).Code == pb.Code_INTERNAL {
-				host.Fatal(l.err)
-			} else if then != nil {
+			if l.err != nil && pb.AsError(l.err).Code == pb.Code_INTERNAL {
+				host.Fatal(l.err) // and the request is sent elsewhere, as the replica stops
+				return
+			}
+			if l.done = true; then != nil {
 				then()
 			}
 			if r.lead == l.lead {

@@ -216,7 +216,10 @@ func (r *Replica) offload(q *Request, lane Lane, read func(*mvcc.Reader) (*pb.Re
 		reader.Close()
 		if err == nil {
 			q.reply(response)
-		} else if q.fail(err); pb.AsError(err).Code == pb.Code_INTERNAL {
+		} else if pb.AsError(err).Code != pb.Code_INTERNAL {
+			q.fail(err)
+		} else {
+			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "the node cannot read its data, and is stopping: %v", err))
 			host.Later(func() { host.Fatal(err) })
 		}
 	})
