@@ -78,6 +78,8 @@ type Policy struct {
 	// Began is when the cluster was started. A read as of an earlier time finds no keys.
 	Began Timestamp
 	Pins  []Pin
+	// Doubts are those on record. CheckDate also asks the nodes for theirs.
+	Doubts []Doubt
 	// Stale is set if the node that answered could not reach the meta range, and gave what it last heard.
 	Stale bool
 }
@@ -94,6 +96,7 @@ func policyOf(p *pb.Policy) Policy {
 		Horizon:  Timestamp(p.GetHorizon()),
 		Began:    Timestamp(p.GetBegan()),
 		Pins:     each(p.GetPins(), pinOf),
+		Doubts:   each(p.GetDoubts(), doubtOf),
 		Stale:    p.GetStale(),
 	}
 }

@@ -34,4 +34,5 @@ func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {
 	}
 	s.exits(1, "ebb clock step --yes").says("cannot step back")
 	s.run("ebb get k --as-of %s", before).says("v")
+	s.eventually("ebb clock 2>&1 | grep 'in doubt since'")
 }

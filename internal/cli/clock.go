@@ -76,7 +76,11 @@ func (a *app) printClocks(clocks client.Clocks) error {
 		for i, n := range clocks.Nodes {
 			nodes[i] = object{"id": n.Node, "ahead_seconds": n.Ahead.Seconds()}
 		}
-		return a.printJSON(object{"now": clocks.Now, "agree": disagreement == nil, "asked": clocks.Asked, "nodes": nodes})
+		doubts := make([]object, len(clocks.Doubts))
+		for i, d := range clocks.Doubts {
+			doubts[i] = object{"from": d.From, "to": d.To}
+		}
+		return a.printJSON(object{"doubts": doubts, "now": clocks.Now, "agree": disagreement == nil, "asked": clocks.Asked, "nodes": nodes})
 	}
 	a.printf("Cluster time is %s. %d of %d nodes answer.", a.showTime(clocks.Now), len(clocks.Nodes), clocks.Asked)
 	t := a.table("NODE", "WALL CLOCK", "AHEAD BY")
@@ -86,6 +90,9 @@ func (a *app) printClocks(clocks client.Clocks) error {
 	t.flush()
 	if disagreement != nil {
 		a.notef("Dates and times of day are refused: %v.", disagreement)
+	}
+	for _, d := range clocks.Doubts {
+		a.notef("Cluster time is in doubt %v, and dates there are refused.", d)
 	}
 	return nil
 }

@@ -80,12 +80,14 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	if _, err := a.syncClock(ctx); err != nil {
 		return 0, err
 	}
-	if when.IsDated(string(t.typed)) {
-		if err := a.client.CheckClocks(ctx); err != nil {
-			return 0, fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp or an age: %w", t.name, t.typed, err)
-		}
+	at, err := parse()
+	if err != nil {
+		return 0, err
 	}
-	return parse()
+	if err := view.CheckTyped(ctx, a.client, string(t.typed), at); err != nil {
+		return 0, fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp, as from `ebb activity` or `ebb history`: %w", t.name, t.typed, err)
+	}
+	return at, nil
 }
 
 // asOf is instant for a time whose keys are asked for. "None" is true of the time before the cluster,

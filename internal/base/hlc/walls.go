@@ -8,6 +8,8 @@ import (
 const (
 	// Tolerance is how far a wall clock may be from cluster time and still agree with it.
 	Tolerance = 5 * time.Second
+	// DateError is how far cluster time may be from most wall clocks while dates still name its timestamps.
+	DateError = time.Second
 	// precision is how closely a majority must fix the time for the other clocks not to be waited for.
 	precision = 100 * time.Millisecond
 )
@@ -50,6 +52,18 @@ func (w Walls) Agreeing() (n int) {
 
 // Disagree reports whether most of the clocks that answered are further than Tolerance from physical time.
 func (w Walls) Disagree() bool { return 2*w.Agreeing() < len(w.Ahead) }
+
+// Confirm reports whether the middle one of all the clocks is within DateError of physical time, whatever the silent ones say.
+func (w Walls) Confirm() bool {
+	atLeast, atMost, ok := w.Bounds()
+	return ok && atLeast >= -DateError && atMost <= DateError
+}
+
+// Refute reports whether it is further off, whatever they say.
+func (w Walls) Refute() bool {
+	atLeast, atMost, _ := w.Bounds()
+	return atLeast > DateError || atMost < -DateError
+}
 
 // Correction returns how far a running cluster should slew its time: as far as a majority is to one side.
 // If that is beyond Tolerance and some clock still agrees with cluster time, then the majority has more

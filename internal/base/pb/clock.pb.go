@@ -120,8 +120,10 @@ type Clocks struct {
 	// Cluster time.
 	Now int64 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
 	// The nodes that answered, and how many were asked.
-	Nodes         []*Clocks_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Asked         uint32         `protobuf:"varint,3,opt,name=asked,proto3" json:"asked,omitempty"`
+	Nodes []*Clocks_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Asked uint32         `protobuf:"varint,3,opt,name=asked,proto3" json:"asked,omitempty"`
+	// All that those nodes know of, in order.
+	Doubts        []*Doubt `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,111 @@ func (x *Clocks) GetAsked() uint32 {
 	return 0
 }
 
+func (x *Clocks) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+// Doubt is a span of cluster time in which it may have been wrong, so that a date there may name other history.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// 0 while it lasts.
+	To            int64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_clock_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Doubt) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Doubt) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+type Doubts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Doubt               `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubts) Reset() {
+	*x = Doubts{}
+	mi := &file_clock_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubts) ProtoMessage() {}
+
+func (x *Doubts) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubts.ProtoReflect.Descriptor instead.
+func (*Doubts) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Doubts) GetSpans() []*Doubt {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // ReadClock is how one node asks for another's clocks.
 type ReadClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +297,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +309,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +322,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{3}
+	return file_clock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadClock) GetPhysical() int64 {
@@ -235,15 +342,19 @@ func (x *ReadClock) GetReference() int64 {
 type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadClock.
-	Physical      int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
-	Wall          int64 `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
+	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
+	Wall     int64 `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
+	// Those of the node's policy.
+	Doubts []*Doubt `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// Since when its time has rested on too few wall clocks, or 0.
+	Guessed       int64 `protobuf:"varint,4,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +366,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +379,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{4}
+	return file_clock_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClockReading) GetPhysical() int64 {
@@ -281,6 +392,20 @@ func (x *ClockReading) GetPhysical() int64 {
 func (x *ClockReading) GetWall() int64 {
 	if x != nil {
 		return x.Wall
+	}
+	return 0
+}
+
+func (x *ClockReading) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *ClockReading) GetGuessed() int64 {
+	if x != nil {
+		return x.Guessed
 	}
 	return 0
 }
@@ -300,7 +425,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +437,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +450,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{5}
+	return file_clock_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Announce) GetAt() int64 {
@@ -360,7 +485,7 @@ type Clocks_Node struct {
 
 func (x *Clocks_Node) Reset() {
 	*x = Clocks_Node{}
-	mi := &file_clock_proto_msgTypes[6]
+	mi := &file_clock_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +497,7 @@ func (x *Clocks_Node) String() string {
 func (*Clocks_Node) ProtoMessage() {}
 
 func (x *Clocks_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[6]
+	mi := &file_clock_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,20 +535,28 @@ const file_clock_proto_rawDesc = "" +
 	"\tGetClocks\x12!\n" +
 	"\funtil_agreed\x18\x01 \x01(\bR\vuntilAgreed\"\x1b\n" +
 	"\tStepClock\x12\x0e\n" +
-	"\x02by\x18\x01 \x01(\x03R\x02by\"\x89\x01\n" +
+	"\x02by\x18\x01 \x01(\x03R\x02by\"\xb0\x01\n" +
 	"\x06Clocks\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.ebb.v1.Clocks.NodeR\x05nodes\x12\x14\n" +
-	"\x05asked\x18\x03 \x01(\rR\x05asked\x1a,\n" +
+	"\x05asked\x18\x03 \x01(\rR\x05asked\x12%\n" +
+	"\x06doubts\x18\x04 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x1a,\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05ahead\x18\x02 \x01(\x03R\x05ahead\"E\n" +
+	"\x05ahead\x18\x02 \x01(\x03R\x05ahead\"+\n" +
+	"\x05Doubt\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"-\n" +
+	"\x06Doubts\x12#\n" +
+	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"E\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\x03R\treference\">\n" +
+	"\treference\x18\x02 \x01(\x03R\treference\"\x7f\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
-	"\x04wall\x18\x02 \x01(\x03R\x04wall\"N\n" +
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
+	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
+	"\aguessed\x18\x04 \x01(\x03R\aguessed\"N\n" +
 	"\bAnnounce\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
 	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +
@@ -441,23 +574,28 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_clock_proto_goTypes = []any{
 	(*GetClocks)(nil),    // 0: ebb.v1.GetClocks
 	(*StepClock)(nil),    // 1: ebb.v1.StepClock
 	(*Clocks)(nil),       // 2: ebb.v1.Clocks
-	(*ReadClock)(nil),    // 3: ebb.v1.ReadClock
-	(*ClockReading)(nil), // 4: ebb.v1.ClockReading
-	(*Announce)(nil),     // 5: ebb.v1.Announce
-	(*Clocks_Node)(nil),  // 6: ebb.v1.Clocks.Node
+	(*Doubt)(nil),        // 3: ebb.v1.Doubt
+	(*Doubts)(nil),       // 4: ebb.v1.Doubts
+	(*ReadClock)(nil),    // 5: ebb.v1.ReadClock
+	(*ClockReading)(nil), // 6: ebb.v1.ClockReading
+	(*Announce)(nil),     // 7: ebb.v1.Announce
+	(*Clocks_Node)(nil),  // 8: ebb.v1.Clocks.Node
 }
 var file_clock_proto_depIdxs = []int32{
-	6, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	8, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
+	3, // 1: ebb.v1.Clocks.doubts:type_name -> ebb.v1.Doubt
+	3, // 2: ebb.v1.Doubts.spans:type_name -> ebb.v1.Doubt
+	3, // 3: ebb.v1.ClockReading.doubts:type_name -> ebb.v1.Doubt
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -471,7 +609,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -568,6 +568,8 @@ type Policy struct {
 	Lost []uint32 `protobuf:"varint,4,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	// When the cluster was started. It has no state from before then.
 	Began int64 `protobuf:"varint,12,opt,name=began,proto3" json:"began,omitempty"`
+	// In order.
+	Doubts []*Doubt `protobuf:"bytes,13,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Only in an answer: the node could not read the meta range, and gives what it last heard.
 	Stale         bool `protobuf:"varint,15,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -637,6 +639,13 @@ func (x *Policy) GetBegan() int64 {
 		return x.Began
 	}
 	return 0
+}
+
+func (x *Policy) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
 }
 
 func (x *Policy) GetStale() bool {
@@ -2395,7 +2404,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\x06ebb.v1\x1a\n" +
+	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
 	"data.proto\x1a\rrestart.proto\"\xf5\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2431,13 +2440,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xbd\x01\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xe4\x01\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
 	"\x04pins\x18\x03 \x03(\v2\v.ebb.v1.PinR\x04pins\x12\x12\n" +
 	"\x04lost\x18\x04 \x03(\rR\x04lost\x12\x14\n" +
-	"\x05began\x18\f \x01(\x03R\x05began\x12\x14\n" +
+	"\x05began\x18\f \x01(\x03R\x05began\x12%\n" +
+	"\x06doubts\x18\r \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x14\n" +
 	"\x05stale\x18\x0f \x01(\bR\x05staleJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\a\n" +
 	"\x05Hello\"\xc1\x01\n" +
 	"\vHelloResult\x12\x18\n" +
@@ -2657,8 +2667,9 @@ var file_cluster_proto_goTypes = []any{
 	(*Order)(nil),         // 31: ebb.v1.Order
 	(*Pinned_Part)(nil),   // 32: ebb.v1.Pinned.Part
 	(*Span)(nil),          // 33: ebb.v1.Span
-	(*Route)(nil),         // 34: ebb.v1.Route
-	(*Waiting)(nil),       // 35: ebb.v1.Waiting
+	(*Doubt)(nil),         // 34: ebb.v1.Doubt
+	(*Route)(nil),         // 35: ebb.v1.Route
+	(*Waiting)(nil),       // 36: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
@@ -2666,38 +2677,39 @@ var file_cluster_proto_depIdxs = []int32{
 	32, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	3,  // 5: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 6: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 7: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	33, // 8: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 9: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	34, // 10: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	34, // 11: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 12: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 13: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 14: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	18, // 15: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	33, // 16: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	18, // 17: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 18: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	34, // 19: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	33, // 20: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	23, // 21: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 22: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	26, // 23: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	35, // 24: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 25: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	27, // 26: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 27: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	26, // 28: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	28, // 29: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 30: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	33, // 31: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	3,  // 6: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 7: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 8: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	33, // 9: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 10: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	35, // 11: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	35, // 12: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 13: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 14: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 15: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	18, // 16: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	33, // 17: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	18, // 18: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 19: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	35, // 20: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	33, // 21: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	23, // 22: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 23: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	26, // 24: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	36, // 25: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 26: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	27, // 27: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 28: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	26, // 29: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	28, // 30: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 31: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	33, // 32: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2705,6 +2717,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_data_proto_init()
 	file_restart_proto_init()
 	type x struct{}

@@ -21,6 +21,19 @@ func IsDated(s string) bool {
 	return err == nil
 }
 
+// IsAge reports whether s counts back from the present.
+func IsAge(s string) bool {
+	_, is := cutAge(strings.Join(strings.Fields(s), " "))
+	return is
+}
+
+func cutAge(s string) (age string, isAge bool) {
+	if age, isAge = strings.CutPrefix(s, "-"); isAge {
+		return age, true
+	}
+	return strings.CutSuffix(strings.ToLower(s), " ago")
+}
+
 // Parse returns the timestamp that s names. Ages count back from now, and times without a zone are in now's.
 func Parse(s string, now time.Time) (int64, error) {
 	s = strings.Join(strings.Fields(s), " ")
@@ -62,11 +75,7 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 	if IsNow(s) {
 		return now, nil
 	}
-	age, isAge := strings.CutPrefix(s, "-")
-	if !isAge {
-		age, isAge = strings.CutSuffix(strings.ToLower(s), " ago")
-	}
-	if isAge {
+	if age, isAge := cutAge(s); isAge {
 		d, err := ParseDuration(age)
 		return now.Add(-d), err
 	}

@@ -19,6 +19,8 @@ const (
 	userPrefix    = clusterPrefix + "user/"
 	nextRangeKey  = clusterPrefix + "next-range"
 	seededByKey   = clusterPrefix + "seeded-by"
+	doubtsKey     = clusterPrefix + "time/doubts"
+	confirmedKey  = clusterPrefix + "time/confirmed"
 	windowPrefix  = clusterPrefix + "window/"
 	horizonKey    = windowPrefix + "horizon"
 	pacedKey      = windowPrefix + "paced"
@@ -96,11 +98,18 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
 	s := &Snapshot{
-		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), under(entries, seededByKey), pins, nodes), Users: fingerprint(users)},
+		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), pins, nodes), Users: fingerprint(users)},
 		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
 	}
 	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
 		s.Policy.Began = seeded.At
+	}
+	for _, e := range under(entries, doubtsKey) {
+		doubts, err := Decode[pb.Doubts](e)
+		if err != nil {
+			return nil, err
+		}
+		s.Policy.Doubts = doubts.Spans
 	}
 	if s.Nodes, err = DecodeAll[pb.Node](nodes); err != nil {
 		return nil, err

@@ -37,6 +37,9 @@ func (m *member) keepTime() {
 	var reference int64
 	disagreed := false
 	for sched.Sleep(m.ctx, m.rt, steerEvery) {
+		if m.guess.from.Load() != 0 {
+			_ = m.settleGuess(m.readClocks(m.ctx, m.activeNodes(), 0, nil).Walls) // it is tried again
+		}
 		if _, leading := m.store.MetaRoute(); !leading {
 			reference = 0
 			continue
@@ -44,12 +47,13 @@ func (m *member) keepTime() {
 		if reference != 0 {
 			reference += m.rt.Mono().Microseconds()
 		}
-		_, walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
+		walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil).Walls
 		reference = walls.At + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
 		disagreed = walls.Disagree()
+		_ = m.judgeTime(walls) // likewise
 	}
 }
 
@@ -75,6 +79,7 @@ func (m *member) setClock() {
 			most, grew, anyway = len(walls.Ahead), m.rt.Mono(), false
 		}
 		by, ok := walls.Start()
+		guessed := !ok
 		if !ok && anyway {
 			if by, ok = walls.StartAnyway(alone); !ok && len(walls.Ahead) > 1 && m.rt.Mono()-complained > complainEvery {
 				complained = m.rt.Mono()
@@ -82,6 +87,9 @@ func (m *member) setClock() {
 			}
 		}
 		if ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet() {
+			if guessed { // physical time has run on from the ceiling on the disk
+				m.noteGuess(max(1, walls.At-(m.rt.Mono()-m.started).Microseconds()), walls.At+max(by, 0).Microseconds())
+			}
 			m.clock.Set(walls.At + by.Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {
@@ -94,8 +102,11 @@ func (m *member) setClock() {
 func (m *member) askTime(nodes []*pb.Node, limit time.Duration) hlc.Walls {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
 	defer cancel()
-	_, walls := m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() })
-	return walls
+	r := m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() })
+	if r.guessed != 0 { // the time that it has taken over is no better
+		m.noteGuess(r.guessed, m.clock.Read())
+	}
+	return r.Walls
 }
 
 // hasBeenElected reports whether some range has made this node its leader, and so could serve.
@@ -119,8 +130,18 @@ func (m *member) sampleNodes() []*pb.Node {
 	return append(nodes[:size], m.self())
 }
 
+// readings is what some nodes have said of the time.
+type readings struct {
+	hlc.Walls
+	// ids goes with Ahead.
+	ids    []uint32
+	doubts []*pb.Doubt
+	// guessed is the earliest timestamp since which one's time has been a guess, or 0.
+	guessed int64
+}
+
 // readClocks exchanges physical time with nodes, and reads their wall clocks until enough, if given, is satisfied.
-func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int64, enough func(hlc.Walls) bool) (ids []uint32, walls hlc.Walls) {
+func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int64, enough func(hlc.Walls) bool) (r readings) {
 	// Each wall clock is kept as its lead over the monotonic clock, since physical time may be stepped meanwhile.
 	var leads []int64
 	read := func() hlc.Walls {
@@ -147,10 +168,14 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
 			wall += min(m.clock.Read()-reading.Physical, waited)
 		}
-		ids, leads = append(ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
+		r.ids, leads = append(r.ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
+		if r.doubts = pb.MergeDoubts(r.doubts, reading.GetDoubts()); reading.GetGuessed() != 0 {
+			r.guessed = min(cmp.Or(r.guessed, reading.Guessed), reading.Guessed)
+		}
 		return enough != nil && enough(read())
 	})
-	return ids, read()
+	r.Walls = read()
+	return r
 }
 
 // onArrival returns what a clock reads now, given what it read at some moment of a wait. This node's own wall clock says
@@ -179,7 +204,10 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 		most := longestSlew.Microseconds()
 		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
 	}
-	reading := &pb.ClockReading{Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro()}
+	reading := &pb.ClockReading{Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts()}
+	if reading.Physical != 0 {
+		reading.Guessed = m.guess.from.Load()
+	}
 	return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: reading}}
 }
 
@@ -188,10 +216,28 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 	if !m.clock.IsSet() {
 		return nil, route.ErrTimeUnknown
 	}
-	ids, walls := m.readClocks(ctx, m.activeNodes(), 0, func(w hlc.Walls) bool { return get.GetUntilAgreed() && 2*w.Agreeing() > w.Asked })
-	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(walls.Asked)}
-	for i, id := range ids {
-		clocks.Nodes = append(clocks.Nodes, &pb.Clocks_Node{Id: id, Ahead: walls.Ahead[i].Microseconds()})
+	asking, cancel := m.rt.WithCancel(ctx)
+	defer cancel()
+	agreed := false
+	r := m.readClocks(asking, m.activeNodes(), 0, func(w hlc.Walls) bool {
+		if get.GetUntilAgreed() && !agreed && w.Confirm() {
+			agreed = true
+			m.node.tasks.Go(func() { // the rest may still know of a guess
+				sched.Sleep(asking, m.rt, stragglerWait)
+				cancel()
+			})
+		}
+		return false
+	})
+	if r.guessed != 0 {
+		r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: r.guessed}})
+	}
+	if r.Refute() && !slices.ContainsFunc(r.doubts, func(d *pb.Doubt) bool { return d.To == 0 }) {
+		r.doubts = []*pb.Doubt{{}} // since when is not on record yet
+	}
+	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: r.doubts}
+	for i, id := range r.ids {
+		clocks.Nodes = append(clocks.Nodes, &pb.Clocks_Node{Id: id, Ahead: r.Ahead[i].Microseconds()})
 	}
 	slices.SortFunc(clocks.Nodes, func(a, b *pb.Clocks_Node) int { return cmp.Compare(a.Id, b.Id) })
 	return &pb.Response{Result: &pb.Response_Clocks{Clocks: clocks}}, ctx.Err()
@@ -202,7 +248,7 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 	if !m.clock.IsSet() {
 		return nil, route.ErrTimeUnknown
 	}
-	_, walls := m.readClocks(ctx, m.activeNodes(), 0, nil)
+	walls := m.readClocks(ctx, m.activeNodes(), 0, nil).Walls
 	by, _, ok := walls.Bounds()
 	agreed := time.Duration(step.GetBy()) * time.Microsecond
 	switch {
@@ -213,6 +259,11 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
 	case by > 0:
 		to := walls.At + by.Microseconds()
+		if walls.Refute() && m.policy().ClusterVersion() >= pb.Version3 {
+			if err := m.recordDoubt(ctx, 0, to); err != nil {
+				return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step needs the meta range, to record which dates it skips: %v", err)
+			}
+		}
 		if err := m.store.PrepareStep(ctx, to); err != nil {
 			return nil, err
 		}

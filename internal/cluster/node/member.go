@@ -60,6 +60,8 @@ type member struct {
 	rejoined atomic.Bool
 	started  time.Duration
 
+	guess guess
+
 	// known is replaced under mu, and never modified.
 	known   atomic.Pointer[pb.Known]
 	mu      sync.Mutex
@@ -105,6 +107,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return nil
 	}
 	m.copied.Store(m.sealBroken())
+	m.loadGuess()
 	m.records = meta.New(m.rt, m.router)
 	m.announcer = announce.New(announce.Config{
 		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
@@ -21,26 +23,159 @@ func (c *cluster) stampIsTrue() error {
 	return nil
 }
 
-// Three nodes of seven start alone, hold a range between them, and share a wrong time service.
-func TestMinorityThatStartsAloneBelievesItsClocks(t *testing.T) {
-	play(t, steady(7), func(c *cluster) {
-		holders := c.replicasOf("a")
-		c.onAll(c.machines, c.powerOff)
-		c.stepEach(holders, time.Hour)
-		for _, m := range holders {
-			c.start(m)
+// dateNow returns the true time, as someone would note it down.
+func (c *cluster) dateNow() int64 { return world.Timestamp(c.world.Now()) }
+
+func (c *cluster) checkDate(date int64) error {
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	return c.admin.client.CheckDate(ctx, client.Timestamp(date))
+}
+
+func (c *cluster) requireRefused(what string, dates ...int64) {
+	for _, date := range dates {
+		if err := c.checkDate(date); !errors.Is(err, client.ErrClocksDisagree) {
+			c.fail("wrong time", "%s, the check of %s gives %v", what, hlc.Format(date), err)
 		}
+	}
+}
+
+func (c *cluster) awaitAccepted(date func() int64) {
+	c.within(15*time.Second, "a date to be accepted", func() error { return c.checkDate(date()) })
+}
+
+func fixed(date int64) func() int64 { return func() int64 { return date } }
+
+// dateBeforeTrouble returns a date that no later fault may bring into doubt.
+func (c *cluster) dateBeforeTrouble() func() int64 {
+	date := c.write("a")
+	c.driver.Sleep(7 * time.Second)
+	return fixed(date)
+}
+
+// returnAlone stops every node for a minute, and brings back those of one range.
+func (c *cluster) returnAlone(meanwhile func(holders []*machine)) (holders []*machine) {
+	holders = c.replicasOf("a")
+	c.onAll(c.machines, c.powerOff)
+	c.driver.Sleep(time.Minute)
+	meanwhile(holders)
+	for _, m := range holders {
+		c.start(m)
+	}
+	c.driver.Sleep(10 * time.Second)
+	return holders
+}
+
+func (c *cluster) startAll() {
+	for _, m := range c.machines {
+		c.start(m)
+	}
+}
+
+// Three nodes of seven start alone, hold a range between them, and share a wrong time service.
+func TestDatesAreRefusedAfterAMinorityStartsAlone(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		before := c.dateBeforeTrouble()
+		c.returnAlone(func(holders []*machine) { c.stepEach(holders, time.Hour) })
+		at, date := c.write("a"), c.dateNow()
+		c.requireRefused("while the three are alone", at, date)
+		c.awaitAccepted(before)
+		c.startAll()
 		c.driver.Sleep(10 * time.Second)
-		knownbug.Shows(t, `^a write is stamped 1h0m0s late`, c.stampIsTrue())
+		c.requireRefused("once the rest are back", at, date)
+	})
+}
+
+// No majority ever sees the wrong time: the three stop again, and true time overtakes it.
+func TestDatesStayRefusedAfterAGuessThatNobodySaw(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		before := c.dateBeforeTrouble()
+		var back func()
+		holders := c.returnAlone(func(holders []*machine) { back = c.stepEach(holders, 30*time.Second) })
+		at, date := c.write("a"), c.dateNow()
+		c.onAll(holders, c.powerOff)
+		back()
+		c.driver.Sleep(time.Minute)
+		c.startAll()
+		c.awaitAccepted(c.dateNow)
+		c.requireRefused("after a sound start", at, date)
+		c.awaitAccepted(before)
+	})
+}
+
+// They start by the earliest of their clocks, which is 4 s behind.
+func TestDatesAreRefusedAfterAStartByASlowClock(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		var back func()
+		c.returnAlone(func(holders []*machine) { back = c.step(holders[0], -4*time.Second) })
+		date := c.dateNow() - 1
+		if at := c.write("a"); at > date {
+			c.fail("scenario", "the write is not stamped early")
+		}
+		c.requireRefused("while two are off", date)
+		back()
+		c.startAll()
+		c.driver.Sleep(90 * time.Second)
+		c.awaitAccepted(c.dateNow)
+		c.requireRefused("once the time has caught up", date)
+	})
+}
+
+func TestGuessThatWasRightLeavesNoDoubt(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		c.returnAlone(func([]*machine) {})
+		at := c.write("a")
+		c.startAll()
+		c.awaitAccepted(fixed(at))
 	})
 }
 
 // The nodes see every wall clock jump ahead, just as if those had all been stepped wrongly.
-func TestWritesAreStampedEarlyAfterEveryMachineWasPaused(t *testing.T) {
-	play(t, steady(3), func(c *cluster) {
-		c.during(c.onAll(c.machines, c.freezeMachine), time.Minute)
-		c.driver.Sleep(5 * time.Second)
-		knownbug.Shows(t, `^a write is stamped (1m0s|59s) early`, c.stampIsTrue())
+func TestDatesAreRefusedAfterEveryMachineWasPaused(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause, wait time.Duration
+		step        bool
+	}{
+		"stepped at once": {time.Minute, 0, true},
+		"stepped later":   {time.Minute, 10 * time.Second, true},
+		"slewed":          {3 * time.Second, 70 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				before := c.dateBeforeTrouble()
+				thaw := c.onAll(c.machines, c.freezeMachine)
+				c.driver.Sleep(test.pause)
+				date := c.dateNow() - 1
+				thaw()
+				for _, m := range c.machines {
+					m.clock.Missed = 0
+				}
+				if at := c.write("a"); at > date {
+					c.fail("scenario", "the write is not stamped early")
+				}
+				c.requireRefused("at once", date)
+				if c.driver.Sleep(test.wait); test.step && c.stepClock(test.pause) != nil {
+					c.fail("scenario", "the step has failed")
+				}
+				c.requireRefused("once the time is right", date)
+				c.awaitAccepted(c.dateNow)
+				c.during(c.onAll(c.machines, c.powerOff), time.Second)
+				c.awaitAccepted(before)
+				c.requireRefused("after a restart", date)
+			})
+		})
+	}
+}
+
+func TestOutageLeavesNoDoubt(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.dateBeforeTrouble()
+		start := c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(time.Minute)
+		date := c.dateNow() - 30_000_000
+		start()
+		c.driver.Sleep(10 * time.Second)
+		c.awaitAccepted(fixed(date))
 	})
 }
 

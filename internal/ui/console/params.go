@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -195,9 +196,23 @@ func (v *visit) clock() time.Time { return v.now.Time().In(v.zone) }
 // TypedTime returns a time parameter for a form's field.
 func (v *visit) TypedTime(name string) string {
 	if at, err := when.Parse(v.Param(name), v.clock()); err == nil && strconv.FormatInt(at, 10) == v.Param(name) {
-		return when.Format(at, v.zone)
+		return v.Typeable(client.Timestamp(at))
 	}
 	return v.Param(name)
+}
+
+// Typeable shows a timestamp as a date, unless that would be refused when it is sent back.
+func (v *visit) Typeable(at client.Timestamp) string {
+	if v.doubts == nil {
+		ctx, cancel := context.WithTimeout(v.ctx, time.Second)
+		defer cancel()
+		policy, _ := v.db.Policy(ctx) // without it, the date is still refused
+		v.doubts = &policy.Doubts
+	}
+	if slices.ContainsFunc(*v.doubts, func(d client.Doubt) bool { return d.Has(at) }) {
+		return at.String()
+	}
+	return v.show(at)
 }
 
 // times reads time parameters, of which those not given are 0. If any is not a timestamp, it
@@ -234,10 +249,8 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 	if err != nil {
 		return 0, mistakef("%v", err)
 	}
-	if when.IsDated(typed) {
-		if err := v.db.CheckClocks(v.ctx); err != nil {
-			return 0, fmt.Errorf("%s may name the wrong moment, so pick one on the timeline or type an age: %w", typed, err)
-		}
+	if err := view.CheckTyped(v.ctx, v.db, typed, client.Timestamp(at)); err != nil {
+		return 0, fmt.Errorf("%s may name the wrong moment, so pick one on the timeline: %w", typed, err)
 	}
 	if ahead := client.Timestamp(at).Time().Sub(v.clock()); ahead > time.Second {
 		return 0, &client.Error{Kind: client.ErrFuture, Message: fmt.Sprintf(

@@ -67,6 +67,8 @@ type bar struct{ X, Y, Width, Height float64 }
 
 // column is a moment that can be picked. Picking a bucket picks its start, which is before all its writes.
 type column struct {
+	// Typed goes in a form when the column is picked.
+	Typed    string
 	X, Width float64
 	*moment
 	Writes string
@@ -174,7 +176,7 @@ func (c *chart) place(at client.Timestamp) float64 {
 }
 
 func (v *visit) column(c *chart, at client.Timestamp) column {
-	return column{X: c.place(at), moment: v.moment(at), Link: c.Here.With("at", at.String())}
+	return column{X: c.place(at), moment: v.moment(at), Typed: v.Typeable(at), Link: c.Here.With("at", at.String())}
 }
 
 func isRewind(tag client.TagActivity) bool { return view.IsRewindTag(tag.Tag) }

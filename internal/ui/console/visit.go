@@ -56,6 +56,8 @@ type visit struct {
 	zone *time.Location
 	// now is the cluster's time, or this machine's until the cluster has said.
 	now client.Timestamp
+	// doubts is nil until Typeable has needed them.
+	doubts *[]client.Doubt
 	// turns has an item for each visit that is reading data, and turn is set if this is one.
 	turns chan struct{}
 	turn  bool
