@@ -44,6 +44,26 @@ func init() {
 			{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},
 		}},
 
+		{name: "revert: taking a holder's word though it has lost time", scenario: "TestRestartedNodeSeesThatItsHolderHasLostTime", edits: []edit{
+			{"replication/lease/revert.go", "off := max(lost, gained)", "off := max(lost*0, gained)"},
+		}},
+		{name: "revert: using a token from a life that had lost time", scenario: "TestRestartedNodeSeesThatItHadLostTime", edits: []edit{
+			{"replication/lease/revert.go", "off := max(lost, gained)", "off := max(lost, gained*0)"},
+		}},
+		{name: "revert: committing with a forgotten round", unit: "TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten", edits: []edit{
+			{"cluster/rewind/coordinator.go", "forgot = job.Rounds != c.counted.in(attempt)", "forgot = false"},
+		}},
+
+		{name: "dates: forgetting a guess at a restart", scenario: "TestDatesStayRefusedAfterAGuessThatNobodySaw", edits: []edit{
+			{"cluster/node/doubts.go", "m.guess.from.Store(d.From)", ""},
+		}},
+		{name: "dates: stepping without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
+			{"cluster/node/clock.go", "if walls.Refute() && m.policy()", "if false && m.policy()"},
+		}},
+		{name: "dates: slewing without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
+			{"cluster/node/doubts.go", "case walls.Refute():", "case false:"},
+		}},
+
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{
 			{"cluster/node/clock.go", "if walls.Disagree() && !disagreed {", "m.clock.Set(m.clock.Read() + walls.Median().Microseconds())\n$0"},
 		}},

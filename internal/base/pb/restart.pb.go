@@ -30,7 +30,10 @@ type CleanStop struct {
 	Life     uint64            `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	Replicas []*StoppedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its last turn. A holder that has heard a later one knows that the life was reverted before it stopped.
-	Turn          uint64 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
+	Turn uint64 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The wall clock at the stop, in nanoseconds, and the holders' monotonic clocks then. They came with cluster version 3.
+	Wall          int64        `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	Clocks        []*PeerClock `protobuf:"bytes,5,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +89,89 @@ func (x *CleanStop) GetTurn() uint64 {
 	return 0
 }
 
+func (x *CleanStop) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *CleanStop) GetClocks() []*PeerClock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
+// PeerClock bounds the monotonic clock of one life of a neighbour.
+type PeerClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	AtLeast       int64                  `protobuf:"varint,3,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	AtMost        int64                  `protobuf:"varint,4,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerClock) Reset() {
+	*x = PeerClock{}
+	mi := &file_restart_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerClock) ProtoMessage() {}
+
+func (x *PeerClock) ProtoReflect() protoreflect.Message {
+	mi := &file_restart_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerClock.ProtoReflect.Descriptor instead.
+func (*PeerClock) Descriptor() ([]byte, []int) {
+	return file_restart_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerClock) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PeerClock) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *PeerClock) GetAtLeast() int64 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
+}
+
+func (x *PeerClock) GetAtMost() int64 {
+	if x != nil {
+		return x.AtMost
+	}
+	return 0
+}
+
 // StoppedReplica names the one member that may vouch for a replica, and for the halves that split from it.
 type StoppedReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -104,7 +190,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_restart_proto_msgTypes[1]
+	mi := &file_restart_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +202,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_restart_proto_msgTypes[1]
+	mi := &file_restart_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +215,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_restart_proto_rawDescGZIP(), []int{1}
+	return file_restart_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoppedReplica) GetRange() uint64 {
@@ -194,7 +280,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_restart_proto_msgTypes[2]
+	mi := &file_restart_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +292,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_restart_proto_msgTypes[2]
+	mi := &file_restart_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +305,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_restart_proto_rawDescGZIP(), []int{2}
+	return file_restart_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Waiting) GetLife() uint64 {
@@ -255,7 +341,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_restart_proto_msgTypes[3]
+	mi := &file_restart_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +353,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_restart_proto_msgTypes[3]
+	mi := &file_restart_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +366,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_restart_proto_rawDescGZIP(), []int{3}
+	return file_restart_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Trust) GetLife() uint64 {
@@ -302,11 +388,18 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"g\n" +
+	"data.proto\"\xa6\x01\n" +
 	"\tCleanStop\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\x04R\x04turn\"\xc4\x01\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x12\n" +
+	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12)\n" +
+	"\x06clocks\x18\x05 \x03(\v2\x11.ebb.v1.PeerClockR\x06clocks\"g\n" +
+	"\tPeerClock\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x19\n" +
+	"\bat_least\x18\x03 \x01(\x03R\aatLeast\x12\x17\n" +
+	"\aat_most\x18\x04 \x01(\x03R\x06atMost\"\xc4\x01\n" +
 	"\x0eStoppedReplica\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x16\n" +
@@ -335,22 +428,24 @@ func file_restart_proto_rawDescGZIP() []byte {
 	return file_restart_proto_rawDescData
 }
 
-var file_restart_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_restart_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_restart_proto_goTypes = []any{
 	(*CleanStop)(nil),      // 0: ebb.v1.CleanStop
-	(*StoppedReplica)(nil), // 1: ebb.v1.StoppedReplica
-	(*Waiting)(nil),        // 2: ebb.v1.Waiting
-	(*Trust)(nil),          // 3: ebb.v1.Trust
-	(*Span)(nil),           // 4: ebb.v1.Span
+	(*PeerClock)(nil),      // 1: ebb.v1.PeerClock
+	(*StoppedReplica)(nil), // 2: ebb.v1.StoppedReplica
+	(*Waiting)(nil),        // 3: ebb.v1.Waiting
+	(*Trust)(nil),          // 4: ebb.v1.Trust
+	(*Span)(nil),           // 5: ebb.v1.Span
 }
 var file_restart_proto_depIdxs = []int32{
-	1, // 0: ebb.v1.CleanStop.replicas:type_name -> ebb.v1.StoppedReplica
-	4, // 1: ebb.v1.StoppedReplica.span:type_name -> ebb.v1.Span
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: ebb.v1.CleanStop.replicas:type_name -> ebb.v1.StoppedReplica
+	1, // 1: ebb.v1.CleanStop.clocks:type_name -> ebb.v1.PeerClock
+	5, // 2: ebb.v1.StoppedReplica.span:type_name -> ebb.v1.Span
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_restart_proto_init() }
@@ -365,7 +460,7 @@ func file_restart_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restart_proto_rawDesc), len(file_restart_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

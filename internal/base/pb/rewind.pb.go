@@ -119,7 +119,9 @@ type Job struct {
 	// Set if the rule is listed.
 	List *KeyList `protobuf:"bytes,29,opt,name=list,proto3" json:"list,omitempty"`
 	// How often it has been taken over. That tells apart two coordinators on one node.
-	Takeovers     uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	Takeovers uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// How many rounds of exceptions the undecided attempt has begun to tell the ranges. It came with cluster version 3.
+	Rounds        uint64 `protobuf:"varint,45,opt,name=rounds,proto3" json:"rounds,omitempty"`
 	Seen          *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -340,6 +342,13 @@ func (x *Job) GetList() *KeyList {
 func (x *Job) GetTakeovers() uint64 {
 	if x != nil {
 		return x.Takeovers
+	}
+	return 0
+}
+
+func (x *Job) GetRounds() uint64 {
+	if x != nil {
+		return x.Rounds
 	}
 	return 0
 }
@@ -969,7 +978,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xbe\a\n" +
+	"rule.proto\"\xd6\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -999,7 +1008,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
 	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\x12#\n" +
 	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12\x1c\n" +
-	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12 \n" +
+	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12\x16\n" +
+	"\x06rounds\x18- \x01(\x04R\x06rounds\x12 \n" +
 	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +

@@ -79,7 +79,8 @@ func (m *member) setClock() {
 			most, grew, anyway = len(walls.Ahead), m.rt.Mono(), false
 		}
 		by, ok := walls.Start()
-		guessed := !ok
+		atLeast, atMost, _ := walls.Bounds()
+		guessed := !ok || atMost-atLeast > hlc.DateError // the latter if the clocks are split in two halves
 		if !ok && anyway {
 			if by, ok = walls.StartAnyway(alone); !ok && len(walls.Ahead) > 1 && m.rt.Mono()-complained > complainEvery {
 				complained = m.rt.Mono()

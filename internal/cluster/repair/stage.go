@@ -15,6 +15,9 @@ type staging struct {
 	// Untimed leaves the exceptions' times out of what is logged, for a cluster with nodes that do not know them.
 	Untimed bool
 
+	// Begin, if set, is called before each round in which a range is told anything. An error ends the round.
+	Begin func(context.Context) error
+
 	told bitset
 	// toldParts is how many the plan had then.
 	toldParts int
@@ -52,6 +55,13 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	for _, l := range values {
 		spans = append(spans, keys.Point(l.key))
 	}
+	if len(spans) > 0 && p.Begin != nil {
+		if err := p.Begin(ctx); err != nil {
+			return err
+		}
+	}
+	// However many pieces a round took before a revert, those of the next come after them.
+	p.sequence.Store((p.sequence.Load()>>32 + 1) << 32)
 	nodes := newAtlas(untold)
 	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)

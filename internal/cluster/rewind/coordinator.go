@@ -38,9 +38,10 @@ type coordinator struct {
 	// matched says that the job is known to find something.
 	matched bool
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
-	plan   *repair.Plan
-	staged *pb.Stage
-	unseen unseen
+	plan    *repair.Plan
+	staged  *pb.Stage
+	counted counted
+	unseen  unseen
 	// interrupt ends the planning under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 
@@ -160,7 +161,7 @@ func (c *coordinator) attempt() {
 	}
 	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
-		job.Account, job.Fenced = c.account(), uint64(r.Stamped)
+		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
 	})
 	if committed {
 		c.dropPlan()
@@ -179,11 +180,17 @@ func (c *coordinator) attempt() {
 func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*pb.Job)) (done bool) {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
 	defer cancel()
+	forgot := false
 	job, err := c.change(ctx, c.job.Id, func(job *pb.Job) {
 		if done = c.owns(job) && job.Phase == from && job.Attempt == attempt; done {
-			edit(job)
+			if forgot = job.Rounds != c.counted.in(attempt); !forgot {
+				edit(job)
+			}
 		}
 	})
+	if err == nil && done && forgot {
+		err = errForgottenRound
+	}
 	if err != nil {
 		c.withdraw(attempt, err.Error())
 		return false

@@ -142,7 +142,10 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		}
 		if q := req.GetPage().GetChains(); q != nil && c.chains != nil {
 			page.Census = new(pb.Census)
-			chain.Enter(page.Census, c.chains(r), q.To)
+			writes := c.chains(r)
+			if chain.Enter(page.Census, writes, q.To); !chain.Inert(chain.Value{}, writes, q.To) {
+				page.Chains = chain.Append(nil, 0, spans[0].Start, chain.Value{}, writes, q.To)
+			}
 		}
 		return &pb.Response{Result: &pb.Response_Page{Page: page}}, nil
 	case req.GetResolve() != nil:

@@ -175,7 +175,7 @@ func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.J
 	return j.change(ctx, id, func(job *pb.Job) {
 		if undecided(job) && job.Attempt == attempt {
 			j.noteSetback(job, why)
-			job.Phase, job.Attempt, job.Detail = pb.Job_ARMING, attempt+1, why
+			job.Phase, job.Attempt, job.Rounds, job.Detail = pb.Job_ARMING, attempt+1, 0, why
 		}
 	})
 }
@@ -217,7 +217,7 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 			job.Coordinator, job.Takeovers, job.Priority = j.cfg.Node, job.Takeovers+1, false
 		}
 		if undecided(job) {
-			job.Phase, job.Attempt = pb.Job_ARMING, job.Attempt+1
+			job.Phase, job.Attempt, job.Rounds = pb.Job_ARMING, job.Attempt+1, 0
 		}
 	})
 	if err == nil && !ended(job) {

@@ -121,6 +121,17 @@ func TestDatesAreRefusedAfterAStartByASlowClock(t *testing.T) {
 	})
 }
 
+func TestDatesAreRefusedAfterAStartByHalfOfTheClocks(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		start := c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(time.Minute)
+		c.stepEach(c.machines[:2], -30*time.Second)
+		start()
+		c.write("a")
+		c.requireRefused("while two of four are behind", c.dateNow()-20_000_000)
+	})
+}
+
 func TestGuessThatWasRightLeavesNoDoubt(t *testing.T) {
 	play(t, steady(7), func(c *cluster) {
 		c.returnAlone(func([]*machine) {})

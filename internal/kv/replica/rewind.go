@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -42,8 +43,18 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	if err := r.env.Window.Policy.Require(pb.Version2, "a rewind with a filter"); err != nil {
 		return q.fail(err)
 	}
+	if slices.ContainsFunc(r.staged, func(other *pb.Stage) bool { return clash(s, other) }) ||
+		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return clash(s, p.command.Stage) }) {
+		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has another piece of the rewind's plan under that number, so its coordinator has been reverted", r.desc.Id))
+	}
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Stage: s}, q, &pb.Response{})
 	return true
+}
+
+// clash reports whether a piece would be dropped as a copy of another, and is none. Listed keys are numbered by their position, so either will do.
+func clash(a, b *pb.Stage) bool {
+	x, y := a.Exceptions, b.GetExceptions()
+	return y != nil && a.Job == b.Job && a.Attempt == b.Attempt && x.Sequence == y.Sequence && len(x.Keys) == 0 && !bytes.Equal(encode(x), encode(y))
 }
 
 // checkFence refuses a fence whose history or exceptions may be gone by its stamp.

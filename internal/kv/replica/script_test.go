@@ -163,8 +163,11 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 	case "fence": // ID SPAN to=
 		lock := &pb.Lock{Id: id(), Spans: spans(), Deadline: deadline(), Age: now, Fence: &pb.Fence{Job: 1, To: l.Int("to", 0)}}
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}
-	case "stage": // SPAN attempt= piece= expires=, for job 1
+	case "stage": // SPAN attempt= piece= expires= --other, for job 1
 		piece := &pb.Exceptions{Sequence: uint64(l.Int("piece", 1))}
+		if l.Flag("other") {
+			piece.Transactions = make([]byte, 8)
+		}
 		req.Op = &pb.Request_Stage{Stage: &pb.Stage{Job: 1, Attempt: uint64(l.Int("attempt", 1)), Spans: spans(), Expires: l.Int("expires", now+60_000_000), Exceptions: piece}}
 	case "repair-fence": // SPAN attempt= expires=
 		fence := &pb.Fence{Job: 1, Attempt: uint64(l.Int("attempt", 1)), To: 1_999_999, Expires: l.Int("expires", 0), Rule: &pb.Rule{Filter: &pb.Filter{Untagged: true}}}

@@ -27,6 +27,7 @@ type neighbours struct {
 	sent   uint64
 	// reverted is evidence from outside that the loop has yet to act on.
 	reverted atomic.Pointer[string]
+	lastStop lastStop
 }
 
 // neighbour is the store's end of everything that passes between it and one peer.

@@ -22,7 +22,7 @@ func (s *Store) newLife(why string) {
 	}
 	s.cfg.NewLife()
 	s.env.Leases.NewLife(s.boot)
-	s.env.Trust, s.env.Tokens = nil, replica.Tokens{}
+	s.env.Trust, s.env.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
 	s.fail(s.recallAll())
 }
 
@@ -47,6 +47,7 @@ func (s *Store) takeTokens(stop *pb.CleanStop) error {
 		return nil
 	}
 	s.env.Tokens = replica.NewTokens(stop)
+	s.recallClocks(stop)
 	return s.recallAll()
 }
 
@@ -61,6 +62,7 @@ func (s *Store) prepareStop() {
 		}
 	}
 	if len(stop.Replicas) > 0 {
+		s.recordClocks(stop)
 		s.cleanStop = stop
 	}
 }

@@ -1,6 +1,13 @@
 package store
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+)
 
 // Reverted tells the store of evidence that its machine has gone back to a snapshot. It never blocks.
 func (s *Store) Reverted(evidence string) {
@@ -15,9 +22,52 @@ func (s *Store) noticeRevert(packets ...*pb.Packet) {
 		s.newLife(*s.neighbours.reverted.Swap(nil))
 	}
 	for _, p := range packets {
-		if evidence := s.env.Leases.Reverted(s.neighbour(p.From).Peer, p); evidence != "" {
+		if evidence := cmp.Or(s.env.Leases.Reverted(s.neighbour(p.From).Peer, p), s.revertedAcrossStop(p)); evidence != "" {
 			s.cfg.Clock.Forward(p.Clock)
 			s.newLife(evidence)
 		}
 	}
+}
+
+// lastStop is what the record of a clean stop says of the holders' clocks.
+type lastStop struct {
+	// clocks has those that have yet to be compared.
+	clocks map[uint32]*pb.PeerClock
+	// lasted is the time from the stop to the start of this life, by the wall clock.
+	lasted time.Duration
+}
+
+// recordClocks completes the record of a clean stop.
+func (s *Store) recordClocks(stop *pb.CleanStop) {
+	if s.version.Load() < pb.Version3 {
+		return
+	}
+	stop.Wall = s.wallAt(s.now()).UnixNano()
+	for _, p := range s.env.Leases.Peers() {
+		holds := func(r *pb.StoppedReplica) bool { return consensus.NodeOf(r.Holder) == p.Node }
+		if clock := s.env.Leases.PeerClock(p); clock != nil && slices.ContainsFunc(stop.Replicas, holds) {
+			stop.Clocks = append(stop.Clocks, clock)
+		}
+	}
+}
+
+func (s *Store) wallAt(mono time.Duration) time.Time { return s.rt.Wall().Add(mono - s.rt.Mono()) }
+
+func (s *Store) recallClocks(stop *pb.CleanStop) {
+	began := s.wallAt(s.now() - s.env.Leases.Uptime())
+	s.neighbours.lastStop = lastStop{clocks: map[uint32]*pb.PeerClock{}, lasted: began.Sub(time.Unix(0, stop.Wall))}
+	for _, clock := range stop.Clocks {
+		s.neighbours.lastStop.clocks[clock.Node] = clock
+	}
+}
+
+// revertedAcrossStop judges a holder's first answer to this life. Any word by which it could vouch comes no sooner.
+func (s *Store) revertedAcrossStop(p *pb.Packet) (evidence string) {
+	last := &s.neighbours.lastStop
+	then := last.clocks[p.From]
+	if then == nil || p.EchoBoot != s.boot {
+		return ""
+	}
+	delete(last.clocks, p.From)
+	return s.env.Leases.RevertedAcrossStop(then, last.lasted, p)
 }

@@ -79,3 +79,31 @@ func (t *Table) Late(p *Peer, packet *pb.Packet) bool {
 	}
 	return false
 }
+
+// A node that restarts cleanly has only its holders' word that its disk and theirs are the latest, and its own monotonic clock
+// may have begun again. So it carries their clocks across the stop by its wall clock. A holder whose clock has lost time may have been
+// reverted meanwhile, and one that has gained shows that this node was before it stopped. A step of the wall clock looks just the same.
+
+// restartLeap is leap for a wall clock, which a reboot can move by a second.
+const restartLeap = 2 * time.Second
+
+// PeerClock returns what is known of a peer's monotonic clock now, or nil.
+func (t *Table) PeerClock(p *Peer) *pb.PeerClock {
+	c := &p.pace
+	if c.lower == (reading{}) || c.upper == (reading{}) {
+		return nil
+	}
+	return &pb.PeerClock{Node: p.Node, Life: p.boot, AtLeast: int64(c.lower.atLeast(t.now)), AtMost: int64(c.upper.atMost(t.now))}
+}
+
+// RevertedAcrossStop is Reverted for the peer's clock as it was at the last stop, which was so long before this life began.
+// The packet must echo this life, so that it cannot have been sent any earlier.
+func (t *Table) RevertedAcrossStop(then *pb.PeerClock, stopped time.Duration, packet *pb.Packet) (evidence string) {
+	sent := time.Duration(packet.Sent)
+	lost := reading{peer: time.Duration(then.AtLeast)}.atLeast(stopped) - sent
+	gained := sent - reading{peer: time.Duration(then.AtMost)}.atMost(stopped+t.Uptime())
+	if off := max(lost, gained); packet.Boot == then.Life && off > restartLeap {
+		return fmt.Sprintf("across the restart, the wall clock and the monotonic clock of node %d have come %v apart", then.Node, off.Round(time.Millisecond))
+	}
+	return ""
+}

@@ -13,14 +13,20 @@ import (
 // A hypervisor may give a machine a generation id, which it changes when it starts the machine from a snapshot.
 // Linux does not show the id. It reseeds its random numbers, and says so in the kernel's log.
 const (
-	generationDevices = "/sys/bus/*/drivers/vmgenid/*:*"
+	// Devices are named in one way by ACPI and in another by a device tree, but only they have a driver.
+	generationDevices = "sys/bus/*/drivers/vmgenid/*/driver"
 	kernelLog         = "/dev/kmsg"
 	newGeneration     = "crng reseeded due to virtual machine fork"
 )
 
+func hasGeneration(root string) bool {
+	devices, _ := filepath.Glob(filepath.Join(root, generationDevices)) // it fails only on a bad pattern
+	return len(devices) > 0
+}
+
 // watchGeneration calls changed whenever the machine's generation id changes, until stop is called.
 func watchGeneration(logger *slog.Logger, changed func(evidence string)) (stop func()) {
-	if devices, _ := filepath.Glob(generationDevices); len(devices) == 0 { // it fails only on a bad pattern
+	if !hasGeneration("/") {
 		return func() {}
 	}
 	log, err := os.Open(kernelLog)

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// A machine that has gone back to a snapshot is in just the state of one that was paused with its clocks at the moment
+// of the snapshot. Only a third knows what the two did meanwhile. These scenarios leave that third dead, and pause the one.
+// If the range then serves, it would have served just so after a revert, without the writes that the two had acknowledged.
+
+// servesAfter reports whether a range of three serves once one node has died and the other two have been through something.
+func (c *cluster) servesAfter(trouble func(holder, other *machine)) bool {
+	c.write("a")
+	r := c.replicasOf("a")
+	c.crash(r[2])
+	c.driver.Sleep(2 * time.Second)
+	trouble(r[0], r[1])
+	c.driver.Sleep(5 * time.Second)
+	return c.admin.put("", "a").Outcome == check.OK
+}
+
+func TestRestartedNodeSeesThatItsHolderHasLostTime(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		if c.servesAfter(func(holder, other *machine) {
+			start := c.stopCleanly(other)
+			c.during(c.freezeMachine(holder), 10*time.Second)
+			start()
+		}) {
+			c.fail("wrong answer", "a holder that may have been reverted has vouched")
+		}
+	})
+}
+
+// The node is stopped before any packet has reached it, and so before its wall clock has been put right.
+func TestRestartedNodeSeesThatItHadLostTime(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		if c.servesAfter(func(_, other *machine) {
+			mend := c.isolate(other)
+			c.driver.Sleep(100 * time.Millisecond)
+			other.life.process.Freeze()
+			c.during(other.life.process.Resume, 10*time.Second)
+			c.behind += 10 * time.Second
+			start := c.stopCleanly(other)
+			mend()
+			start()
+		}) {
+			c.fail("wrong answer", "a life that may have been reverted has been vouched for")
+		}
+	})
+}
+
+func TestLongStopLosesNoToken(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		if !c.servesAfter(func(_, other *machine) { c.during(c.stopCleanly(other), 50*time.Second) }) {
+			c.fail("scenario", "the range waits")
+		}
+	})
+}
+
+// Both clocks have lost the same time, and the hypervisor says nothing.
+func TestRevertBesideAPausedMachineGoesUnnoticed(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		var verdict error
+		if c.servesAfter(func(holder, other *machine) {
+			c.during(c.onAll([]*machine{holder, other}, c.freezeMachine), 10*time.Second)
+		}) {
+			verdict = errors.New("the range serves, though one of its two nodes may have been reverted")
+		}
+		knownbug.Shows(t, "may have been reverted", verdict)
+	})
+}
