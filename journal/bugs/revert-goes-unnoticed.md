@@ -1,0 +1,20 @@
+# A revert with memory can go unnoticed (open in part)
+
+**Found by** independent models' readings of [reverts](../reverts.md) and of the kernel's driver.
+
+**How it shows.** A and C acknowledge a write, A dies, and C goes back to a snapshot from before. If C and B then elect a leader, the write is lost. The simulator cannot run one process twice.
+But C is then in just the state of a machine that was paused with its clocks at the snapshot, so the tests pause it, and ask whether the range serves.
+
+| Case | Now |
+|---|---|
+| B restarts cleanly meanwhile, and so knows nothing of C's clock | Closed. B's record of its stop has its holders' monotonic clocks and its own wall clock. If they have come over 2 s apart, it gives up its tokens. `TestRestartedNodeSeesThatItsHolderHasLostTime` |
+| C is stopped cleanly before any packet has reached it | Closed by the same comparison, unless its wall clock is put right between the stop and the start. `TestRestartedNodeSeesThatItHadLostTime` |
+| The generation id's device is named by a device tree | Closed. The pattern matched only ACPI's names. `TestGenerationDeviceIsFoundUnderAnyName` checks a copy of the layout, and no such machine was tried. |
+| B crashes meanwhile | It already waited for A. |
+| B loses as much time as C, the hypervisor corrects C's monotonic clock, or under 0.7 s is lost; and the generation id stays | Open. `TestRevertBesideAPausedMachineGoesUnnoticed` |
+
+**Why the rest cannot be closed.** In those cases B and C have the same memory, disks and clocks as in a run in which A simply died, and nothing was written. There they must elect a leader, or no range survives one node's death.
+Only A knows better. Writing to all three before acknowledging would tell B, but then one slow node stops every write, or is left out, which is this case again.
+Wall clocks that jump would be a sign once a time service has put them right, but the election is over in a second, and an ordinary step would make every node rejoin at once.
+
+**Cost.** A node whose wall clock is stepped by over 2 s, and 6% of the time that it is stopped, restarts as after a crash. Beside a dead node it then needs trust.
