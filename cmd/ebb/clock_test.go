@@ -8,6 +8,34 @@ import (
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
+// The nodes share this machine's wall clock, so it is cluster time that goes wrong: as a node would, the test tells one that it is later.
+func putTimeAhead(t *testing.T, address string, by time.Duration) {
+	pool, told := transport.NewPool(transport.Config{Node: true}), make(chan *pb.Response, 1)
+	defer pool.Close()
+	later := &pb.ReadClock{Physical: time.Now().Add(by).UnixMicro()}
+	pool.Send(address, &pb.Request{TimeoutMs: 10_000, Op: &pb.Request_ReadClock{ReadClock: later}}, func(r *pb.Response) { told <- r })
+	if err := (<-told).Error; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDatesStayRefusedFromWhenTheTimeWasWrong(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	s.run("ebb put k old")
+	putTimeAhead(t, cluster.Endpoints()[0], 1500*time.Millisecond)
+	s.run("ebb put k new")
+	written, dated := s.now(), time.Now()
+	s.eventually("ebb clock 2>&1 | grep 'in doubt since'")
+	s.eventually("ebb clock 2>&1 | grep 'in doubt from'")
+
+	for _, typed := range []string{dated.UTC().Format(time.RFC3339Nano), "-" + time.Since(dated).Round(time.Millisecond).String()} {
+		s.exits(1, "ebb get k --as-of=%s", typed).says("may name the wrong moment", "do not bear out cluster time from")
+	}
+	s.run("ebb get k --as-of %s", written).says("new")
+	s.eventually("ebb get k --as-of $(date -u +%FT%TZ)")
+}
+
 func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {
 	t.Parallel()
 	s, cluster := startCluster(t)
@@ -19,14 +47,7 @@ func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {
 	s.run("ebb clock step --yes").says("3 of 3 nodes answer")
 	before := s.now()
 
-	// The nodes share this machine's wall clock, so it is cluster time that goes wrong: as a node would, the test tells one that it is an hour later.
-	pool, told := transport.NewPool(transport.Config{Node: true}), make(chan *pb.Response, 1)
-	defer pool.Close()
-	later := &pb.ReadClock{Physical: time.Now().Add(time.Hour).UnixMicro()}
-	pool.Send(cluster.Endpoints()[0], &pb.Request{TimeoutMs: 10_000, Op: &pb.Request_ReadClock{ReadClock: later}}, func(r *pb.Response) { told <- r })
-	if err := (<-told).Error; err != nil {
-		t.Fatal(err)
-	}
+	putTimeAhead(t, cluster.Endpoints()[0], time.Hour)
 	s.eventually("ebb clock --json | grep '\"agree\":false'")
 
 	for _, line := range []string{"get k --as-of", "rewind --all --yes --to"} {

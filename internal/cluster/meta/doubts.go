@@ -31,14 +31,18 @@ func (db *DB) ConfirmTime(ctx context.Context, at int64) error {
 }
 
 // DoubtTime records a span in which cluster time may have been wrong. If from is 0 it begins when the time was last
-// confirmed, and if to is 0 it lasts until it next is.
+// confirmed or else with the cluster, and if to is 0 it lasts until it next is.
 func (db *DB) DoubtTime(ctx context.Context, from, to int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
 		confirmed, doubts, err := tx.doubts()
 		if err != nil {
 			return err
 		}
-		next := withDoubt(doubts, &pb.Doubt{From: cmp.Or(from, confirmed), To: to})
+		seeded, err := tx.Peek(seededByKey)
+		if err != nil {
+			return err
+		}
+		next := withDoubt(doubts, &pb.Doubt{From: cmp.Or(from, confirmed, seeded.At), To: to})
 		if !slices.EqualFunc(next, doubts, func(a, b *pb.Doubt) bool { return a.From == b.From && a.To == b.To }) {
 			tx.PutMessage(doubtsKey, &pb.Doubts{Spans: next})
 		}
