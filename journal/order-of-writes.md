@@ -26,6 +26,7 @@ Closing this means that a range serves only while its nodes hear most of the clu
 
 So two silent nodes are waited for, 250 ms and a round trip. From then on a write waits until its own node's clock is past it by a margin: the silent node's last round trip, 10 ms, and 200 parts per million of the silence, up to 100 ms for the last two.
 That covers quartz clocks for about a quarter of an hour. It does not cover a pause of both machines with their clocks, nor an operator's step, nor one side slewing by more than the margin.
+One random seed in some 10,000 showed the same without a pause: clocks 4.8% apart in rate, three seconds into a partition, reversed a pair by 13 ms. The simulator's check allows for that drift, and only across a partition.
 The margin is paid whether or not the silent nodes share a range, since only the directory knows, and that is a hint.
 
 A range that has one voter hears no second clock. It exists beside others only for the moments in which a cluster of one grows.

@@ -41,8 +41,8 @@ type timekeeping struct {
 	// misled is the true time from which they may have moved it any distance, or 0.
 	misled  time.Duration
 	freezes int
-	// frozen has the pauses of machines with their clocks.
-	frozen []*outage
+	// frozen has the pauses of machines with their clocks, and parted the partitions with several machines on each side.
+	frozen, parted []*outage
 	// starting has when each process first said that it did not know the time.
 	starting map[*life]time.Duration
 	// led has the processes that have spoken as a range's leader.
