@@ -35,7 +35,7 @@ cut off kept that answer for good. So a leader now counts a time as closed only 
 as a current one does. That costs a round trip for times under about 200 ms old, and nothing after a probe or a release, whose own echo counts.
 
 **What is left.** The cases in the last column, together. And a node that is stopped cleanly before any packet has reached it leaves tokens for its old disk. Naming only a holder that was heard
-in the last 600 ms closes that. I tried it, and a node that is cut off while it stops beside a dead one then needs trust, which is the likelier event. Since then the record has the life's last turn, and a holder that has heard a later one does not vouch. That leaves only a holder that was paused meanwhile.
+in the last 600 ms closes that. I tried it, and a node that is cut off while it stops beside a dead one then needs trust, which is the likelier event. Since then the record has the life's last turn, and a holder that has heard a later one does not vouch. That leaves only a holder that was paused meanwhile. [A later change](bugs/revert-goes-unnoticed.md) covers clean restarts.
 
 **In the simulator** a process cannot be copied. The original is frozen and set aside, the machine restarts from a copy of its disk and works on, and the revert
 brings the original back. That is a real history, but it has no process with two futures under one boot id. Unit tests and QEMU cover those.

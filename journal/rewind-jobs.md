@@ -53,5 +53,5 @@ The simulator found a wrong answer, in one seed of 100,000. A coordinator's mach
 same node took the job over, and staged a key's value under attempt 2. The machine was then reverted, and the first coordinator saw
 its own node in the record and went on with attempt 2. Another rewind had changed that value meanwhile, but the range took the new
 piece for a copy of the old one. We had suspected the plan, which was right both times. The record now counts takeovers, and a
-coordinator owns the job only at the count that it began with. **Left open:** a saved coordinator that itself runs on, and is then
-reverted within one attempt, can still stage twice. The simulator cannot run one process twice, so it does not show that.
+coordinator owns the job only at the count that it began with. A saved coordinator that itself runs on, and is then
+reverted within one attempt, needed [a further fix](bugs/reverted-coordinator-stages-twice.md).

@@ -48,7 +48,7 @@ A step also counts from the time with which the clocks were compared. Adding it 
 with 6 s of retention. A node now remembers where its edge was. Pins and rewinds are admitted by the horizon, which never jumps.
 
 **Dates.** A date means cluster time only while the two agree. The command asks every node each time, which works without the meta range, and
-refuses while most clocks disagree. It cannot know of a disagreement that has since ended: what was written before a step keeps its early timestamps.
+refuses while most clocks disagree. It cannot know of a disagreement that has since ended: what was written before a step keeps its early timestamps. [Doubts](bugs/cluster-time-stays-wrong.md) have since closed that.
 
 ## What 85,000 more seeds found
 
