@@ -42,7 +42,8 @@ Medians of a lone client's puts in the simulator, where a round trip takes 0.5 m
 | 12 | 2.2 ms | 4.9 ms |
 | 300 | 2.2 ms | 14.9 ms |
 
-That is one round trip for the echo, one for an announcement, and one more with the wait for a hub's next round. The simulator counts no processor time, and throughput has not been measured.
+That is one round trip for the echo, one for an announcement, and one more with the wait for a hub's next round. The simulator counts no processor time.
+Twelve real nodes at 3,000 operations a second, in one run each on a crowded machine, took 17.8 CPU-seconds where the last release took 11.2, and their median latency was 6.8 ms where it was 2.0. Peak throughput has not been measured.
 
 While two or more nodes are silent and not yet declared lost, every write takes 10 to 100 ms more. As the second falls silent, writes stall once for 250 ms, or 500 ms if the two were the hubs.
 An `Update` holds its turn for one round trip longer. In return, a leader that is cut off no longer logs writes whose outcome it cannot learn.
