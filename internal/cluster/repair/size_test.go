@@ -54,6 +54,40 @@ func TestAQueueTrimmedUpToACursorCostsItsLength(t *testing.T) {
 	}
 }
 
+func TestTrimsWhoseFateIsOpenCostTheirNumber(t *testing.T) {
+	const rows, held = 20_000, 15_000
+	for dependents, tag := range map[pb.Rule_Dependents]string{pb.Rule_KEEP: "bad", pb.Rule_UNDO: "good"} {
+		s := newStore(t)
+		to := s.now
+		for i := range rows {
+			queue := &pb.Span{Start: []byte("queue/"), End: []byte(numbered("queue/", i+1))}
+			s.commit(map[bool]string{true: "bad", false: tag}[i >= held], put(numbered("queue/", i), "x"))
+			if i == held && dependents == pb.Rule_KEEP { // a good write builds on this trim's other key
+				s.clear(tag, queue, numbered("queue/", i), "z")
+				s.commit("good", put("z", "x"))
+			} else if s.clear(tag, queue, numbered("queue/", i)); i%10 == 5 {
+				s.clear(tag, queue)
+			}
+		}
+		p := s.plan(to, dependents)
+		p.env.Router = &metered{s, 20, 2 << 20}
+		s.round(p, 1)
+		a, listed := p.Account(), uint64(0)
+		if dependents == pb.Rule_KEEP && a.Kept != 2*(held+1) || dependents == pb.Rule_UNDO && a.Discarded != (rows-held)*11/10 {
+			t.Errorf("with %v, the account is %v", dependents, a)
+		}
+		p.env.Router = s
+		for more := true; more; {
+			page, next, err := p.Transactions(t.Context(), &pb.TransactionsQuery{Skip: listed})
+			s.must(err)
+			listed, more = listed+uint64(len(page)), next
+		}
+		if listed != a.Kept+a.Discarded {
+			t.Errorf("with %v, %d transactions are listed", dependents, listed)
+		}
+	}
+}
+
 func TestManySpanDeletesHoldUpNoStep(t *testing.T) {
 	const deletes = 150_000
 	s := newStore(t)

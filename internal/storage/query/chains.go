@@ -69,6 +69,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 			counted = append(counted, d)
 		}
 	}
+	passes.gatherTrims(c.LongChain, c.tie)
 	err = c.walk(erased)
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range counted {

@@ -21,7 +21,7 @@ import (
 func TestRepairsEqualTheEagerModel(t *testing.T) {
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
-		if err := runLedger(t, seed, seen); err != nil {
+		if err := runLedger(newLedger(t, seed, seen)); err != nil {
 			t.Fatalf("%v\nrepeat with: go test ./internal/storage/query -run EagerModel -seed %d -seeds 1", err, seed)
 		}
 	}
@@ -38,8 +38,17 @@ func TestRepairsEqualTheEagerModel(t *testing.T) {
 	}
 }
 
-func runLedger(t *testing.T, seed uint64, seen map[string]int) error {
-	l := newLedger(t, seed, seen)
+func TestRepairsOfAQueueEqualTheModel(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		l := newLedger(t, seed, map[string]int{})
+		l.queue, l.longChain = true, 2
+		if err := runLedger(l); err != nil {
+			t.Fatalf("%v\nrepeat with: go test ./internal/storage/query -run RepairsOfAQueue -seed %d -seeds 1", err, seed)
+		}
+	}
+}
+
+func runLedger(l *ledger) error {
 	defer l.close()
 	rewinds := pick(l.world, 4, 12)
 	for step := range 300 {

@@ -30,8 +30,11 @@ type ledger struct {
 	pinned    int64
 	longChain int
 	upgraded  bool
-	requests  uint64
-	attempts  uint64
+	// queue says that most transactions append to a queue or trim it. It has the rows before head deleted, and tail is the next.
+	queue      bool
+	head, tail int
+	requests   uint64
+	attempts   uint64
 	// seen counts the rare things that have happened.
 	seen map[string]int
 }
@@ -128,7 +131,10 @@ func (l *ledger) anyWrite(key string) eager.Write {
 
 // transact commits a transaction, or two with one timestamp.
 func (l *ledger) transact() {
-	l.now++
+	if l.now++; l.queue && l.IntN(8) > 0 {
+		l.useQueue()
+		return
+	}
 	order := l.Perm(len(l.names))
 	for shared := l.IntN(6) == 0; len(order) > 0; {
 		t := &eager.Txn{At: l.now, Tag: pick(l.world, "", "good", "bad/1", "bad/1", "bad/2"), User: pick(l.world, "u", "u", "v")}
@@ -145,6 +151,25 @@ func (l *ledger) transact() {
 			return
 		}
 	}
+}
+
+// useQueue takes all but the last few keys for rows. Some of its transactions write one of those too.
+func (l *ledger) useQueue() {
+	rows := len(l.names) * 4 / 5
+	t := &eager.Txn{At: l.now, Tag: pick(l.world, "good", "bad/1", "bad/1", "bad/1"), User: "u"}
+	if l.IntN(4) == 0 {
+		t.Writes = append(t.Writes, l.anyWrite(pick(l.world, l.names[rows:]...)))
+	}
+	if l.head == rows {
+		l.head, l.tail = 0, 0
+	}
+	if l.tail < rows && (l.tail == 0 || l.coin()) {
+		t.Writes, l.tail = append(t.Writes, l.anyWrite(l.names[l.tail])), l.tail+1
+	} else {
+		l.head = max(1, min(l.head+l.IntN(3), l.tail))
+		t.Clear = []eager.Span{{Start: l.names[0], End: l.names[l.head]}}
+	}
+	l.store(t, false)
 }
 
 // store gives the model a transaction, and the engines its versions.

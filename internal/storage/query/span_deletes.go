@@ -24,6 +24,11 @@ type spanDeletes struct {
 	ahead   []mvcc.SpanDelete
 	reached []*mvcc.SpanDelete
 	byKey   bool
+	// matters, if set, says which are still of use.
+	matters func(*chain.Write) bool
+	// trimsAhead and trims are like ahead and reached, for those that gatherTrims has taken out of them.
+	trimsAhead, trims []*trims
+	tie               func(*trims)
 	// found has the present key's deletions, in order.
 	found []chain.Write
 	// returning says that the role of some is chain.Returns.
@@ -52,11 +57,16 @@ func (s *spanDeletes) firstAfter(ts int64) int {
 // reach moves on to a key, and reports whether any span delete may have passed over it. Keys must come in order.
 func (s *spanDeletes) reach(key []byte) bool {
 	for ; len(s.ahead) > 0 && bytes.Compare(s.ahead[0].Hull.Start, key) <= 0; s.ahead = s.ahead[1:] {
-		if d := &s.ahead[0]; !endsBy(d, key) && s.mayStay(d.Writes[0].Role) {
+		if d := &s.ahead[0]; !endsBy(d, key) && s.mayStay(d.Writes[0].Role) && !s.useless(d) {
 			s.reached = slices.Insert(s.reached, s.firstAfter(d.Writes[0].At), d)
 		}
 	}
-	return len(s.reached) > 0
+	s.reachTrims(key)
+	return len(s.reached)+len(s.trims) > 0
+}
+
+func (s *spanDeletes) useless(d *mvcc.SpanDelete) bool {
+	return s.matters != nil && !s.matters(&d.Writes[0])
 }
 
 // mayStay reports whether a span delete with a role can be on after the rewind. Nothing builds on one, so only its
@@ -98,19 +108,31 @@ func (s *spanDeletes) between(key []byte, after int64, later []chain.Write, visi
 	if len(later) > 0 {
 		next = later[0]
 	}
+	trims := s.trimsBetween(key, after, next.At)
+	visitTrims := func(upTo int64) bool {
+		for ; len(trims) > 0 && trims[0].At <= upTo; trims = trims[1:] {
+			if !visit(trims[0]) {
+				return false
+			}
+		}
+		return true
+	}
 	first := s.firstAfter(after)
-	end, left := first, false
-	for ; end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
+	end, left, going := first, false, true
+	for ; going && end < len(s.reached) && s.reached[end].Writes[0].At <= next.At; end++ {
 		d := s.reached[end]
 		w := d.Writes[0]
-		if w.Counted = false; !d.Has(key) {
+		if w.Counted = false; s.useless(d) || !d.Has(key) {
 			left = true
-		} else if !s.stoodFor(&w) && !visit(w) {
-			break
+		} else if !s.stoodFor(&w) {
+			going = visitTrims(w.At) && visit(w)
 		}
 	}
+	if going {
+		visitTrims(next.At)
+	}
 	if left {
-		staying := slices.DeleteFunc(s.reached[first:end], func(d *mvcc.SpanDelete) bool { return endsBy(d, key) })
+		staying := slices.DeleteFunc(s.reached[first:end], func(d *mvcc.SpanDelete) bool { return s.useless(d) || endsBy(d, key) })
 		s.reached = slices.Delete(s.reached, first+len(staying), end)
 	}
 }
@@ -144,7 +166,10 @@ func (s *spanDeletes) buildingOn(key []byte, writes []chain.Write, since int64) 
 	}
 }
 
-// covering merges into a decided chain's writes, above each, the first span delete that is on afterwards and does not return.
+// covers reports whether a decided span delete is on afterwards, and does not return.
+func covers(pass *chain.Write) bool { return pass.On != pass.Flips && pass.Role != chain.Returns }
+
+// covering merges into a decided chain's writes, above each, the first span delete that covers it.
 func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
 	if s.enter(c); !s.reach(c.Key) {
 		return c.Writes
@@ -153,7 +178,7 @@ func (s *spanDeletes) covering(c *chain.Chain) []chain.Write {
 	for i, w := range c.Writes {
 		merged = append(merged, w)
 		s.between(c.Key, w.At, c.Writes[i+1:], func(pass chain.Write) bool {
-			builds := pass.On != pass.Flips && pass.Role != chain.Returns
+			builds := covers(&pass)
 			if builds {
 				merged = append(merged, pass)
 			}

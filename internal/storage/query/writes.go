@@ -41,6 +41,10 @@ func (p *page) writes(q *pb.PlanQuery) error {
 			barred[w.Txn] = nil
 		}
 	}
+	passes.matters = func(w *chain.Write) bool {
+		cause, isBarred := barred[w.Txn]
+		return covers(w) || isBarred && cause == nil
+	}
 	// The keys to visit are those written in the transactions' own time. That of an undo's may have left the window,
 	// and what bars a span delete may be in any key.
 	walk := mvcc.Walk{Spans: p.request.Spans, After: wanted.First - 1, UpTo: min(wanted.Last, p.request.At), SeesLater: true, Budget: p.Work}
