@@ -85,15 +85,18 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 	return &pb.PreviewRewind{Spans: r.switched, Leave: r.Leave, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards}
 }
 
-// askPreview waits for as long as the node is at work.
+// askPreview waits for as long as the node is at work. Past the timeout, it ends when the node gives up on a range.
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	if err := c.fitRewind(ctx, &pb.StartRewind{Filter: question.Rule.GetFilter()}); err != nil {
 		return nil, err
 	}
-	for {
+	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
 		if !resp.GetPreview().GetWorking() {
 			return resp.GetPreview(), err
+		}
+		if setback := resp.GetPreview().Setback; setback != nil && c.rt.Mono()-began >= c.timeout {
+			return nil, failure(ctx, setback)
 		}
 	}
 }

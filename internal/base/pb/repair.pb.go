@@ -420,7 +420,9 @@ type PreviewResult struct {
 	Page         *PageResult    `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	Transactions []*Transaction `protobuf:"bytes,5,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// More transactions follow these.
-	More          bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// With working: the node has given up waiting for a range, and the next question starts again.
+	Setback       *Error `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *PreviewResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *PreviewResult) GetSetback() *Error {
+	if x != nil {
+		return x.Setback
+	}
+	return nil
 }
 
 type Transaction struct {
@@ -839,14 +848,15 @@ const file_repair_proto_rawDesc = "" +
 	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf2\x01\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x9b\x02\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
 	"\arefusal\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\arefusal\x12&\n" +
 	"\x04page\x18\x04 \x01(\v2\x12.ebb.v1.PageResultR\x04page\x127\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x13.ebb.v1.TransactionR\ftransactions\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\"\xa2\x01\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
+	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\"\xa2\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
@@ -923,17 +933,18 @@ var file_repair_proto_depIdxs = []int32{
 	13, // 8: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
 	14, // 9: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
 	5,  // 10: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	0,  // 11: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	15, // 12: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	10, // 13: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	16, // 14: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	8,  // 15: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	10, // 16: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 11: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	0,  // 12: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	15, // 13: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	10, // 14: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	16, // 15: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	8,  // 16: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	10, // 17: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }

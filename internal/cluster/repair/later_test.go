@@ -147,3 +147,21 @@ func TestARepeatedUndoLeavesASpanDeleteThatFoundNoKey(t *testing.T) {
 		t.Errorf("after another repair, the account is %v", a)
 	}
 }
+
+func TestADiscardedDeletionFromBeforeTheWindowIsListed(t *testing.T) {
+	s := newStore(t)
+	s.commit("good", put("a", "1"))
+	to := s.now
+	s.clear("bad", keys.Point([]byte("a")), "a")
+	deleted := s.now
+	s.apply(1, Spec{Spans: everything, To: to, Rule: byTag("bad", pb.Rule_KEEP)})
+	repaired := s.now
+	s.apply(2, undoOf(repaired))
+	s.views[0].Threshold = repaired
+	query := &pb.Page_Plan{Plan: &pb.PlanQuery{To: repaired, Rule: &pb.Rule{}, Discarded: true}}
+	resp, err := s.Do(t.Context(), pageRequest(everything, s.now, &pb.Page{Query: query}))
+	s.must(err)
+	if got := resp.GetPage().Changes[0].Discarded; len(got) != 1 || got[0].At != deleted || got[0].Tag != "bad" {
+		t.Errorf("it discards %v", got)
+	}
+}

@@ -114,6 +114,8 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
 	if ctx.Err() != nil {
 		answer = pb.Failure(errStopping)
+	} else if pb.Is(err, pb.Code_UNAVAILABLE) { // as an error, the asker's router would just ask again, without end
+		answer.Result = &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true, Setback: pb.AsError(err)}}
 	} else if err != nil {
 		answer = pb.Failure(err)
 	}

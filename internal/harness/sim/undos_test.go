@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -52,4 +54,22 @@ func TestUndosAtOnceNeverWaitForEachOthersFences(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPreviewThatNeedsADeadRangeEnds(t *testing.T) {
+	t.Parallel()
+	runTimed(t, 9, func(c *timed) {
+		_, other, _ := c.strand()
+		db := c.client()
+		at, err := db.WithTag("bad").Put(c.ctx, inRange(other, "k"), nil)
+		c.must(err)
+		plan := client.RewindPlan{Spans: []client.Span{client.Prefix(inRange(other, ""))}, Leave: []client.Span{client.Prefix(inRange(0, ""))}, To: at - 1, OnlyTag: "bad"}
+		ctx, cancel := c.driver.WithTimeout(c.ctx, time.Minute)
+		defer cancel()
+		for _, err = range db.PlanTransactions(ctx, plan, 0, client.TransactionOptions{}) {
+		}
+		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "range") || ctx.Err() != nil {
+			c.fail("scenario", "the listing ends with %v", err)
+		}
+	})
 }

@@ -181,6 +181,7 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 	step.at = *t
 	if step.reader, err = r.Reader(); err == nil && r.env.Window.Policy.ClusterVersion() >= pb.Version3 {
 		step.reader.ShareSpans(mvcc.SharedSpans)
+		step.reader.StoreBackTo()
 	}
 	return step, err
 }

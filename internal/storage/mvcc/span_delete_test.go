@@ -2,11 +2,13 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Rewinds of different keys reach a range in any order, so one may be settled before an earlier one has its marker.
@@ -169,4 +171,23 @@ func TestASnapshotsSpanDeletesAreNotHeldInMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The store's loop waits for a split, and nothing but the retention bounds these records.
+func TestSplitRewritesEverySpanDeleteAtOnce(t *testing.T) {
+	const records = 100_000
+	f := newFixture(t)
+	f.commit(func(b *Batch) {
+		for n := range records {
+			b.NoteSpanDelete(0, keys.Prefix([]byte("queue/")), int64(10+n), Stored{})
+		}
+	})
+	var verdict error
+	f.commit(func(b *Batch) {
+		b.SplitSpanDeletes(&pb.Range{Span: &pb.Span{End: []byte("m")}}, &pb.Range{Id: 1, Span: &pb.Span{Start: []byte("m")}})
+		if n := b.batch.Count(); n > records/10 {
+			verdict = fmt.Errorf("one step changes %d entries", n)
+		}
+	})
+	knownbug.Shows(t, "^one step changes", verdict)
 }

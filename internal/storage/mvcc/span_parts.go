@@ -31,9 +31,11 @@ const (
 	SharedSpans = 64
 )
 
-// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets, and with
-// each part what its rewinds went back to. Both need pb.Version3.
+// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets. That needs pb.Version3.
 func (r *Reader) ShareSpans(fewest int) { r.sets.fewest = fewest }
+
+// StoreBackTo lets settling store with each part of a span delete what its rewinds went back to. That needs pb.Version3 too.
+func (r *Reader) StoreBackTo() { r.sets.backTo = true }
 
 // spanSet is a set of keys that parts share. The nil one has every key.
 type spanSet struct {
@@ -54,6 +56,7 @@ func (p part) empty() bool { return p.set != nil && !keys.Meet(p.bounds, p.set.s
 // spanSets are those that a reader has met.
 type spanSets struct {
 	fewest int
+	backTo bool
 	loaded map[storedSet]*spanSet
 	halves map[cutSet][2]*spanSet
 }
@@ -152,7 +155,7 @@ func (w *spanWriter) replace(key []byte, changed int64, d *pb.SpanDelete, parts 
 	d.Parts = nil
 	for _, p := range parts {
 		stored := &pb.SpanDelete_Part{Spans: p.bounds, Switched: p.switched}
-		if w.sets.fewest != 0 {
+		if w.sets.backTo {
 			stored.BackTo = p.backTo
 		}
 		switch {

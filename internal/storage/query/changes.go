@@ -79,7 +79,9 @@ func (c *changes) listDiscarded(change *pb.Change, cursor *mvcc.Cursor, v mvcc.V
 		change.Omitted++
 		return listed
 	}
-	discarded := cursor.Copy(v)
+	// Copy would hide a deletion from before the threshold. Every replica has this one, since a rewind has brought it back.
+	discarded := cursor.Load(v).Version(v.At)
+	discarded.Value = bytes.Clone(discarded.Value)
 	change.Discarded = append(change.Discarded, discarded)
 	return listed + versionBytes(discarded)
 }

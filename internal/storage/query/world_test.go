@@ -336,6 +336,7 @@ func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Rea
 		reader.ShareSpans(1)
 	}
 	w.must(err)
+	reader.StoreBackTo()
 	f(reader)
 	w.must(reader.Close())
 }
