@@ -15,6 +15,26 @@ The two builds ran in turn, three times each, with no warm-up. These are all the
 
 The preview is about 5% slower. The rest is within the spread. A first try, with a ledger of a million, passed the 90 s that I had allowed it on both builds, and gave no figure.
 
+### The order of writes, and the log's mark
+
+These two fixes are on every write's path: [announcing timestamps](order-of-writes.md), and [a second sync](bugs/damaged-last-sync-passes-for-torn.md). They were measured together, as above, with
+`ebb drill --no-incident --mix plain --invoices 100000 --ranges 30 --clients 8 --duration 4s` at two sizes and two rates. The first run of `07d86dc` had to wait for its processors.
+
+| Nodes, operations a second | Measure | `07d86dc` | `e526428` |
+|---|---|---|---|
+| 3, 1,000 | p99, ms | 1.7, 1.6, 1.6 | 2.2, 2.2, 2.3 |
+| | Thousand operations a CPU-second | 1.9, 1.9, 2.0 | 1.5, 1.4, 1.4 |
+| 3, 60,000 | p99, ms | 21, 7.6, 7.3 | 9.3, 9.0, 9.0 |
+| | Thousand operations a CPU-second | 15.5, 21.8, 21.2 | 17.9, 18.5, 17.9 |
+| 9, 1,000 | p99, ms | 2.0, 1.7, 1.6 | 3.2, 3.2, 3.4 |
+| | Thousand operations a CPU-second | 1.1, 1.3, 1.3 | 0.64, 0.64, 0.60 |
+| 9, 60,000 | p99, ms | 14, 9.3, 8.7 | 12, 11, 12 |
+| | Thousand operations a CPU-second | 9.0, 9.2, 10.6 | 6.2, 5.9, 6.1 |
+| The filtered drill above | Preview, ms | 311, 247, 236 | 260, 296, 286 |
+
+On three nodes a busy cluster spends about a fifth more CPU, and on nine about half as much again. A quiet cluster of nine spends twice as much, and its p99 doubles.
+Most of the mix is reads, so the p99 is roughly that of writes. The peak rate was not measured, nor was either fix alone.
+
 Not measured: a cluster of one, which syncs twice for each write; an undo that asks other ranges; a confirmed plain rewind's extra round trip in its fence;
 etcd's calls; copying large answers in the client; and a pin without a time, which reads all pins. One test that added 2,000 of those went from 0.4 s to 16.
 
