@@ -6,6 +6,6 @@
 
 **Cause.** A node that has left still answers a survey, so that its clients find the others. But a client goes on asking whoever answered last, and so never did.
 
-**Fix.** A client drops its favourite once a list of the nodes shows that it has left. A removed node's own list does. That one answer can still be old.
+**Fix.** A survey whose answer shows that the favourite has left drops it, and asks again. At first it did not ask again, and so still gave one old list, and a clock of 0.
 
 **Test.** `TestClientLeavesTheRemovedNodeThatAnsweredIt`.

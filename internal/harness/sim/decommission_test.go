@@ -93,22 +93,17 @@ func TestClientLeavesTheRemovedNodeThatAnsweredIt(t *testing.T) {
 		if c.ambush = nil; err != nil {
 			c.fail("scenario", "listing the nodes: %v", err)
 		}
+		// Another client has the node removed, and then a second one drained.
+		drained, operator := c.at(c.others(asked)[0]).id, c.admin
+		c.admin = c.newActor()
 		c.retire(asked)
 		c.driver.Sleep(3 * time.Second)
-		drained := c.at(c.others(asked)[0]).id
-		c.during(c.meanwhile(time.Second, func(a *actor) {
-			ctx, cancel := a.context()
-			defer cancel()
-			_ = a.client.SetNodeState(ctx, drained, client.Draining) // it is tried again
-		}), 3*time.Second)
-		c.within(10*time.Second, "the list of nodes to show it", func() error {
-			ctx, cancel := c.admin.context()
-			defer cancel()
-			nodes, err := c.admin.client.Nodes(ctx)
-			if !slices.ContainsFunc(nodes, func(n client.Node) bool { return n.State == client.Draining }) {
-				return fmt.Errorf("%+v: %w", nodes, err)
-			}
-			return nil
-		})
+		c.eventually("a drain", func() error { return c.setState(drained, client.Draining) })
+		c.driver.Sleep(3 * time.Second)
+		ctx, cancel = operator.context()
+		defer cancel()
+		if nodes, err := operator.client.Nodes(ctx); !slices.ContainsFunc(nodes, func(n client.Node) bool { return n.State == client.Draining }) {
+			c.fail("scenario", "the nodes are listed as %+v: %v", nodes, err)
+		}
 	})
 }

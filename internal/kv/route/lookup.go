@@ -123,9 +123,6 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 func (r *Router) absorb(resp *pb.Response) {
 	result := resp.GetLookup()
 	r.dir.mergeNodes(result.GetNodes(), false)
-	if f := r.favourite.Load(); f != nil && len(result.GetNodes()) > 0 && r.hasLeft(*f) {
-		r.favourite.CompareAndSwap(f, nil)
-	}
 	r.dir.SetMeta(result.GetMeta())
 	r.dir.Learn(result.GetRoutes()...)
 	r.window.Store(&window{retention: result.GetRetention(), now: resp.Clock, heard: r.rt.Mono()})
@@ -134,12 +131,19 @@ func (r *Router) absorb(resp *pb.Response) {
 // Survey asks any node for the registry, the meta range's route and the retention window.
 // It also returns that node's clock. It works while the meta range is down.
 func (r *Router) Survey(ctx context.Context) (*pb.LookupResult, int64, error) {
-	resp, err := r.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}})
-	if err != nil {
-		return nil, 0, err
+	for again := true; ; again = false {
+		resp, err := r.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}})
+		if err != nil {
+			return nil, 0, err
+		}
+		r.absorb(resp)
+		if f := r.favourite.Load(); f != nil && r.hasLeft(*f) {
+			if r.favourite.CompareAndSwap(f, nil); again {
+				continue
+			}
+		}
+		return resp.GetLookup(), resp.Clock, nil
 	}
-	r.absorb(resp)
-	return resp.GetLookup(), resp.Clock, nil
 }
 
 // surveySoon asks another node, in the background, in case an address or the meta range has moved.
