@@ -23,3 +23,5 @@ the second turn only with the news of the first loss. A call that gets too few g
 **Tests.** `TestLossesAtOnceLeaveAMajority` and `TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority`.
 
 **Cost.** A node that still votes somewhere cannot be given up while half of the other nodes are down. Each loss takes two more rounds, of 125 ms each beside a silent node.
+
+**A swap.** The guard also counted only the voters that a move would end with, though a quorum needs the old majority too until it is over. It now uses the quorum rule of Raft's own group. An independent model suspected that from reading, and `TestLossCountsBothMajoritiesOfASwap` shows it.

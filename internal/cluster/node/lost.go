@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -78,11 +79,9 @@ func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
 // checkSpare refuses to give up a node without which one of its ranges could never have a majority again.
 func checkSpare(id uint32, held []*pb.Range, nodes []*pb.Node) error {
 	for _, rg := range held {
-		voters := rg.Voters()
-		left := slices.DeleteFunc(slices.Clone(voters), func(node uint32) bool { return node == id || meta.FindNode(nodes, node).Gone() })
-		if 2*len(left) <= len(voters) {
-			return pb.Errorf(pb.Code_CONFLICT, "range %d would be left with %d of its %d replicas, and could never serve again; "+
-				"start node %d with its own folder, and decommission it if it is to go", rg.Id, len(left), len(voters), id)
+		if !consensus.QuorumOf(rg, func(node uint32) bool { return node != id && !meta.FindNode(nodes, node).Gone() }) {
+			return pb.Errorf(pb.Code_CONFLICT, "range %d would be left without a majority of its replicas, and could never serve again; "+
+				"start node %d with its own folder, and decommission it if it is to go", rg.Id, id)
 		}
 	}
 	return nil
@@ -95,7 +94,7 @@ func (m *member) rangesOn(ctx context.Context, id uint32) (held []*pb.Range, _ e
 			return pb.Errorf(pb.Code_CONFLICT, "no running node has reported the keys %s, so node %d may have the last copy; "+
 				"start the nodes that are down, and try again", keys.Format(rg.GetSpan()), id)
 		}
-		if slices.Contains(rg.Voters(), id) {
+		if slices.Contains(rg.Voters(), id) || rg.Swap.GetOut() == id {
 			held = append(held, rg)
 		}
 		return nil

@@ -60,6 +60,9 @@ func quorum(desc *pb.Range, has func(node uint32) bool) bool {
 	}) > 0
 }
 
+// QuorumOf is quorum, for those who judge a range from outside.
+func QuorumOf(desc *pb.Range, has func(node uint32) bool) bool { return quorum(desc, has) }
+
 // confState returns a descriptor's members as Raft has them.
 func confState(desc *pb.Range) *raftpb.ConfState {
 	conf := &raftpb.ConfState{AutoLeave: new(false)}
