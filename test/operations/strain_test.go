@@ -4,6 +4,8 @@ package operations
 
 import (
 	"fmt"
+	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +14,10 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -124,4 +128,24 @@ func TestMetaDownForAMinute(t *testing.T) {
 	if r := traffic.finish(); r.Failed > 0 {
 		t.Fatalf("%d requests failed, the first with: %s", r.Failed, r.FirstError)
 	}
+}
+
+// Five nodes share one core. Their elections keep them so busy that the leaders which they have lose their leases.
+func TestElectionsNeverEndOnLittleCPU(t *testing.T) {
+	if _, err := exec.LookPath("taskset"); err != nil {
+		t.Skip("it needs taskset")
+	}
+	options := devcluster.Options{
+		Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: 5,
+		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=1", "taskset", "-c", fmt.Sprint(runtime.NumCPU() - 1)} },
+		NodeArgs: func(int) []string { return []string{"--memory", "1GiB"} },
+	}
+	for i := range 20_000 {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "k%05d", i))
+	}
+	cluster, err := devcluster.Start(t.Context(), options)
+	if err == nil {
+		cluster.Stop()
+	}
+	knownbug.Shows(t, "(?s)^starting the cluster.*deadline exceeded", err)
 }
