@@ -137,7 +137,9 @@ func TestElectionsNeverEndOnLittleCPU(t *testing.T) {
 	}
 	options := devcluster.Options{
 		Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: 5,
-		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=1", "taskset", "-c", fmt.Sprint(runtime.NumCPU() - 1)} },
+		Wrap: func(int) []string {
+			return []string{"env", "GOMAXPROCS=1", "taskset", "-c", fmt.Sprint(runtime.NumCPU() - 1)}
+		},
 		NodeArgs: func(int) []string { return []string{"--memory", "1GiB"} },
 	}
 	for i := range 20_000 {
