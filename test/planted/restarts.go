@@ -30,7 +30,7 @@ func init() {
 			"slices.ContainsFunc(nodes, func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision })")},
 		{name: "restart: a new node at an address makes the old one lost", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
 			{"cluster/meta/nodes.go", "id = nodes[len(nodes)-1].Id + 1",
-				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.putMessage(nodeKey(n.Id), n) } }\n$0"},
+				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.PutMessage(nodeKey(n.Id), n) } }\n$0"},
 		}},
 		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{
 			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
@@ -126,6 +126,7 @@ func init() {
 		}},
 		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
+			{lifetimeFile, "s.env.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
 		}},
 		{name: "restart: committing what the leader has not synced", scenario: "TestNothingIsCommittedBeforeTheLeaderHasSyncedIt", edits: []edit{
 			{"replication/consensus/ready.go", "g.announced(m.GetCommit())", "m.GetCommit()"},
@@ -140,9 +141,9 @@ func init() {
 			{"cluster/node/peers.go", "\tr.save()", ""},
 			{"cluster/node/peers.go", "news[i].Revision++", ""},
 		}},
-		{name: "restart: carrying on after a copy has run", scenario: "TestCopyRunsWhileTheOriginalIsPaused", edits: []edit{
+		{name: "restart: carrying on after a copy has run", scenario: "TestCopyRunsWhileTheOriginalIsPaused", edits: append([]edit{
 			{"cluster/node/peers.go", "if self.Revision != r.revision {", "if false {"},
-		}},
+		}, anyLife...)}, // the order of lives would notice too
 		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
 			{"cluster/placement/planner.go", "return n.StandIn && ", "return false && "},
 		}},
