@@ -48,7 +48,7 @@ type Rewind struct {
 	// ListedKeys, if not 0, says that the rewind covers only so many of the keys in Spans, which its plan listed.
 	ListedKeys uint64
 	To         Timestamp
-	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Account leave them out.
+	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Leave leave them out.
 	Partial bool
 	// Filter is empty for an undo. OnlyTag is its tag if it tests nothing else, and for an undo the undone rewind's Tag.
 	Filter      Filter
@@ -57,7 +57,7 @@ type Rewind struct {
 	Dependents  Dependents
 	MaxDiscards *uint64
 	// Account is set once the rewind has committed or been refused.
-	// Counted says that there is one: a record of the first release has none, and nor has a Partial one.
+	// Counted says that there is one: a record of the first release has none, and nor has one whose spans are Partial.
 	Account Account
 	Counted bool
 	// Undoes is the rewind that this one undoes, or 0.

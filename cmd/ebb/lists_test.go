@@ -26,7 +26,7 @@ func TestOneColumnOfKeys(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run("ebb put key v; ebb put 'x,y' Key")
-	for _, ambiguous := range []string{"key\nz\n", "\ufeff\"Key\"\r\n\"z\"\r\n", "\nkey_base64\neg==\n", "\"key\"\t\"value\"\n\"z\"\t\"v\"\n"} {
+	for _, ambiguous := range []string{"key\nz\n", "\ufeff\"Key\"\r\n\"z\"\r\n", "\nkey_base64\neg==\n", "\"name\"\t\"key\"\t2027\n\"ada\"\t\"z\"\t1\n", "\"key\"\t\"value\"\n\"z\"\t\"v\"\n"} {
 		s.write("keys", ambiguous)
 		s.exits(2, "ebb scan --keys-from keys").says("header or a key")
 	}
@@ -50,5 +50,16 @@ func TestBoundsThatStartWithAQuotationMark(t *testing.T) {
 	s.write("rows", "key,value\n'a,1\n“b,2\n")
 	s.exits(2, "ebb scan --range a..“b”").says("quotation mark")
 	s.run("%s --yes", s.run("ebb import rows").suggested("ebb rewind"))
+	s.run("ebb scan --all --count").prints("0\n")
+}
+
+func TestTheOfferToTakeBackAnImportsKeptRowsWorks(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows", "key,value\nk/1,x\nk/2,x\n")
+	at := s.run("ebb import rows --tag anna --json").field("at")
+	s.run("ebb put k/1 later")
+	offer := s.run("ebb rewind --prefix k/ --only-tag anna --until %s --dry-run | grep -e '--dependents undo' | sed s/--dry-run/--yes/", at)
+	s.run("%s", offer.suggested("ebb rewind"))
 	s.run("ebb scan --all --count").prints("0\n")
 }

@@ -12,3 +12,6 @@
 
 **A second way in.** An independent model's test of the clients then found the same keys in the answer to `rewinds cancel`, and to the start of an undo.
 Those two trimmed only the account. Every answer with a job in it now goes through `shown`. `TestNoAnswerAboutAJobNamesLeftKeysOutsideTheRights` shows it.
+
+**The first fix hid too much.** It dropped the account and the reason for a refusal along with the left keys. An independent model's test of the repair's fixes found that such a user's undo
+then kept transactions without a word. Those two name no left key, and are shown again: `TestHiddenLeftKeysDoNotHideAnAccount`. The list of changes is still called partial, though it is whole.

@@ -14,3 +14,6 @@ refused unless it is in double quotes under `--quoted`, and Ebb prints such a bo
 **Cost.** A listing that the second release printed is refused if one of its first values is `key`.
 
 **Tests.** `TestListsAreReadExactlyOrRefused`, `TestDiscardedValuesPassForNoHeader` and `TestBoundsThatStartWithAQuotationMark`.
+
+**The first fix was not enough.** An independent model's test of that fix saved a table that quotes text and not numbers, with a year for a heading. A quoted `key` beside a bare cell
+still passed for a listing's line: another guess from data. Listings now always write that cell as `"k\x65y"`, so the guess is gone, and any line of tabs that names the column is refused.

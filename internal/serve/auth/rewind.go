@@ -104,8 +104,11 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	if len(hidden) == 0 && len(keys.Subtract(job.Leave, visible)) == 0 {
 		return job
 	}
-	// The account is of all the keys, and what went wrong may name any.
-	job.Partial, job.Leave, job.Account, job.Detail, job.Setbacks = true, keys.Common(job.Leave, visible), nil, "", nil
+	// What has held a job up may name any key. Its account, and why that refuses it, name only keys of its spans.
+	job.Partial, job.Leave, job.Setbacks = true, keys.Common(job.Leave, visible), nil
+	if len(hidden) > 0 || job.Account == nil {
+		job.Account, job.Detail = nil, ""
+	}
 	if len(hidden) == 0 {
 		return job
 	}

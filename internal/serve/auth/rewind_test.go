@@ -69,3 +69,21 @@ func TestAWiderPinIsShownAsFarAsTheRightsGo(t *testing.T) {
 		t.Errorf("the user sees the pins %v", pins)
 	}
 }
+
+// Whoever may undo a rewind must be told what the undo has kept, or why it was refused.
+func TestHiddenLeftKeysDoNotHideAnAccount(t *testing.T) {
+	c := newCluster(t)
+	c.users = []*pb.User{record("u", "a/", rewind)}
+	session, err := c.guard.Login(new(tls.ConnectionState), "u")
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := make(chan *pb.Response, 1)
+	session.Restrict(func(_ *pb.Request, done func(*pb.Response)) {
+		job := &pb.Job{Spans: prefixes("a/1"), Leave: prefixes("b/"), Account: &pb.Account{Kept: 1}, Detail: "the reason"}
+		done(&pb.Response{Result: &pb.Response_Job{Job: job}})
+	})(request(&pb.GetRewind{Id: 1}), func(resp *pb.Response) { answer <- resp })
+	if job := (<-answer).GetJob(); job.GetAccount().GetKept() != 1 || job.Detail == "" || len(job.Leave) > 0 {
+		t.Errorf("the user is shown %v", job)
+	}
+}

@@ -165,7 +165,7 @@ func IsTable(in *bufio.Reader) (bool, error) {
 		return false, nil
 	case p.seal >= 0 || first && !tabs:
 		return true, nil
-	case tabs && (p.delimiter != '\t' || isListed(line)):
+	case tabs && p.delimiter != '\t':
 		return false, nil // a value or a quoted key of a listing
 	}
 	return false, mayBeHeader(above)
@@ -182,34 +182,19 @@ func namesKeys(cell []byte) bool {
 	return bytes.EqualFold(cell, []byte("key")) || bytes.EqualFold(cell, []byte("key_base64"))
 }
 
-// isListed reports whether a line of tabs has the name only in quotes, beside a cell without any. Programs that
-// write tables quote all of a header, or only the cells that need it.
-func isListed(line []byte) (listed bool) {
-	for cell := range bytes.SplitSeq(bytes.TrimRight(line, "\r\n"), []byte("\t")) {
-		if len(cell) > 0 && cell[0] != '"' {
-			if listed = true; namesKeys(cell) {
-				return false
-			}
-		}
-	}
-	return listed
-}
-
 // Unmistakable rewrites the line of a listing that begins at dst[start], if IsTable could take it for a header of tabs or of one column.
-// It quotes each cell that could name the column of keys. If no cell is then left bare, it escapes a letter of each.
+// It escapes a letter of each cell that could name the column of keys. Quotes would not do, since tables have them too.
 func Unmistakable(dst []byte, start int) []byte {
-	var named, bare bool
 	for cell := range bytes.SplitSeq(dst[start:], []byte("\t")) {
 		if namesKeys(cell) {
-			named = true
-		} else if len(cell) > 0 && cell[0] != '"' {
-			bare = true
+			return append(dst[:start], escapeNames(dst[start:])...)
 		}
 	}
-	if !named {
-		return dst
-	}
-	cells := bytes.Split(dst[start:], []byte("\t"))
+	return dst
+}
+
+func escapeNames(line []byte) []byte {
+	cells := bytes.Split(line, []byte("\t"))
 	for i, cell := range cells {
 		if !namesKeys(cell) {
 			continue
@@ -217,12 +202,10 @@ func Unmistakable(dst []byte, start int) []byte {
 		if cell[0] != '"' {
 			cell = strconv.AppendQuote(nil, string(cell))
 		}
-		if at := bytes.IndexAny(cell, "eE"); !bare {
-			cell = fmt.Appendf(nil, `%s\x%x%s`, cell[:at], cell[at], cell[at+1:])
-		}
-		cells[i] = cell
+		at := bytes.IndexAny(cell, "eE")
+		cells[i] = fmt.Appendf(nil, `%s\x%x%s`, cell[:at], cell[at], cell[at+1:])
 	}
-	return append(dst[:start], bytes.Join(cells, []byte("\t"))...)
+	return bytes.Join(cells, []byte("\t"))
 }
 
 // LooksLikeHeader reports whether a key must be quoted in a listing, lest IsTable divide it into a header's cells.

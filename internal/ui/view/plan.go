@@ -230,7 +230,12 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 			func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
 	if o.Account.Kept > 0 {
-		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) { plan.Dependents = client.UndoDependents })
+		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) {
+			// A window of one timestamp would be taken for the name of one transaction.
+			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.Transaction.Given() {
+				plan.To--
+			}
+		})
 	}
 	return all
 }
