@@ -162,6 +162,8 @@ func TestRestoredClusterOfOneIsTrustedOnce(t *testing.T) {
 		l.stop(m)
 		m.disk = l.copyDisk(m)
 		l.start(m)
+		_, err := c.Get(ctx, []byte("k"))
+		l.refused(err, client.ErrUnavailable)
 		l.trust(c, 1)
 		l.expect(c, "k", "k")
 		l.driver.Sleep(time.Second)
