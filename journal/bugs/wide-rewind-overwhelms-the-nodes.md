@@ -1,0 +1,14 @@
+# A plain rewind of very many ranges can leave the cluster without a leader for minutes (open)
+
+**Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
+
+**How it shows.** Six nodes hold 24,000 ranges, or 12,000 replicas each, on a machine that other work overloads threefold. A repair and its undo are right. The plain rewind of every range then fails its first attempt,
+and the meta range has no leader until the call ends two minutes later. That happened in three runs of four, with one thread a node or two. The machine was less busy in the fourth. The second release passed the one run that it was given.
+
+`go test ./test/wide -run - -bench 'Wide$' -benchtime 1x -nodes 6 -ranges 24000 -damaged 50000 -rate 500 -procs 2`
+
+**What passes.** In that fourth run, and with 8,000 ranges on five nodes, every rewind's rows are right, also with a kill and splits. The rows at 80,000 ranges are still unchecked.
+
+**Cause.** Not traced, and not bisected. It looks like [elections that never end](elections-never-end-on-little-cpu.md), set off by fencing every range at once.
+
+**Test.** None but that benchmark.
