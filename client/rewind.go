@@ -48,8 +48,10 @@ type Rewind struct {
 	// ListedKeys, if not 0, says that the rewind covers only so many of the keys in Spans, which its plan listed.
 	ListedKeys uint64
 	To         Timestamp
-	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Leave leave them out.
+	// Partial says that the rewind also covers keys which the user has no right to see, and that Spans and Account leave them out.
 	Partial bool
+	// PartialLeave says the same of Leave.
+	PartialLeave bool
 	// Filter is empty for an undo. OnlyTag is its tag if it tests nothing else, and for an undo the undone rewind's Tag.
 	Filter      Filter
 	OnlyTag     string
@@ -57,7 +59,7 @@ type Rewind struct {
 	Dependents  Dependents
 	MaxDiscards *uint64
 	// Account is set once the rewind has committed or been refused.
-	// Counted says that there is one: a record of the first release has none, and nor has one whose spans are Partial.
+	// Counted says that there is one: a record of the first release has none, and nor has a Partial one.
 	Account Account
 	Counted bool
 	// Undoes is the rewind that this one undoes, or 0.
@@ -107,7 +109,7 @@ func rewindOf(j *pb.Job) Rewind {
 		return Rewind{}
 	}
 	r := Rewind{
-		ID: j.Id, Spans: spansOf(j.Spans), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial,
+		ID: j.Id, Spans: spansOf(j.Spans), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial, PartialLeave: j.PartialLeave,
 		Filter: filterOf(j.Rule.GetFilter()), Leave: spansOf(j.Leave), Dependents: Dependents(j.Rule.GetDependents()),
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),

@@ -36,6 +36,9 @@ func (c *Client) PlanTransactions(ctx context.Context, plan RewindPlan, at Times
 func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts TransactionOptions) iter.Seq2[Transaction, error] {
 	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
 		r, err := c.whole(ctx, id)
+		if err == nil && r.PartialLeave && r.Undoes == 0 { // they are listed with their writes there
+			err = errorf(ErrDenied, "the user has rights over only some of the keys that rewind %d left", id)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

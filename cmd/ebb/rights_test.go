@@ -42,6 +42,11 @@ func TestRecordHidesKeysLeftOutsideTheRights(t *testing.T) {
 	if said := s.run("ebb rewinds 1 --token-file token; ebb rewinds --json --token-file token").stdout; strings.Contains(said, "secret") {
 		t.Errorf("the user is shown:\n%s", said)
 	}
+	s.run("ebb rewinds 1 --token-file token").says("keys that you may not see")
+	if said := s.run("ebb rewinds 1 --changes --token-file token 2>&1").stdout; strings.Contains(said, "only part") {
+		t.Errorf("a whole list is called partial:\n%s", said)
+	}
+	s.run("ebb users grant u rewind --prefix a/; ebb undo 1 --yes --token-file token; ebb get a/1")
 }
 
 func TestPartOfAListedRewindIsShownAsPart(t *testing.T) {

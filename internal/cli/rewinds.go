@@ -89,7 +89,7 @@ func parseRewindID(arg string) (uint64, error) {
 
 func addRewind(o object, r client.Rewind) object {
 	o["id"], o["phase"], o["to"], o["requested"] = r.ID, r.Phase.String(), r.To, r.Requested
-	o["user"], o["reason"], o["partial"] = r.User, r.Reason, r.Partial
+	o["user"], o["reason"], o["partial"], o["partial_leave"] = r.User, r.Reason, r.Partial, r.PartialLeave
 	plan := view.PlanOf(r)
 	plan.MaxDiscards = r.MaxDiscards
 	addAccount(addPlan(o, plan, r.OnlyTag), r.Account)
@@ -230,8 +230,8 @@ func (a *app) printRewind(r client.Rewind) {
 		t.row("Undoes", r.Undoes)
 	}
 	t.row("Spans", view.Scope(r)+", in "+text.Count(r.Ranges, "range"))
-	if len(r.Leave) > 0 {
-		t.row("Leaving", view.Spans(r.Leave, len(r.Leave)))
+	if len(r.Leave) > 0 || r.PartialLeave {
+		t.row("Leaving", view.LeftScope(r))
 	}
 	t.row("To", a.describe(r.To))
 	if !r.Filter.Empty() {

@@ -14,4 +14,4 @@
 Those two trimmed only the account. Every answer with a job in it now goes through `shown`. `TestNoAnswerAboutAJobNamesLeftKeysOutsideTheRights` shows it.
 
 **The first fix hid too much.** It dropped the account and the reason for a refusal along with the left keys. An independent model's test of the repair's fixes found that such a user's undo
-then kept transactions without a word. Those two name no left key, and are shown again: `TestHiddenLeftKeysDoNotHideAnAccount`. The list of changes is still called partial, though it is whole.
+then kept transactions without a word. Those two name no left key, and are shown again: `TestHiddenLeftKeysDoNotHideAnAccount`. It also marked the record as partial, which denied that user an undo's preview and called a whole list of changes partial. Hidden left keys now have a mark of their own.

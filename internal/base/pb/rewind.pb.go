@@ -110,8 +110,9 @@ type Job struct {
 	Account *Account `protobuf:"bytes,24,opt,name=account,proto3" json:"account,omitempty"`
 	// The kind of error that the job failed with.
 	Failure Code `protobuf:"varint,25,opt,name=failure,proto3,enum=ebb.v1.Code" json:"failure,omitempty"`
-	// Not stored: what the user has no right to see has been left out.
-	Partial bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Not stored: some of the spans, or of the keys left, are left out since the user has no right to see them.
+	Partial      bool `protobuf:"varint,26,opt,name=partial,proto3" json:"partial,omitempty"`
+	PartialLeave bool `protobuf:"varint,31,opt,name=partial_leave,json=partialLeave,proto3" json:"partial_leave,omitempty"`
 	// Later jobs over any of its keys wait for it.
 	Priority bool `protobuf:"varint,27,opt,name=priority,proto3" json:"priority,omitempty"`
 	// How many of the ranges the commit fenced. The rewind changed nothing in the others.
@@ -314,6 +315,13 @@ func (x *Job) GetFailure() Code {
 func (x *Job) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Job) GetPartialLeave() bool {
+	if x != nil {
+		return x.PartialLeave
 	}
 	return false
 }
@@ -978,7 +986,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xd6\a\n" +
+	"rule.proto\"\xfb\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1004,7 +1012,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\fmax_discards\x18\x17 \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12)\n" +
 	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
-	"\apartial\x18\x1a \x01(\bR\apartial\x12\x1a\n" +
+	"\apartial\x18\x1a \x01(\bR\apartial\x12#\n" +
+	"\rpartial_leave\x18\x1f \x01(\bR\fpartialLeave\x12\x1a\n" +
 	"\bpriority\x18\x1b \x01(\bR\bpriority\x12\x16\n" +
 	"\x06fenced\x18\x1c \x01(\x04R\x06fenced\x12#\n" +
 	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12\x1c\n" +

@@ -45,6 +45,7 @@ func (m *Job) CloneVT() *Job {
 	r.Account = m.Account.CloneVT()
 	r.Failure = m.Failure
 	r.Partial = m.Partial
+	r.PartialLeave = m.PartialLeave
 	r.Priority = m.Priority
 	r.Fenced = m.Fenced
 	r.List = m.List.CloneVT()
@@ -346,6 +347,18 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.PartialLeave {
+		i--
+		if m.PartialLeave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Takeovers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Takeovers))
@@ -1206,6 +1219,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.Takeovers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Takeovers))
+	}
+	if m.PartialLeave {
+		n += 3
 	}
 	if m.Seen != nil {
 		l = m.Seen.SizeVT()
@@ -2122,6 +2138,26 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialLeave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialLeave = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seen", wireType)
@@ -4196,6 +4232,26 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialLeave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PartialLeave = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Seen", wireType)

@@ -101,15 +101,15 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job, visible := job.CloneVT(), u.seesJobsIn()
 	u.hideOutside(job.Account)
 	hidden := keys.Subtract(spans, visible)
-	if len(hidden) == 0 && len(keys.Subtract(job.Leave, visible)) == 0 {
+	if job.Partial, job.PartialLeave = len(hidden) > 0, len(keys.Subtract(job.Leave, visible)) > 0; !job.Partial && !job.PartialLeave {
 		return job
 	}
 	// What has held a job up may name any key. Its account, and why that refuses it, name only keys of its spans.
-	job.Partial, job.Leave, job.Setbacks = true, keys.Common(job.Leave, visible), nil
-	if len(hidden) > 0 || job.Account == nil {
+	job.Leave, job.Setbacks = keys.Common(job.Leave, visible), nil
+	if job.Partial || job.Account == nil {
 		job.Account, job.Detail = nil, ""
 	}
-	if len(hidden) == 0 {
+	if !job.Partial {
 		return job
 	}
 	job.Spans = keys.Subtract(spans, hidden)

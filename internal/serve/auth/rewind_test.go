@@ -56,7 +56,7 @@ func TestNoAnswerAboutAJobNamesLeftKeysOutsideTheRights(t *testing.T) {
 	for _, req := range []*pb.Request{request(&pb.StartRewind{Undoes: 1}), request(&pb.GetRewind{Id: 1}), request(&pb.CancelRewind{Id: 1})} {
 		answer := make(chan *pb.Response, 1)
 		node(req, func(resp *pb.Response) { answer <- resp })
-		if job := (<-answer).GetJob(); !job.GetPartial() || len(job.Leave) != 1 || strings.Contains(job.String(), "secret") {
+		if job := (<-answer).GetJob(); !job.GetPartialLeave() || len(job.Leave) != 1 || strings.Contains(job.String(), "secret") {
 			t.Errorf("%v is answered with %v", req, job)
 		}
 	}

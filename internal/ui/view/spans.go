@@ -78,7 +78,13 @@ func FreezeScope(f client.Freeze) string { return scope(f.Spans, f.Partial) }
 // PinScope names the keys of a pin.
 func PinScope(p client.Pin) string { return scope(p.Spans, p.Partial) }
 
+// LeftScope names the keys that a rewind leaves.
+func LeftScope(r client.Rewind) string { return scope(r.Leave, r.PartialLeave) }
+
 func scope(spans []client.Span, partial bool) string {
+	if partial && len(spans) == 0 {
+		return "keys that you may not see"
+	}
 	if partial {
 		return Spans(spans, len(spans)) + ", and keys that you may not see"
 	}
