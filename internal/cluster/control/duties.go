@@ -37,6 +37,9 @@ func (l *leader) run() {
 	began := l.Runtime.Mono()
 	var records *meta.Snapshot
 	for records == nil {
+		if err := l.Meta.ShrinkPins(l.ctx, 5*roundTimeout); err != nil {
+			l.Logger.Debug("large pins have not all been widened", "error", err)
+		}
 		l.step("reading the records", func(ctx context.Context) (err error) {
 			records, err = l.refresh(ctx)
 			return err

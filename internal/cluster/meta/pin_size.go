@@ -1,7 +1,9 @@
 package meta
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -54,6 +56,50 @@ func (tx *Tx) fit(pin *pb.Pin, held []*pb.Span) ([]*pb.Span, error) {
 		return nil, pb.Errorf(pb.Code_LIMIT, "the cluster's pins have reached their limit of %d MiB; release some, or pin fewer spans", roomForPins>>20)
 	}
 	return spans, nil
+}
+
+// ShrinkPins widens the large pins that the second release stored, of which there may be too many to read at once.
+// It takes a few at a time, and allows each step a timeout. A pin outside the window stays as it is, unless it has expired.
+func (db *DB) ShrinkPins(ctx context.Context, timeout time.Duration) error {
+	const few = 8
+	for opts := []Option{Reverse(), Limit(few)}; ; {
+		step, cancel := db.rt.WithTimeout(ctx, timeout)
+		entries, err := db.List(step, pinPrefix, opts...)
+		cancel()
+		for _, e := range entries {
+			if err == nil && len(e.Value) > 2*largePin {
+				step, cancel := db.rt.WithTimeout(ctx, timeout)
+				err = db.Update(step, func(tx *Tx) error { return tx.shrinkPin(e.Key) })
+				cancel()
+			}
+		}
+		if err != nil || len(entries) < few {
+			return err
+		}
+		opts = append(opts[:2], Below(entries[few-1].Key))
+	}
+}
+
+func (tx *Tx) shrinkPin(key string) error {
+	w, err := tx.peekWindow()
+	if err != nil {
+		return err
+	}
+	e, err := tx.Get(key)
+	if err != nil || e.At == 0 {
+		return err
+	}
+	r, err := Decode[pb.PinRecord](e)
+	switch {
+	case err != nil:
+	case w.expired(r):
+		tx.Delete(key)
+	case r.Pin.At >= w.horizon:
+		tx.needHorizonBy(r.Pin.At)
+		r.Pin.Spans = shrink(r.Pin.Spans, smallPin)
+		tx.PutMessage(key, r)
+	}
+	return err
 }
 
 // widen returns a set of at most so many spans that encloses set.

@@ -175,9 +175,7 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	var held []*pb.Span // widening must not claim keys whose history may be gone
 	var err error
 	if earliest := w.edgeFor(pin.Name); pin.At >= earliest {
-		tx.conditions = append(tx.conditions, &pb.Condition{
-			Target: pb.Condition_VALUE, Comparison: pb.Condition_LESS, Key: []byte(horizonKey), Value: intValue(pin.At + 1),
-		})
+		tx.needHorizonBy(pin.At)
 	} else if held, err = tx.heldAt(pin.At, pin.Spans); err != nil {
 		return nil, err
 	} else if len(keys.Subtract(pin.Spans, held)) > 0 {
@@ -189,6 +187,13 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	}
 	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
 	return stored, nil
+}
+
+// needHorizonBy makes the commit depend on the horizon being at or below a timestamp.
+func (tx *Tx) needHorizonBy(at int64) {
+	tx.conditions = append(tx.conditions, &pb.Condition{
+		Target: pb.Condition_VALUE, Comparison: pb.Condition_LESS, Key: []byte(horizonKey), Value: intValue(at + 1),
+	})
 }
 
 // heldAt returns the keys that pins which meet spans keep readable at a timestamp, and makes the commit depend on those pins.

@@ -120,3 +120,30 @@ func TestGrantsAreLimitedInBytes(t *testing.T) {
 	must(t, put(4, 0))
 	must(t, put(0, 999))
 }
+
+func TestLargePinsOfTheSecondReleaseAreWidened(t *testing.T) {
+	db, now := metatest.New(t), time.Now().UnixMicro()
+	shorten(t, db)
+	must(t, db.Advance(t.Context(), time.Hour))
+	const count, outside = 20, 7
+	for i := range count {
+		pin := &pb.Pin{Name: fmt.Sprintf("%02d", i), Spans: manyKeys(i, 1000), At: now}
+		if i == outside {
+			pin.At = 1
+		}
+		must(t, db.Update(t.Context(), func(tx *meta.Tx) error {
+			tx.PutMessage("cluster/pin/"+pin.Name, &pb.PinRecord{Pin: pin})
+			return nil
+		}))
+	}
+	must(t, db.ShrinkPins(t.Context(), time.Minute))
+	pins := snapshot(t, db).Policy.Pins
+	if len(pins) != count {
+		t.Fatalf("%d pins are left", len(pins))
+	}
+	for i, pin := range pins {
+		if widened := pin.SizeVT() < 2<<10; widened == (i == outside) || len(keys.Subtract(manyKeys(i, 1000), pin.Spans)) > 0 {
+			t.Errorf("pin %d has %d spans of %d bytes", i, len(pin.Spans), pin.SizeVT())
+		}
+	}
+}
