@@ -13,6 +13,8 @@ const (
 	sealEvery = time.Minute
 	// A lock that stays keeps later changes from being sealed. Past this many chunks' worth, they are left to a rebuild.
 	longestTail = 32
+	// So are those of a transaction with more bytes of keys than this, of which the index would make several copies at once.
+	maxIndexedBytes = 4 << 20
 )
 
 // changes is a replica's index of changes, and when to store more of it.

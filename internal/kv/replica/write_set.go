@@ -43,9 +43,13 @@ func (r *Replica) write(s writeSet) {
 	if len(s.writes) == 0 {
 		return
 	}
-	space, bytes := Space(r.desc.Id), 0
+	space, bytes, keyBytes := Space(r.desc.Id), 0, 0
 	for _, w := range s.writes {
-		bytes += len(w.Key) + len(w.Value)
+		bytes, keyBytes = bytes+len(w.Key)+len(w.Value), keyBytes+len(w.Key)
+	}
+	if keyBytes > maxIndexedBytes && r.indexed() {
+		r.changes.Skip(max(r.applied.LastWrite, s.at))
+		r.changes.unsealable = 0
 	}
 	r.env.Batch.Grow(bytes)
 	for _, w := range s.writes {

@@ -1,0 +1,15 @@
+# Transactions of 16 MiB of keys take the smallest nodes past their memory (open)
+
+**Found by** `TestLimitsInPairs`, which tries twenty pairs of limits from three callers on nodes of 256 MiB. It has the tag `long`.
+
+**How it showed.** With 4,095 keys of 4 KiB, nodes peaked at 298 MiB in one range, and at 468 across two. The same bytes as values took 190.
+
+**Causes.** The index of changes made several copies of the keys as they applied. A lock and a decision [had each key twice](long-keys-refused-within-the-limits.md).
+
+**Fix so far.** A transaction with over 4 MiB of keys in a range is left to the index's rebuild, at the cost of a pass over the range. One range then peaked at 217 MiB.
+
+**What is left.** Across ranges it peaked at 242 and 246 MiB, and at 283 on a machine with six times more work than cores. The coordinator still copies each key to end its span,
+which may be the rest. That has not been measured. No test fails every time.
+
+The same test found that listing a preview's changes sends all the rewind's spans twice with each page. With 100,000 spans in 256 ranges it took minutes, and
+with 12 MiB of spans a node of 256 MiB refuses it as too large. So the test lists only 40 changes, and its long spans take 9 MiB.
