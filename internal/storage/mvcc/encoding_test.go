@@ -54,10 +54,15 @@ func FuzzValue(f *testing.F) {
 	f.Add(encoded(Stored{}))
 	f.Add(encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 1, Sequence: 1 << 63, Share: 5}))
 	f.Add(encoded(everyField))
+	f.Add([]byte("\x80\x04\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var v Stored
 		again := everyField
-		if v.decode(data) && (!again.decode(encoded(v)) || !reflect.DeepEqual(v, again)) {
+		valid := v.decode(data)
+		if v.RewoundTo == 0 { // Ebb writes no list without a time
+			v.Switched = nil
+		}
+		if valid && (!again.decode(encoded(v)) || !reflect.DeepEqual(v, again)) {
 			t.Fatalf("%+v came back as %+v", v, again)
 		}
 	})

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 func small(fs vfs.FS) Options { return Options{FS: fs, Dir: "log", SegmentBytes: 200, CacheBytes: 100} }
@@ -248,6 +250,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(slices.Concat(group, group, []byte{removeRecord, 1, ceilingRecord, 9, floorRecord, 0}), make([]byte, 50))
 	f.Add(group[:len(group)-1], []byte{})
 	f.Add(append(appendFields(nil, uint64(groupRecord), 1, 1, 2, 0, 0, math.MaxUint64, 0, 1, 2, 2), 0, 'x'), []byte{})
+	f.Add([]byte("0"), []byte{})
 	f.Fuzz(func(t *testing.T, records, tail []byte) {
 		opts, s := small(vfs.NewMem()), new(segment)
 		frame := append(make([]byte, frameHeaderBytes), records...)
@@ -256,7 +259,7 @@ func FuzzOpen(f *testing.F) {
 		check(t, opts.FS.MkdirAll(opts.Dir, 0o700))
 		must(must(opts.FS.Create("log/"+s.name(), vfs.WriteCategoryUnspecified)).Write(slices.Concat(s.header(), frame, tail)))
 		l, err := Open(opts)
-		if errors.Is(err, ErrCorrupt) {
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, pb.ErrUnknown) {
 			return
 		}
 		check(t, err)
