@@ -36,20 +36,19 @@ func (l *leader) run() {
 	defer l.end()
 	began := l.Runtime.Mono()
 	var records *meta.Snapshot
-	for {
+	for records == nil {
 		l.step("reading the records", func(ctx context.Context) (err error) {
 			records, err = l.refresh(ctx)
 			return err
 		})
-		if records != nil {
-			break
-		}
-		if !l.leadsAfter(5 * recheck) {
+		if records == nil && !l.leadsAfter(5*recheck) {
 			return
 		}
-		// The pins may be what is too large to read.
-		if err := l.Meta.ShrinkPins(l.ctx, 5*roundTimeout); err != nil {
-			l.Logger.Debug("large pins have not all been widened", "error", err)
+		// The pins may be what is too large to read, now or on a later try.
+		if records == nil || records.HasLargePins() {
+			if err := l.Meta.ShrinkPins(l.ctx, 5*roundTimeout); err != nil {
+				l.Logger.Debug("large pins have not all been widened", "error", err)
+			}
 		}
 	}
 	l.Logger.Info("leading the meta range", "term", l.term)

@@ -58,6 +58,11 @@ func (tx *Tx) fit(pin *pb.Pin, held []*pb.Span) ([]*pb.Span, error) {
 	return spans, nil
 }
 
+// HasLargePins reports whether ShrinkPins may have work to do.
+func (s *Snapshot) HasLargePins() bool {
+	return slices.ContainsFunc(s.Policy.GetPins(), func(p *pb.Pin) bool { return p.SizeVT() > 2*largePin })
+}
+
 // ShrinkPins widens the large pins that the second release stored, of which there may be too many to read at once.
 // It takes a few at a time, and allows each step a timeout. A pin outside the window stays as it is, unless it has expired.
 func (db *DB) ShrinkPins(ctx context.Context, timeout time.Duration) error {
