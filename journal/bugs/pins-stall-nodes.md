@@ -18,4 +18,4 @@ Users had the same product, so a large user can grow only while all take under 1
 **Tests.** `TestCheckingAPinnedReadSortsNothing`, `TestPinIndexEqualsAskingEachPinOfEachKey`, `TestPinsWithinTheLimitsStaySmall`, `TestPinsThatCannotBeWidenedAreLimited` and `TestGrantsAreLimitedInBytes`.
 
 **What is left.** A new leader that finds them, or cannot read the records, widens the large pins that an earlier build stored, a few at a time (`TestLargePinsOfTheSecondReleaseAreWidened`). Without that, a cluster
-which 140 of them had stalled stayed so after its upgrade. With it, one with 120 was healthy in 16 s, though its nodes of 256 MiB peaked at 535. Widening only after a failed first read left one with 100 unhealthy. Those outside the window keep their size, and must be released by name. Large pins that are added at the same moment each count the total without the others.
+which 140 of them had stalled stayed so after its upgrade. With it, one with 100 was healthy in 17 s, though its nodes of 256 MiB peaked at 932. Widening only after a failed first read left one with 100 unhealthy. Those outside the window keep their size, and must be released by name. Large pins that are added at the same moment each count the total without the others.
