@@ -135,7 +135,7 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		return err
 	})
 	if err == nil && first == 0 {
-		err = errorf(ErrNotFound, "the spans have had no write %s within the retention window", keys.FormatFilter(start.Filter))
+		err = errorf(ErrNotFound, "the spans have had no write %s within the retention window%s", keys.FormatFilter(start.Filter), c.olderDamage(ctx, plan, start, searched, pin))
 	}
 	// A window of one timestamp would be taken for the name of one transaction.
 	if plan.To = first - 1; first == plan.Filter.Until && plan.To > searched && plan.Dependents == UndoDependents {

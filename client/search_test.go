@@ -51,3 +51,27 @@ func TestSearchForToDropsAPinThatHasGone(t *testing.T) {
 		t.Errorf("the rewind goes back to %d, and ends with %v", done.To, err)
 	}
 }
+
+// fewerCuts shows each rewind's record as the second release, which missed some cuts, might have made it.
+type fewerCuts struct{ route.Network }
+
+func (n fewerCuts) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	n.Network.Send(address, req, func(resp *pb.Response) {
+		if account := resp.GetJob().GetAccount(); account != nil {
+			account.Cut = 0
+		}
+		done(resp)
+	})
+}
+
+func TestRecordThatMissedACutIsStillListed(t *testing.T) {
+	s := newSpace(t, c)
+	to := s.txn("app", s.putOf(0, "due"))
+	s.txn("bad", s.putOf(0, "wrong"), s.putOf(1, "wrong"))
+	done := s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: to, OnlyTag: "bad", Dependents: client.CutTransactions})
+	pool := transport.NewPool(transport.Config{})
+	defer pool.Close()
+	old := client.Over(sched.Real, fewerCuts{pool}, client.Options{Endpoints: endpoints})
+	defer old.Close()
+	s.same(s.transactions(old.RewindTransactions(ctx, done.ID, client.TransactionOptions{})), "[cut:bad:-0]")
+}

@@ -62,7 +62,7 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			question.Listing = &pb.PreviewRewind_Transactions{Transactions: &pb.TransactionsQuery{Skip: skip, Limit: left}}
 			var page *pb.PreviewResult
 			page, err = c.askPreview(ctx, question)
-			if made := page.GetAccount(); recorded != nil && (errors.Is(err, ErrRefused) || made != nil && made.Cut != recorded.Cut) {
+			if made := page.GetAccount(); recorded != nil && (errors.Is(err, ErrRefused) || made.GetUnchecked() > 0 && made.Cut != recorded.Cut) {
 				err = errorf(ErrTooOld, "the history that showed what became of the rewind's transactions in other keys is gone, so they cannot be listed")
 				break
 			}

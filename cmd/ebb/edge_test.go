@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // These are about history at the edge of the retention window.
@@ -144,6 +145,35 @@ func TestDamageBeforeTheWindowIsMentioned(t *testing.T) {
 	s.run("ebb rewind --prefix c/ --only-tag bad --yes --no-preview").says("at least 1 key held")
 	s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").has("transactions_undone", "2").says("earlier_writes")
 	s.run("ebb get a/old").prints("bad\n")
+}
+
+func TestRewindThatFindsNothingNamesOlderDamage(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb pin add held --prefix a/; ebb put a/old bad --tag bad; ebb put b/old bad --tag bad")
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("ebb retention 1h")
+	s.exits(3, "ebb rewind --all --only-tag bad --yes").says("which pins hold", "a/", "at least 1 key held")
+}
+
+// The rewind's version has the bad value and its own tag, and the write beneath it is collected.
+func TestOldDamageThatARewindRestoredGoesUnmentioned(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a/old bad --tag bad")
+	s.run("ebb put a/old slip; ebb rewind --prefix a/ --to %s --yes", s.now())
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
+	var verdict error
+	if said := s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").stdout; !strings.Contains(said, "earlier_writes") {
+		verdict = fmt.Errorf("no warning of earlier writes in %s", said)
+	}
+	s.run("ebb get a/old").prints("bad\n")
+	knownbug.Shows(t, "^no warning", verdict)
 }
 
 func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {

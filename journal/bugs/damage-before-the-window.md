@@ -16,7 +16,10 @@ so the time filter of each block spares the first steps most of the data. After 
 | Warn when the first write is near the edge | It misses a deploy that paused. |
 | Collection records the tags that each range leaves at the edge | It would make the answer quick at any size. But tags are unbounded, and each snapshot, split and upgrade would need a scan to make the record. Not built. |
 
-**What it cannot see.** A bad deletion, and a bad write that has since been added to or replaced, leave no version behind.
+**What it cannot see.** A bad deletion, and a bad write that has since been added to or replaced, leave no version behind. Nor does one whose value a rewind has since restored: that version has the rewind's tag, and
+recording the writer's too would be a new stored form. `TestOldDamageThatARewindRestoredGoesUnmentioned` is expected to fail.
+
+**What the first fix missed.** With no chosen write in the window, the rewind ended as not found before it looked. That error now names pinned and older damage (`TestRewindThatFindsNothingNamesOlderDamage`).
 
 **Test.** `TestDamageBeforeTheWindowIsMentioned`.
 

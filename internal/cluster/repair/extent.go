@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -68,28 +69,59 @@ func (p *Plan) ruleOut(ctx context.Context, jobs []*pb.Job) {
 	ctx, cancel := p.env.Runtime.WithTimeout(ctx, ruleOutPatience)
 	defer cancel()
 	when := p.whenPartial()
-	if found, err := p.countWrites(ctx, Reading{spans, when.last}, when, false); err == nil && len(found) == 0 {
+	if p.eachWrite(ctx, Reading{spans, when.last}, when, false, func(transaction, []byte) bool { return false }) == nil {
 		p.extent = keys.Subtract(p.extent, spans)
 	}
 }
 
-// confineToPins makes the pinned keys the extent, if they have every write that the plan has not seen.
-func (p *Plan) confineToPins(ctx context.Context) error {
-	pinned := keys.Common(p.extent, p.pinned())
-	if len(pinned) == 0 || p.census.totals().uncounted.last != 0 {
-		return nil
+// locatePatience bounds the search for where the transactions wrote. It is less than rangePatience, so a dead range does not end it.
+const locatePatience = 10 * time.Second
+
+// locate looks for the rest of the plan's transactions in each of some sets of keys in turn, until one has it all.
+// The extent is then only where it lies.
+func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) {
+	if p.census.totals().uncounted.last != 0 {
+		return
 	}
-	found, err := p.countWrites(ctx, Reading{pinned, p.To}, p.whenPartial(), p.env.version() >= pb.Version3)
-	if err != nil {
-		return err
-	}
-	for t := range p.census.short() {
-		if found[t] < p.census.entry(t).missing {
-			return nil
+	ctx, cancel := p.env.Runtime.WithTimeout(ctx, locatePatience)
+	defer cancel()
+	when, remains := p.whenPartial(), p.env.version() >= pb.Version3
+	// The census has only the writes that the undo sets out to switch, and the spans may have more.
+	inSpans := map[transaction]int32{}
+	_ = p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, _ []byte) bool { inSpans[t]++; return true }) // what it has found is true
+	for _, spans := range sets {
+		lacking := map[transaction]int32{}
+		for t := range p.census.short() {
+			e := p.census.entry(t)
+			if n := e.missing - max(inSpans[t]-int32(e.flags/oneWrite), 0); n > 0 {
+				lacking[t] = n
+			}
+		}
+		var found []*pb.Span
+		if len(lacking) > 0 {
+			_ = p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, key []byte) bool {
+				if n := lacking[t]; n > 0 {
+					if found, lacking[t] = append(found, keys.Point(bytes.Clone(key))), n-1; n == 1 {
+						delete(lacking, t)
+					}
+				}
+				return len(lacking) > 0 && len(found) < maxFound
+			})
+		}
+		if len(lacking) == 0 {
+			p.extent, p.byRecords = keys.Common(p.extent, outline(keys.Normalize(found))), false
+			return
 		}
 	}
-	p.extent = pinned
-	return nil
+}
+
+// outline returns a few spans that enclose a set.
+func outline(set []*pb.Span) (spans []*pb.Span) {
+	const most = 1024
+	for run := range slices.Chunk(set, len(set)/most+1) {
+		spans = append(spans, keys.Hull(run))
+	}
+	return spans
 }
 
 // whenPartial returns the time of the transactions that the plan may not have seen all of.
@@ -105,16 +137,26 @@ func periodOf(txns iter.Seq[transaction], when period) period {
 	return when
 }
 
-// countWrites returns how many writes a reading has of each of the plan's transactions in a period, if any.
-func (p *Plan) countWrites(ctx context.Context, r Reading, when period, remains bool) (map[transaction]int32, error) {
-	found := map[transaction]int32{}
+// eachWrite passes on the writes that a reading has of the plan's transactions in a period, until visit returns false.
+// It then ends with an error.
+func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bool, visit func(t transaction, key []byte) bool) error {
+	if len(r.Spans) == 0 {
+		return nil
+	}
 	every := &pb.Rule{Filter: &pb.Filter{Until: when.last}, Dependents: pb.Rule_UNDO} // it counts those that it does not choose, too
 	q := &pb.ChainsQuery{To: when.first - 1, Rule: every, Tally: true, Locate: true, Remains: remains}
-	return found, p.readChains(ctx, r, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
-		for _, w := range page.Writes {
-			for _, t := range []transaction{{w.Txn &^ chain.Returning, w.At}, {w.Txn | chain.Returning, w.At}} {
-				if p.census.entry(t) != nil {
-					found[t]++
+	ctx, cancel := p.env.Runtime.WithCancel(ctx)
+	defer cancel()
+	return p.readChains(ctx, r, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+		next := 0
+		for _, head := range page.Chains {
+			for ; next < head.End; next++ {
+				w := &page.Writes[next]
+				for _, t := range []transaction{{w.Txn &^ chain.Returning, w.At}, {w.Txn | chain.Returning, w.At}} {
+					if p.census.entry(t) != nil && !visit(t, head.Key) {
+						cancel()
+						return errEnough
+					}
 				}
 			}
 		}

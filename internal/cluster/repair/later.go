@@ -30,12 +30,15 @@ type later struct {
 	bounded bool
 	// byRecords says that only the ranges which the records name are asked.
 	byRecords bool
+	// sought says that locate has been tried.
+	sought bool
 	// switchedGone says that what some rewind has switched cannot be seen any more.
 	switchedGone bool
 }
 
 // elsewherePatience is how long an undo waits for all the ranges, of which hardly any matter to it.
-const elsewherePatience = 50 * time.Millisecond
+// reachPatience is the same for those that later rewinds have reached.
+const elsewherePatience, reachPatience = 50 * time.Millisecond, time.Second
 
 // straddles reports whether the plan is an undo's, and may switch only part of a transaction.
 func (p *Plan) straddles() bool {
@@ -89,13 +92,18 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 	if p.Later == nil {
 		return p.askSwitched(ctx, Reading{p.extent, at}, 0)
 	}
-	if !p.byRecords {
-		brief, cancel := p.env.Runtime.WithTimeout(ctx, elsewherePatience)
+	briefly := func(patience time.Duration, ask func(context.Context) error) (answered bool, err error) {
+		ctx, cancel := p.env.Runtime.WithTimeout(ctx, patience)
 		defer cancel()
-		err := p.askSwitched(brief, Reading{p.extent, at}, 0)
-		if p.byRecords = err != nil && !errors.Is(err, ErrStale) && !pb.Is(err, pb.Code_LIMIT); !p.byRecords {
+		err = ask(ctx)
+		return err == nil || errors.Is(err, ErrStale) || pb.Is(err, pb.Code_LIMIT), err
+	}
+	if !p.byRecords {
+		answered, err := briefly(elsewherePatience, func(ctx context.Context) error { return p.askSwitched(ctx, Reading{p.extent, at}, 0) })
+		if answered {
 			return err
 		}
+		p.byRecords = !pb.Is(err, pb.Code_TOO_OLD) // the next round needs only recent history
 	}
 	jobs, err := p.Later(ctx, max(p.switchedRead, p.Rule.Undoes), at)
 	if err != nil {
@@ -109,16 +117,24 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 			return pb.Errorf(pb.Code_CONFLICT, "rewind %d, which started earlier, may be switching other writes of the same transactions", job.Id)
 		}
 	}
-	ask := func() error {
+	ask := func(ctx context.Context) error {
 		spans, before := p.reachOfAll(jobs, at)
 		return p.askSwitched(ctx, Reading{spans, at}, before)
 	}
-	if err = ask(); pb.Is(err, pb.Code_TOO_OLD) && !p.switchedGone {
-		if err = p.confineToPins(ctx); err == nil {
-			err = ask()
-		}
+	if fenced || p.sought {
+		return ask(ctx)
 	}
-	return err
+	answered, err := briefly(reachPatience, ask)
+	if answered {
+		return err
+	}
+	pinned := keys.Common(p.extent, p.pinned())
+	if p.sought = true; pb.Is(err, pb.Code_TOO_OLD) {
+		p.locate(ctx, pinned)
+	} else {
+		p.locate(ctx, pinned, p.extent)
+	}
+	return ask(ctx)
 }
 
 // takeSwitched makes an exception of each transaction of which a later rewind has switched a write the same way. If the undo

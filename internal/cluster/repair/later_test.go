@@ -76,7 +76,7 @@ func (s *store) undoBesideADeadRange(undo Spec, jobs []*pb.Job) (_ *pb.Account, 
 	router := &partlyDown{store: s}
 	p := New(&Env{Runtime: sched.Real, Router: router, Memory: 1 << 30, Limits: NodeLimits}, undo)
 	defer p.Close()
-	ctx, cancel := context.WithTimeout(s.Context(), 3*time.Second)
+	ctx, cancel := context.WithTimeout(s.Context(), 10*time.Second)
 	defer cancel()
 	for range 2 {
 		s.now++
@@ -106,6 +106,41 @@ func TestUndoOfAPlainRewindWaitsOnlyForRangesThatLaterOnesReached(t *testing.T) 
 		if (err != nil) != (later == "secret/") || err == nil && (asked > 1 || (a.Kept == 1) != (later != "")) {
 			t.Errorf("after a rewind of %q, the account is %v after %d questions to the other range: %v", later, a, asked, err)
 		}
+	}
+}
+
+func TestUndoFindsTheRestOfItsTransactionsBesideADeadRange(t *testing.T) {
+	for _, rest := range []string{"counter/1", "invoice/2"} {
+		s := newStore(t, "m")
+		to, invoices, other := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}, []*pb.Span{keys.Prefix([]byte("tenant/"))}
+		s.commit("bad", put("invoice/1", "9000"), put(rest, "1"))
+		s.commit("other", put("tenant/1", "1"))
+		s.apply(1, Spec{Spans: []*pb.Span{keys.Point([]byte("invoice/2"))}, To: to, Rule: &pb.Rule{}})
+		s.apply(2, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+		jobs, undo := []*pb.Job{{Spans: invoices, Rule: &pb.Rule{}, At: s.now}}, undoOf(s.now)
+		undo.Spans = invoices
+		s.apply(3, Spec{Spans: other, To: to, Rule: &pb.Rule{}})
+		if a, _, err := s.undoBesideADeadRange(undo, append(jobs, &pb.Job{Spans: other, Rule: &pb.Rule{}, At: s.now})); err != nil || a.Undone != 1 {
+			t.Errorf("with the rest in %s, the account is %v: %v", rest, a, err)
+		}
+	}
+}
+
+func TestUndoPastTheWindowReadsTheRecordsOnlyAtFirst(t *testing.T) {
+	s := newStore(t, "m")
+	to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
+	s.commit("bad", put("invoice/1", "9000"), put("secret/1", "1"))
+	s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+	undo, reads := undoOf(s.now), 0
+	undo.Spans, undo.Later = invoices, func(context.Context, int64, int64) ([]*pb.Job, error) { reads++; return nil, nil }
+	s.now += 10
+	s.views[1].Threshold = s.now
+	p := s.planOf(undo)
+	s.round(p, 2)
+	first := reads
+	s.now += 10
+	if s.must(p.Confirm(t.Context(), nil, s.now)); reads != first {
+		t.Error("it reads the records inside its fence")
 	}
 }
 

@@ -47,7 +47,10 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		named := keys.PinnedByName(j.cfg.Policy().GetPins(), job.To)
 		if len(keys.Subtract(plan.Spans, named)) == 0 {
 			pin.Spans = keys.Common(pinned, named)
-			err = tx.PutPin(pin)
+			if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) { // the policy may still have a pin of left keys that has been released
+				pin.Spans = plan.Spans
+				err = tx.PutPin(pin)
+			}
 		}
 	}
 	return job, err
