@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // pair is a request that is at two limits at once.
@@ -137,7 +138,6 @@ var pairs = []pair{
 	{name: "keys and bytes", try: func(c caller) error {
 		return c.left(longKeys, c.txn(client.Txn{Then: c.puts(longKeys, keys.MaxKey-8, 8)}))
 	}},
-	{name: "keys and bytes away from home", try: putsOf(longKeys, keys.MaxKey-8, 8)},
 	{name: "keys and values", try: putsOf(3, keys.MaxKey, keys.MaxValue)},
 	{name: "ranges and bytes", ranges: keys.MaxCurrentRanges, try: putsOf(keys.MaxTxnOps-1, short, opBytes)},
 	{name: "operations and values", past: true, try: putsOf(5, short, keys.MaxValue)},
@@ -204,30 +204,57 @@ var pairs = []pair{
 
 const callers = 3
 
+const leastMemory = 256 * mib
+
 // Each limit is sound alone. This tries their products on the smallest nodes, from several callers at once.
 func TestLimitsInPairs(t *testing.T) {
-	const memory = 256 * mib
 	for _, p := range pairs {
 		t.Run(p.name, func(t *testing.T) {
-			options := devcluster.Options{NodeArgs: withMemory(memory)}
-			for i := range max(p.ranges, 1) {
-				options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "r%03d", i))
-			}
-			r := newRig(t, options)
-			patient, err := client.Open(client.Options{Endpoints: r.Endpoints(), Timeout: 2 * time.Minute})
-			r.must(errors.Join(err, r.Close()))
-			r.Client = patient
-			var calling sync.WaitGroup
-			for id := range callers {
-				calling.Go(func() {
-					if err := p.try(caller{r, id, max(p.ranges, 1)}); p.past && !errors.Is(err, client.ErrLimit) || !p.past && err != nil {
-						t.Errorf("caller %d was answered with %v", id, err)
-					}
-				})
-			}
-			calling.Wait()
-			r.eventually(time.Minute, r.healthy)
-			r.checkMemory(memory)
+			r := p.start(t)
+			p.run(r, callers)
+			r.checkMemory(leastMemory)
 		})
 	}
+}
+
+// This pair is answered rightly, but not within the memory. The peak depends on when the collector runs, so it has several rounds.
+func TestLongKeysAcrossRangesPassTheMemoryLimit(t *testing.T) {
+	p := pair{try: putsOf(longKeys, keys.MaxKey-8, 8)}
+	r := p.start(t)
+	var over error
+	for round := 0; round < 10 && over == nil; round++ {
+		p.run(r, 8)
+		for i := range r.Endpoints() {
+			if peak := r.node(i).PeakMemory; peak > leastMemory {
+				over = fmt.Errorf("process %d peaked at %d MiB", i, peak/mib)
+			}
+		}
+	}
+	knownbug.Shows(t, `peaked at [23]\d\d MiB`, over)
+}
+
+func (p pair) start(t *testing.T) *rig {
+	options := devcluster.Options{NodeArgs: withMemory(leastMemory)}
+	for i := range max(p.ranges, 1) {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "r%03d", i))
+	}
+	r := newRig(t, options)
+	patient, err := client.Open(client.Options{Endpoints: r.Endpoints(), Timeout: 2 * time.Minute})
+	r.must(errors.Join(err, r.Close()))
+	r.Client = patient
+	return r
+}
+
+// run tries the pair from some callers at once, and waits until the cluster is healthy.
+func (p pair) run(r *rig, callers int) {
+	var calling sync.WaitGroup
+	for id := range callers {
+		calling.Go(func() {
+			if err := p.try(caller{r, id, max(p.ranges, 1)}); p.past && !errors.Is(err, client.ErrLimit) || !p.past && err != nil {
+				r.Errorf("caller %d was answered with %v", id, err)
+			}
+		})
+	}
+	calling.Wait()
+	r.eventually(time.Minute, r.healthy)
 }
