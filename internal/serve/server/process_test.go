@@ -75,9 +75,17 @@ func TestNodeRefusesBadFlagsBeforeTouchingAnything(t *testing.T) {
 		"not an address": {"--listen", "127.0.0.1:0", "--join", "7100"},
 		"contradict":     {"--listen", "127.0.0.1:0", "--certs", "x", "--insecure"},
 		"at least":       {"--listen", "127.0.0.1:0", "--memory", "1MiB"},
-		"`ebb certs`":    {"--listen", "127.0.0.1:0", "--certs", t.TempDir()},
+		"invalid port":   {"--listen", "127.0.0.1:99999"},
 	} {
 		_, message := ebb(t, nil, 2, append([]string{"node", "--data", data}, flags...)...)
+		wantText(t, message, want)
+	}
+	// These may pass, so a supervisor must try again.
+	for want, flags := range map[string][]string{
+		"`ebb certs`":  {"--listen", "127.0.0.1:0", "--certs", t.TempDir()},
+		"no such host": {"--listen", "no..such:0"}, // no resolver is asked about such a name
+	} {
+		_, message := ebb(t, nil, 1, append([]string{"node", "--data", data}, flags...)...)
 		wantText(t, message, want)
 	}
 	if _, err := os.Stat(data); err == nil {

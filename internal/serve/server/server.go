@@ -54,7 +54,7 @@ type Server struct {
 }
 
 // Start starts a node. It also sets the process's memory limit, so a process should start only one.
-// A mistake in the configuration is an INVALID error.
+// A mistake in the configuration is an INVALID error. What may pass, such as a name that does not resolve, is not.
 func Start(config Config) (_ *Server, err error) {
 	config.Memory = cmp.Or(config.Memory, DefaultMemory)
 	address, err := config.check()
@@ -70,7 +70,7 @@ func Start(config Config) (_ *Server, err error) {
 	var certExpires func() time.Time
 	if config.Certs != "" {
 		if certs, err = auth.LoadCerts(config.Certs); err != nil {
-			return nil, pb.Errorf(pb.Code_INVALID, "--certs: %v", err)
+			return nil, fmt.Errorf("--certs: %w", err) // the folder may not be mounted yet, or the wall clock not set
 		}
 		peers.TLS, certExpires = certs.ClientTLS(), certs.Expires
 	}
@@ -122,9 +122,13 @@ func (c Config) check() (*net.TCPAddr, error) {
 			return nil, invalid("%q is not an address such as 10.0.0.1:7100", address)
 		}
 	}
+	_, port, _ := net.SplitHostPort(c.Listen)
+	if _, err := net.LookupPort("tcp", port); err != nil {
+		return nil, invalid("cannot listen on %s: %v", c.Listen, err)
+	}
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
-		return nil, invalid("cannot listen on %s: %v", c.Listen, err)
+		return nil, fmt.Errorf("cannot listen on %s: %w", c.Listen, err)
 	}
 	if address.IP == nil {
 		address.IP = net.IPv6unspecified
