@@ -649,14 +649,16 @@ func (x *Stage) GetExceptions() *Exceptions {
 
 // SpanDelete is a range's record of the deletion of a span, beside the versions of the keys that it found.
 type SpanDelete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	Client        uint64                 `protobuf:"fixed64,4,opt,name=client,proto3" json:"client,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Count         uint64                 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
-	Parts         []*SpanDelete_Part     `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	At       int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Tag      string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	User     string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Client   uint64                 `protobuf:"fixed64,4,opt,name=client,proto3" json:"client,omitempty"`
+	Sequence uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Count    uint64                 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	Parts    []*SpanDelete_Part     `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	// If set, rewinds up to this timestamp may have switched it unrecorded, since the replica then lacked it. Since cluster version 3.
+	UnsureUntil   int64 `protobuf:"varint,8,opt,name=unsure_until,json=unsureUntil,proto3" json:"unsure_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +742,68 @@ func (x *SpanDelete) GetParts() []*SpanDelete_Part {
 	return nil
 }
 
+func (x *SpanDelete) GetUnsureUntil() int64 {
+	if x != nil {
+		return x.UnsureUntil
+	}
+	return 0
+}
+
+// Mend gives a range's replicas the records of span deletes that a split of the second release may have left elsewhere.
+// Repeating it is harmless. Since cluster version 3.
+type Mend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that it is for. The records may have others.
+	Span          *Span         `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Records       []*SpanDelete `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mend) Reset() {
+	*x = Mend{}
+	mi := &file_repair_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mend) ProtoMessage() {}
+
+func (x *Mend) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mend.ProtoReflect.Descriptor instead.
+func (*Mend) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Mend) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Mend) GetRecords() []*SpanDelete {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Rewinds may have switched its keys differently.
 type SpanDelete_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -756,7 +820,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +832,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +936,7 @@ const file_repair_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x122\n" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
-	"exceptions\"\xb4\x02\n" +
+	"exceptions\"\xd7\x02\n" +
 	"\n" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
@@ -881,12 +945,16 @@ const file_repair_proto_rawDesc = "" +
 	"\x06client\x18\x04 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x04R\x05count\x12-\n" +
-	"\x05parts\x18\a \x03(\v2\x17.ebb.v1.SpanDelete.PartR\x05parts\x1aw\n" +
+	"\x05parts\x18\a \x03(\v2\x17.ebb.v1.SpanDelete.PartR\x05parts\x12!\n" +
+	"\funsure_until\x18\b \x01(\x03R\vunsureUntil\x1aw\n" +
 	"\x04Part\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1a\n" +
 	"\bswitched\x18\x02 \x03(\x03R\bswitched\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\x10R\x06within\x12\x17\n" +
-	"\aback_to\x18\x04 \x03(\x03R\x06backToB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\aback_to\x18\x04 \x03(\x03R\x06backTo\"V\n" +
+	"\x04Mend\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12,\n" +
+	"\arecords\x18\x02 \x03(\v2\x12.ebb.v1.SpanDeleteR\arecordsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -901,7 +969,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_repair_proto_goTypes = []any{
 	(Transaction_Fate)(0),     // 0: ebb.v1.Transaction.Fate
 	(*Account)(nil),           // 1: ebb.v1.Account
@@ -911,40 +979,43 @@ var file_repair_proto_goTypes = []any{
 	(*Transaction)(nil),       // 5: ebb.v1.Transaction
 	(*Stage)(nil),             // 6: ebb.v1.Stage
 	(*SpanDelete)(nil),        // 7: ebb.v1.SpanDelete
-	(*SpanDelete_Part)(nil),   // 8: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 9: ebb.v1.PrefixCount
-	(*Span)(nil),              // 10: ebb.v1.Span
-	(*Rule)(nil),              // 11: ebb.v1.Rule
-	(*Page)(nil),              // 12: ebb.v1.Page
-	(*Error)(nil),             // 13: ebb.v1.Error
-	(*PageResult)(nil),        // 14: ebb.v1.PageResult
-	(*ListedWrite)(nil),       // 15: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 16: ebb.v1.Exceptions
+	(*Mend)(nil),              // 8: ebb.v1.Mend
+	(*SpanDelete_Part)(nil),   // 9: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 10: ebb.v1.PrefixCount
+	(*Span)(nil),              // 11: ebb.v1.Span
+	(*Rule)(nil),              // 12: ebb.v1.Rule
+	(*Page)(nil),              // 13: ebb.v1.Page
+	(*Error)(nil),             // 14: ebb.v1.Error
+	(*PageResult)(nil),        // 15: ebb.v1.PageResult
+	(*ListedWrite)(nil),       // 16: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 17: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	9,  // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	9,  // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	10, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	10, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	11, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	12, // 5: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	10, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	10, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	11, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	11, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	12, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	13, // 5: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
 	3,  // 6: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
 	1,  // 7: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	13, // 8: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	14, // 9: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	14, // 8: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	15, // 9: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
 	5,  // 10: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	13, // 11: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	14, // 11: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
 	0,  // 12: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	15, // 13: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	10, // 14: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	16, // 15: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	8,  // 16: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	10, // 17: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 13: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	11, // 14: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	17, // 15: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	9,  // 16: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	11, // 17: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	7,  // 18: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	11, // 19: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -964,7 +1035,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1042,6 +1042,7 @@ type Command struct {
 	Count         uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
 	Freeze        *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Stage         *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
+	Mend          *Mend   `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1213,13 @@ func (x *Command) GetFreeze() *Freeze {
 func (x *Command) GetStage() *Stage {
 	if x != nil {
 		return x.Stage
+	}
+	return nil
+}
+
+func (x *Command) GetMend() *Mend {
+	if x != nil {
+		return x.Mend
 	}
 	return nil
 }
@@ -1600,7 +1608,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\x99\x05\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xbb\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1623,7 +1631,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
-	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\"i\n" +
+	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
+	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\"i\n" +
 	"\bDeletion\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
@@ -1695,7 +1704,8 @@ var file_replication_proto_goTypes = []any{
 	(*Pinned)(nil),         // 20: ebb.v1.Pinned
 	(*Freeze)(nil),         // 21: ebb.v1.Freeze
 	(*Stage)(nil),          // 22: ebb.v1.Stage
-	(*Outcome)(nil),        // 23: ebb.v1.Outcome
+	(*Mend)(nil),           // 23: ebb.v1.Mend
+	(*Outcome)(nil),        // 24: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1719,14 +1729,15 @@ var file_replication_proto_depIdxs = []int32{
 	14, // 18: ebb.v1.Command.right:type_name -> ebb.v1.Range
 	21, // 19: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
 	22, // 20: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	19, // 21: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
-	23, // 22: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	14, // 23: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 21: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
+	19, // 22: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	24, // 23: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	14, // 24: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -151,6 +151,7 @@ type Request struct {
 	//	*Request_ListRewinds
 	//	*Request_PreviewRewind
 	//	*Request_Stage
+	//	*Request_Mend
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -645,6 +646,15 @@ func (x *Request) GetStage() *Stage {
 	return nil
 }
 
+func (x *Request) GetMend() *Mend {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Mend); ok {
+			return x.Mend
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -909,6 +919,10 @@ type Request_Stage struct {
 	Stage *Stage `protobuf:"bytes,55,opt,name=stage,proto3,oneof"`
 }
 
+type Request_Mend struct {
+	Mend *Mend `protobuf:"bytes,56,opt,name=mend,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1033,6 +1047,8 @@ func (*Request_ListRewinds) isRequest_Op() {}
 func (*Request_PreviewRewind) isRequest_Op() {}
 
 func (*Request_Stage) isRequest_Op() {}
+
+func (*Request_Mend) isRequest_Op() {}
 
 func (*Request_PutUser) isRequest_Op() {}
 
@@ -1772,7 +1788,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x94\x15\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb8\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1832,7 +1848,8 @@ const file_service_proto_rawDesc = "" +
 	"\rcancel_rewind\x184 \x01(\v2\x14.ebb.v1.CancelRewindH\x00R\fcancelRewind\x128\n" +
 	"\flist_rewinds\x185 \x01(\v2\x13.ebb.v1.ListRewindsH\x00R\vlistRewinds\x12>\n" +
 	"\x0epreview_rewind\x186 \x01(\v2\x15.ebb.v1.PreviewRewindH\x00R\rpreviewRewind\x12%\n" +
-	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12,\n" +
+	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12\"\n" +
+	"\x04mend\x188 \x01(\v2\f.ebb.v1.MendH\x00R\x04mend\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -1961,45 +1978,46 @@ var file_service_proto_goTypes = []any{
 	(*ListRewinds)(nil),     // 40: ebb.v1.ListRewinds
 	(*PreviewRewind)(nil),   // 41: ebb.v1.PreviewRewind
 	(*Stage)(nil),           // 42: ebb.v1.Stage
-	(*PutUser)(nil),         // 43: ebb.v1.PutUser
-	(*DropUser)(nil),        // 44: ebb.v1.DropUser
-	(*ListUsers)(nil),       // 45: ebb.v1.ListUsers
-	(*ChangeUser)(nil),      // 46: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),       // 47: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),   // 48: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),     // 49: ebb.v1.ListFreezes
-	(*Freeze)(nil),          // 50: ebb.v1.Freeze
-	(*GetClocks)(nil),       // 51: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 52: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 53: ebb.v1.ReadClock
-	(*Announce)(nil),        // 54: ebb.v1.Announce
-	(*Error)(nil),           // 55: ebb.v1.Error
-	(*Permit)(nil),          // 56: ebb.v1.Permit
-	(*GetResult)(nil),       // 57: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 58: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 59: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 60: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 61: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 62: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 63: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 64: ebb.v1.LookupResult
-	(*Policy)(nil),          // 65: ebb.v1.Policy
-	(*Pin)(nil),             // 66: ebb.v1.Pin
-	(*Status)(nil),          // 67: ebb.v1.Status
-	(*NodeStatus)(nil),      // 68: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 69: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 70: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 71: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 72: ebb.v1.ControlResult
-	(*Job)(nil),             // 73: ebb.v1.Job
-	(*JobList)(nil),         // 74: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 75: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 76: ebb.v1.UserList
-	(*User)(nil),            // 77: ebb.v1.User
-	(*FreezeList)(nil),      // 78: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 79: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 80: ebb.v1.ClockReading
-	(*Span)(nil),            // 81: ebb.v1.Span
+	(*Mend)(nil),            // 43: ebb.v1.Mend
+	(*PutUser)(nil),         // 44: ebb.v1.PutUser
+	(*DropUser)(nil),        // 45: ebb.v1.DropUser
+	(*ListUsers)(nil),       // 46: ebb.v1.ListUsers
+	(*ChangeUser)(nil),      // 47: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),       // 48: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),   // 49: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),     // 50: ebb.v1.ListFreezes
+	(*Freeze)(nil),          // 51: ebb.v1.Freeze
+	(*GetClocks)(nil),       // 52: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 53: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 54: ebb.v1.ReadClock
+	(*Announce)(nil),        // 55: ebb.v1.Announce
+	(*Error)(nil),           // 56: ebb.v1.Error
+	(*Permit)(nil),          // 57: ebb.v1.Permit
+	(*GetResult)(nil),       // 58: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 59: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 60: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 61: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 62: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 63: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 64: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 65: ebb.v1.LookupResult
+	(*Policy)(nil),          // 66: ebb.v1.Policy
+	(*Pin)(nil),             // 67: ebb.v1.Pin
+	(*Status)(nil),          // 68: ebb.v1.Status
+	(*NodeStatus)(nil),      // 69: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 70: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 71: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 72: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 73: ebb.v1.ControlResult
+	(*Job)(nil),             // 74: ebb.v1.Job
+	(*JobList)(nil),         // 75: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 76: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 77: ebb.v1.UserList
+	(*User)(nil),            // 78: ebb.v1.User
+	(*FreezeList)(nil),      // 79: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 80: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 81: ebb.v1.ClockReading
+	(*Span)(nil),            // 82: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2041,54 +2059,55 @@ var file_service_proto_depIdxs = []int32{
 	40, // 36: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
 	41, // 37: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
 	42, // 38: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	43, // 39: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	44, // 40: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	45, // 41: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	46, // 42: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	47, // 43: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	48, // 44: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	49, // 45: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	50, // 46: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	51, // 47: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	52, // 48: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	53, // 49: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	54, // 50: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
-	55, // 51: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	56, // 52: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	57, // 53: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	58, // 54: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	59, // 55: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	60, // 56: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	61, // 57: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	62, // 58: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 59: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	63, // 60: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	64, // 61: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	65, // 62: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	66, // 63: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	67, // 64: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	68, // 65: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	69, // 66: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	70, // 67: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	71, // 68: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	72, // 69: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	73, // 70: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	74, // 71: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	75, // 72: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	76, // 73: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	77, // 74: ebb.v1.Response.user:type_name -> ebb.v1.User
-	78, // 75: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	79, // 76: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	80, // 77: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 78: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	59, // 79: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	81, // 80: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 81: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	43, // 39: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	44, // 40: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	45, // 41: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	46, // 42: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	47, // 43: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	48, // 44: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	49, // 45: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	50, // 46: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	51, // 47: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	52, // 48: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	53, // 49: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	54, // 50: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	55, // 51: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
+	56, // 52: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	57, // 53: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	58, // 54: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	59, // 55: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	60, // 56: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	61, // 57: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	62, // 58: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	63, // 59: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 60: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	64, // 61: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	65, // 62: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	66, // 63: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	67, // 64: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	68, // 65: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	69, // 66: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	70, // 67: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	71, // 68: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	72, // 69: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	73, // 70: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	74, // 71: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	75, // 72: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	76, // 73: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	77, // 74: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	78, // 75: ebb.v1.Response.user:type_name -> ebb.v1.User
+	79, // 76: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	80, // 77: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	81, // 78: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 79: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	60, // 80: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	82, // 81: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 82: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2146,6 +2165,7 @@ func file_service_proto_init() {
 		(*Request_ListRewinds)(nil),
 		(*Request_PreviewRewind)(nil),
 		(*Request_Stage)(nil),
+		(*Request_Mend)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/store"
@@ -32,6 +34,8 @@ func check(req *pb.Request) error {
 		complete = isSet(op.Probe.GetSpans())
 	case *pb.Request_Stage:
 		complete = isSet(op.Stage.GetSpans()) && op.Stage.Exceptions != nil
+	case *pb.Request_Mend:
+		complete = !req.Meta && op.Mend.GetSpan() != nil && isSet([]*pb.Span{op.Mend.Span}) && !slices.ContainsFunc(op.Mend.Records, isMalformed)
 	case *pb.Request_Freeze:
 		complete = isSet(op.Freeze.GetSpans())
 	case *pb.Request_Hold:
@@ -56,6 +60,11 @@ func check(req *pb.Request) error {
 }
 
 func isSet(spans []*pb.Span) bool { return len(spans) > 0 && keys.IsSet(spans) }
+
+// isMalformed reports whether the record of a span delete cannot be stored by itself.
+func isMalformed(d *pb.SpanDelete) bool {
+	return d.GetAt() <= 0 || slices.ContainsFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return !isSet(p.GetSpans()) || p.Within != 0 })
+}
 
 // isGroup reports whether a group, if there is one, has a span and members that name only keys. Some may have left before a commit.
 func isGroup(g *pb.Group, committing bool) bool {

@@ -54,7 +54,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	switch req.Op.(type) {
 	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Resolve,
 		*pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
-		*pb.Request_FindLeader, *pb.Request_SnapshotChunk, *pb.Request_Stage, *pb.Request_Freeze:
+		*pb.Request_FindLeader, *pb.Request_SnapshotChunk, *pb.Request_Stage, *pb.Request_Mend, *pb.Request_Freeze:
 		m.store.Submit(req, reply)
 	case *pb.Request_Commit:
 		if req.GetCommit().Group.GetDelegated() {

@@ -79,6 +79,8 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.dropDecisions(b, c.Forget)
 	case c.Stage != nil:
 		r.addStaged(b, c.Stage.CloneVT()) // it points into its entry
+	case c.Mend != nil:
+		r.applyMend(c.Mend)
 	case c.Freeze != nil:
 		r.applyFreeze(c.Freeze)
 	case c.Threshold != 0:

@@ -141,6 +141,8 @@ func spansOf(req *pb.Request) []*pb.Span {
 		return op.Freeze.Spans
 	case *pb.Request_Stage:
 		return op.Stage.Spans
+	case *pb.Request_Mend:
+		return []*pb.Span{op.Mend.Span}
 	case *pb.Request_FindLeader:
 		return []*pb.Span{keys.Point(op.FindLeader.GetKey())}
 	case *pb.Request_Decide:
@@ -424,6 +426,8 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 		return r.freeze(q, op.Freeze)
 	case *pb.Request_Stage:
 		return r.stage(q, op.Stage)
+	case *pb.Request_Mend:
+		return r.mend(q, op.Mend)
 	case *pb.Request_Split:
 		return r.split(q, op.Split.Key)
 	default:

@@ -289,6 +289,8 @@ func (c *call) extent() (extent, error) {
 		return extentOf(op.Probe.GetSpans())
 	case *pb.Request_Stage:
 		return extentOf(op.Stage.GetSpans())
+	case *pb.Request_Mend:
+		return extentOf([]*pb.Span{op.Mend.GetSpan()})
 	case *pb.Request_Freeze:
 		return extentOf(op.Freeze.GetSpans())
 	case *pb.Request_Hold:

@@ -231,6 +231,7 @@ func Open(cfg Config) (*Store, error) {
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.runCommitter)
 	s.tasks.Go(s.maintain)
+	s.tasks.Go(s.mendSpanDeletes)
 	return s, nil
 }
 

@@ -232,6 +232,7 @@ var peerOps = []reflect.Type{
 	op[pb.Request_Decide](),
 	op[pb.Request_Forget](),
 	op[pb.Request_Stage](),
+	op[pb.Request_Mend](),
 	op[pb.Request_Probe](),
 	op[pb.Request_Hold](),
 	op[pb.Request_Release](),

@@ -84,8 +84,9 @@ func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
 			return err
 		}
 		changed, _ := timesOf(name)
+		onwards := &pb.Span{Start: right.Span.Start} // what lies past the range has yet to be mended: see mislaid.go
 		return errors.Join(b.batch.Delete(key, nil),
-			setSpanDelete(b.batch, left.Id, changed, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, changed, clipped(d, right.Span)))
+			setSpanDelete(b.batch, left.Id, changed, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, changed, clipped(d, onwards)))
 	}))
 }
 
@@ -159,6 +160,8 @@ type SpanDelete struct {
 	Hull           *pb.Span
 	bounds, within []*pb.Span
 	*chain.Chain
+	// UnsureUntil, if set, says that the chain may lack switches up to then.
+	UnsureUntil int64
 }
 
 // Has reports whether it passed over a key.
@@ -236,14 +239,14 @@ func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanD
 		}
 		for _, p := range parts {
 			c := chainOfPart(d, p, upTo)
-			if d.At > upTo || max(d.At, c.LastSwitch()) <= after {
+			if d.At > upTo || max(d.At, c.LastSwitch(), d.UnsureUntil) <= after {
 				continue
 			}
 			if _, known := within[p.set]; !known {
 				within[p.set] = keys.Common(p.set.spans, spans)
 			}
 			if hull := commonHull(p.bounds, within[p.set]); hull != nil {
-				found, held = append(found, SpanDelete{hull, p.bounds, within[p.set], c}), held+len(p.bounds)-1
+				found, held = append(found, SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil}), held+len(p.bounds)-1
 			}
 		}
 		if r.longestChain > 0 && held > r.longestChain {

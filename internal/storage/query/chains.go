@@ -23,6 +23,7 @@ type chainsPage struct {
 	writes []chain.Write
 	begun  bool
 	older  *bool // hasSpanDeletes, once it is known
+	doubts doubts
 	// totals is set if the planner wants a summary.
 	totals *changes
 }
@@ -51,6 +52,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if c.passes = passes; err != nil {
 		return err
 	}
+	if c.doubts = doubtsOf(passes.all, q, p.request.At); c.doubts.refusal != nil {
+		return c.doubts.refusal
+	}
 	// A new span delete builds on keys that it does not write.
 	var erased []*pb.Span
 	// Those that are off or left count too, so that a listing knows where to ask for them.
@@ -70,7 +74,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		}
 	}
 	passes.gatherTrims(c.LongChain, c.tie)
-	err = c.walk(erased)
+	if err = c.walk(erased); err == nil && c.doubts.refusal != nil {
+		return c.doubts.refusal
+	}
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range counted {
 		if !p.covered(d.Hull.Start) {
@@ -153,6 +159,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if form&chain.Stale != 0 {
 		c.pack(chain.Stale, &chain.Chain{})
 		return true
+	}
+	if c.doubts.meet(writes) {
+		return false
 	}
 	// One key's writes may fill several pages.
 	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)

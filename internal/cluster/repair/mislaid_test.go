@@ -1,0 +1,99 @@
+package repair
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+func spanOf(start, end string) *pb.Span { return &pb.Span{Start: []byte(start), End: []byte(end)} }
+
+// mislay returns ranges that meet at m, in which a bad transaction has deleted n and a good one then c..p. Only
+// the left range has a record of that, for the given span. The time is from before both.
+func mislay(t *testing.T, recorded *pb.Span) (s *store, before int64) {
+	s = newStore(t, "m")
+	s.commit("", op{key: "n", value: []byte("data")}, op{key: "z", value: []byte("data")})
+	before = s.now
+	s.now++
+	s.write("n", mvcc.Stored{Tag: "bad", Client: 1, Sequence: 1, Count: 1})
+	s.now++
+	s.batch.NoteSpanDelete(s.views[0].Range, recorded, s.now, mvcc.Stored{Tag: "good", Client: 1, Sequence: 2, Count: 1})
+	return s, before
+}
+
+// mend does what nodes do after an upgrade.
+func (s *store) mend() {
+	s.must(s.batch.Commit())
+	reader, err := s.engine.NewReader(mvcc.View{})
+	s.must(err)
+	defer reader.Close()
+	found, err := reader.Mislaid(&pb.Range{Id: s.views[0].Range, Span: s.views[0].Span})
+	s.must(err)
+	for _, d := range found {
+		for _, v := range s.views {
+			s.batch.MendSpanDelete(v, v.Span, d)
+		}
+	}
+	s.must(s.batch.Commit())
+}
+
+// revives takes back the bad transaction, and reports whether n exists then.
+func (s *store) revives(to int64) bool {
+	p := s.plan(to, pb.Rule_KEEP)
+	s.round(p, 9)
+	s.mark(p, 9)
+	return s.get("n") != ""
+}
+
+func TestMendedSpanDeleteHoldsItsKeys(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "p"))
+	if s.mend(); s.revives(before) {
+		t.Error("the erased key is revived")
+	}
+}
+
+func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "p"))
+	s.commit("bad", op{key: "z", value: []byte("wrong")})
+	other := s.plan(before, pb.Rule_KEEP)
+	other.Rule.Filter.Tags = []string{"other"}
+	s.mark(other, 1)
+	rewound := s.now
+	s.mend()
+	s.now++
+	undo := s.plan(rewound-1, pb.Rule_KEEP)
+	undo.Rule.Filter, undo.Rule.Undoes = nil, rewound
+	for _, c := range []struct {
+		name    string
+		plan    *Plan
+		at      int64
+		refused bool
+	}{
+		{"a repair of a key beneath it", s.plan(before, pb.Rule_KEEP), s.now, true},
+		{"one that discards", s.plan(before, pb.Rule_UNDO), s.now, true},
+		{"an undo of that rewind", undo, s.now, true},
+		{"a repair that cuts", s.plan(before, pb.Rule_CUT), s.now, false},
+		{"one that leaves the key", s.plan(before, pb.Rule_KEEP, keys.Point([]byte("n"))), s.now, false},
+		{"a reading from before the doubt", s.plan(before, pb.Rule_KEEP), rewound - 1, false},
+	} {
+		err := c.plan.Advance(t.Context(), c.at)
+		if c.refused != (err != nil) || err != nil && !(pb.Is(err, pb.Code_REFUSED) && strings.Contains(err.Error(), "lost track")) {
+			t.Errorf("%s: %v", c.name, err)
+		}
+	}
+}
+
+// When the second release split the left half again, it cut the record to that range. A deletion of just c..m leaves the same bytes.
+func TestSpanDeleteThatTwoSplitsLostHoldsNothing(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "m"))
+	var verdict error
+	if s.mend(); s.revives(before) {
+		verdict = errors.New("the erased key is revived")
+	}
+	knownbug.Shows(t, "^the erased key", verdict)
+}
