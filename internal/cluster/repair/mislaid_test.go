@@ -82,7 +82,7 @@ func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T)
 		{"a reading from before the doubt", s.plan(before, pb.Rule_KEEP), rewound - 1, false},
 	} {
 		err := c.plan.Advance(t.Context(), c.at)
-		if c.refused != (err != nil) || err != nil && !(pb.Is(err, pb.Code_REFUSED) && strings.Contains(err.Error(), "lost track")) {
+		if c.refused != (err != nil) || err != nil && (!pb.Is(err, pb.Code_REFUSED) || !strings.Contains(err.Error(), "lost track")) {
 			t.Errorf("%s: %v", c.name, err)
 		}
 	}
