@@ -24,12 +24,22 @@ func promote(c *cluster, others reach) (ch *change, key string) {
 	c.start(c.addMachine())
 	ch = c.interrupt(time.Minute, 100*time.Millisecond, isPromotion, func(ch *change, m *machine) reach {
 		if m.id == consensus.NodeOf(ch.member) {
-			return missesCommit
+			// If it refused an append that overtook the promotion, the next entry would be sent only with word of the commit.
+			return func(ch *change, m *pb.RangeMessage) bool { return missesCommit(ch, m) && !m.Reject }
 		}
 		return others
 	})
 	if ch == nil {
 		c.fail("scenario", "no promotion")
+	}
+	// A write waits for a late packet too, and must be sent before the promotion commits.
+	divert := c.network.Divert
+	c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		lag, lost := divert(from, to, message)
+		if p, _ := message.(*pb.Packet); p != nil && ch.beyond(acksTogether, p) {
+			lag *= 2
+		}
+		return lag, lost
 	}
 	return ch, ch.firstKey()
 }
