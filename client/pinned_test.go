@@ -92,8 +92,11 @@ func TestWholeRepairIsNeverListedAsCut(t *testing.T) {
 	s.txn("worse", s.putOf(0, "wrong"), client.Add(s.key(1), 1))
 	s.outliveWindow(s.key(1), s.txn("app", client.Add(s.key(1), 1)))
 	s.previewOnceUnchecked(plan)
-	for _, err = range s.RewindTransactions(ctx, done.ID, client.TransactionOptions{}) {
-		s.fails(err, client.ErrTooOld)
+	// A replica that still has the history rightly lists nothing.
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+		for _, err = range s.RewindTransactions(ctx, done.ID, client.TransactionOptions{}) {
+			s.fails(err, client.ErrTooOld)
+		}
 	}
 	s.fails(err, client.ErrTooOld)
 }

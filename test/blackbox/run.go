@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -34,6 +35,8 @@ type options struct {
 	binary, dir                          string
 	// client has endpoints if the cluster is someone else's.
 	client client.Options
+	// awaited names totals. The run goes on past its duration, for up to its patience, while one of them is 0.
+	awaited []string
 }
 
 func defaults() options {
@@ -76,7 +79,7 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 		enough, cancel := context.WithTimeout(enough, o.duration)
 		defer cancel()
 		for last := false; !last; {
-			last, err = r.runRound(ctx, func() bool { return enough.Err() != nil })
+			last, err = r.runRound(ctx, func() bool { return enough.Err() != nil && !r.awaits() })
 		}
 		r.totals["splits"] = int(r.traffic.Splits.Load())
 		if r.cluster != nil {
@@ -90,6 +93,10 @@ func run(enough context.Context, o options, out io.Writer) (_ report.Totals, err
 	}
 	saved := os.WriteFile(filepath.Join(o.dir, "failure.txt"), fmt.Appendf(nil, "%s\n%q\n%v\n", about, os.Args, err), 0o644)
 	return r.totals, errors.Join(err, fmt.Errorf("seed %d; the record is in %s", o.seed, o.dir), saved)
+}
+
+func (r *runner) awaits() bool {
+	return r.clock() < r.patience && slices.ContainsFunc(r.awaited, func(name string) bool { return r.totals[name] == 0 })
 }
 
 func (r *runner) clock() time.Duration { return time.Since(r.began) }

@@ -58,7 +58,8 @@ func TestAgainstAGivenCluster(t *testing.T) {
 	o := quick(t)
 	o.client.Endpoints = devtest.Start(t, devcluster.Options{}).Endpoints()
 	o.ranges, o.duration, o.round = 10, 2*time.Second, time.Second
-	pass(t, o, "rewinds committed", "updates that ran again")
+	o.awaited = []string{"rewinds committed", "updates that ran again"} // by chance, a few rounds may have none
+	pass(t, o, o.awaited...)
 }
 
 // The window's edge is worked out from the cluster's own answers. If those stopped being noted, no
