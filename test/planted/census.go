@@ -20,6 +20,7 @@ func init() {
 		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
 		inPlan("a planner takes a long chain to be short", "TestAChainIsRepairedOnEitherSideOfLong", chains, "len(writes.Writes) > c.LongChain &&", "len(writes.Writes) > c.LongChain+1 &&"),
+		inPlan("an undo that cuts overlooks a span delete that stays", "TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays", "storage/query/span_deletes.go", " || s.undo)", ")"),
 		inPlan("a plan reads every key written since", "TestAPlanFollowsTheDamage", chains, "case !q.Rule.Selective():", "case true:"),
 
 		// The census.

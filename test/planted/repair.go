@@ -35,7 +35,7 @@ func init() {
 		inRule("a repeated undo reverses a later rewind", "storage/chain/later.go", "w.Moved = authors[i] != then[i]", "_ = then"),
 		inPlan("an undo brings back half", "TestAnUndoBringsBackNoHalf", "cluster/repair/later.go", "if !p.straddles() {", "if true {"),
 		inPlan("a span delete builds where its deletion is off", "TestASpanDeleteHoldsNothingWhereItsDeletionIsOff", "storage/query/span_deletes.go",
-			"return found && (!s.byKey || s.found[i].Role != pass.Role)", "return found && !s.byKey && s.found[i].Role == pass.Role"),
+			"return found && (!s.byKey || s.found[i].Role != pass.Role || pass.Role == chain.Leaves)", "return found && !s.byKey && s.found[i].Role == pass.Role"),
 		fault{name: "repair: an undo looks for later rewinds only before its fence", scenario: "TestAnUndoBringsBackNoHalfAtItsCommit", edits: []edit{
 			{"cluster/repair/plan.go", "return p.readSwitched(ctx, fenced, commit-1, true)", "return nil"},
 		}},

@@ -200,3 +200,29 @@ func TestADiscardedDeletionFromBeforeTheWindowIsListed(t *testing.T) {
 		t.Errorf("it discards %v", got)
 	}
 }
+
+func TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays(t *testing.T) {
+	s := newStore(t)
+	job := uint64(0)
+	rewind := func(start, end string, to int64) {
+		job, s.now = job+1, s.now+10 // none is an undo of the last
+		s.apply(job, Spec{Spans: []*pb.Span{{Start: []byte(start), End: []byte(end)}}, To: to, Rule: &pb.Rule{}})
+	}
+	empty := s.now
+	s.commit("good", put("a", "1"))
+	written := s.now
+	rewind("a", "b", empty)
+	s.clear("wipe", &pb.Span{Start: []byte("a"), End: []byte("c")})
+	wiped := s.now
+	rewind("a", "c", written)
+	rewind("a", "c", wiped)
+	undo := undoOf(s.now)
+	undo.Rule.Dependents = pb.Rule_CUT
+
+	// These leave the span delete on by their own doing, in part of its span. So the undo leaves all of it on.
+	rewind("b", "c", written)
+	rewind("b", "c", wiped)
+	if a := s.apply(job+1, undo).Account(); s.get("a") != "" || a.Kept != 2 {
+		t.Errorf("the key holds %q, and the account is %v", s.get("a"), a)
+	}
+}

@@ -24,6 +24,7 @@ type spanDeletes struct {
 	ahead   []mvcc.SpanDelete
 	reached []*mvcc.SpanDelete
 	byKey   bool
+	undo    bool
 	// matters, if set, says which are still of use.
 	matters func(*chain.Write) bool
 	// trimsAhead and trims are like ahead and reached, for those that gatherTrims has taken out of them.
@@ -38,7 +39,7 @@ type spanDeletes struct {
 // spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later.
 func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error) {
 	all, err := p.reader.SpanDeletes(p.request.Spans, after, p.request.At)
-	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey()}
+	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey(), undo: rule.GetUndoes() != 0}
 	for _, d := range all {
 		d.Assign(to, rule)
 		s.returning = s.returning || d.Writes[0].Role == chain.Returns
@@ -70,9 +71,9 @@ func (s *spanDeletes) useless(d *mvcc.SpanDelete) bool {
 }
 
 // mayStay reports whether a span delete with a role can be on after the rewind. Nothing builds on one, so only its
-// transaction can keep it, and not if the rewind cuts.
+// transaction can keep it, and not if the rewind cuts. But an undo keeps all of one that a later rewind has switched in any key.
 func (s *spanDeletes) mayStay(role chain.Role) bool {
-	return role.Ends(false) || role.Ends(!s.byKey)
+	return role.Ends(false) || role.Ends(!s.byKey || s.undo)
 }
 
 // enter notes the deletions of the next key's whole chain. It may be called on nil.
@@ -89,10 +90,11 @@ func (s *spanDeletes) enter(c *chain.Chain) {
 }
 
 // stoodFor reports whether a span delete found the present key, so that its deletion there decides what it builds on, however
-// the two are switched. A rewind that cuts decides them apart even if they have one role. It is then shown both.
+// the two are switched. A rewind that cuts decides them apart even if they have one role. It is then shown both, unless
+// they are to leave: a span delete that stays without its deletion builds on nothing there.
 func (s *spanDeletes) stoodFor(pass *chain.Write) bool {
 	i, found := slices.BinarySearchFunc(s.found, pass.At, func(w chain.Write, at int64) int { return cmp.Compare(w.At, at) })
-	return found && (!s.byKey || s.found[i].Role != pass.Role)
+	return found && (!s.byKey || s.found[i].Role != pass.Role || pass.Role == chain.Leaves)
 }
 
 func endsBy(d *mvcc.SpanDelete, key []byte) bool {
