@@ -71,7 +71,7 @@ func (j *Job) switchedKeys() []string {
 func keep(groups [][]*write, bad func(*write) bool, m marks) set {
 	off, built := set{}, map[string]bool{}
 	for _, writes := range slices.Backward(groups) {
-		goes := bad(writes[0]) && !slices.ContainsFunc(writes, func(w *write) bool { return w.Op != pass && built[w.Key] })
+		goes := !slices.ContainsFunc(writes, func(w *write) bool { return !bad(w) || w.Op != pass && built[w.Key] })
 		for _, w := range writes {
 			if goes {
 				off[w] = true
