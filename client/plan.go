@@ -160,8 +160,11 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 	if from > policy.Began {
 		from = from.Add(windowMargin)
 	}
-	var lasting []*pb.Pin // someone's scan or preview may let go at any moment
+	var lasting []*pb.Pin // someone's scan, preview or rewind may let go at any moment
 	for _, pin := range policy.Pins {
+		if keys.PinKind(pin.Name) == keys.RewindPin {
+			continue
+		}
 		if pinned, _ := wireSpans(pin.Spans); pin.Expires == 0 || pin.Expires > Timestamp(c.router.Seen()).Add(time.Minute) {
 			lasting = append(lasting, &pb.Pin{Spans: pinned, At: int64(pin.At)})
 		}

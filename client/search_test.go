@@ -75,3 +75,42 @@ func TestRecordThatMissedACutIsStillListed(t *testing.T) {
 	defer old.Close()
 	s.same(s.transactions(old.RewindTransactions(ctx, done.ID, client.TransactionOptions{})), "[cut:bad:-0]")
 }
+
+// A running rewind's pin has no end, but goes when that rewind does. No repair that leaves keys can rest on it.
+func TestSearchForToIgnoresARewindsPin(t *testing.T) {
+	s, cluster := ownCluster(t, nil)
+	one := []client.Span{client.Key(s.key(0))}
+	before := s.txn("app", s.putOf(0, "good"))
+	_, err := s.Pin(ctx, "preview/like-a-rewinds", one, before, 50*time.Second)
+	s.ok(err)
+	s.outliveWindow([]byte("unpinned"), s.txn("bad", s.putOf(0, "old")))
+	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})
+	s.ok(err)
+	recent := s.txn("bad", s.putOf(0, "new"))
+
+	pool := transport.NewPool(transport.Config{})
+	defer pool.Close()
+	network := stalePin{pool, &pb.Pin{Name: "rewind/7", Spans: []*pb.Span{keys.Point(s.key(0))}, At: int64(before)}}
+	beside := client.Over(sched.Real, network, client.Options{Endpoints: cluster.Endpoints()})
+	defer beside.Close()
+	done, err := beside.Rewind(ctx, client.RewindPlan{Spans: one, OnlyTag: "bad", Leave: []client.Span{client.Key(s.key(1))}})
+	if errors.Is(err, client.ErrTooOld) || done.To != recent-1 {
+		t.Errorf("the rewind goes back to %d, and ends with %v", done.To, err)
+	}
+}
+
+func TestLeftKeysInsideTheSpansNeedNoPin(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	invoice, counter := client.Key(s.key(0)), client.Key(s.key(1))
+	before := s.txn("app", s.putOf(0, "due"))
+	last := s.txn("bad", s.putOf(0, "wrong"), client.Add(s.key(1), 1))
+	_, err := s.Pin(ctx, "damage", []client.Span{invoice}, before, time.Hour)
+	s.ok(err)
+	s.outliveWindow(s.key(1), last)
+	plan := client.RewindPlan{Spans: []client.Span{invoice, counter}, Leave: []client.Span{counter}, OnlyTag: "bad"}
+	preview := s.preview(plan)
+	s.ok(preview.Refusal)
+	preview.Close()
+	s.rewind(plan)
+	s.same(s.rows(client.Current), "[0=due 1=1]")
+}

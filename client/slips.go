@@ -83,6 +83,8 @@ func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 		unmatched, err = vacant(p.Spans)
 	}
 	switch {
+	case errors.Is(err, ErrTooOld) && len(p.meant.Leave) > 0: // left keys need no pin inside the spans either
+		return p.client.checkWindow(ctx, p.meant, at)
 	case err != nil || p.Plan.Undo != 0:
 		return err
 	case len(unmatched) == asked && !p.meant.selective():

@@ -43,12 +43,12 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	}
 	pin := &pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User}
 	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 {
-		// Someone who has pinned the spans can do without the history of the left keys outside them.
-		named := keys.PinnedByName(j.cfg.Policy().GetPins(), job.To)
-		if len(keys.Subtract(plan.Spans, named)) == 0 {
+		// Someone who has pinned the keys to rewind can do without the history of those left.
+		named, switched := keys.PinnedByName(j.cfg.Policy().GetPins(), job.To), keys.Subtract(plan.Spans, job.Leave)
+		if len(keys.Subtract(switched, named)) == 0 {
 			pin.Spans = keys.Common(pinned, named)
 			if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) { // the policy may still have a pin of left keys that has been released
-				pin.Spans = plan.Spans
+				pin.Spans = switched
 				err = tx.PutPin(pin)
 			}
 		}
