@@ -47,3 +47,9 @@ Twelve real nodes at 3,000 operations a second, in one run each on a crowded mac
 
 While two or more nodes are silent and not yet declared lost, every write takes 10 to 100 ms more. As the second falls silent, writes stall once for 250 ms, or 500 ms if the two were the hubs.
 An `Update` holds its turn for one round trip longer. In return, a leader that is cut off no longer logs writes whose outcome it cannot learn.
+
+## What 100,000 seeds showed
+
+Three seeds at `b14c1fb` reversed two stamps by 154 to 287 ms: 4030202, 4041066 and 4078570. In each, some nodes were cut off and two were started at that moment, with clocks up to 4.8% apart in rate.
+In the first, the highest clock jumped by 150 ms at the start, to just what the fastest machine's wall clock would show. So a restart can move one side ahead, and the other need not be paused to fall behind. The other two were not traced that far.
+The check was left as it is, so such seeds still fail. A margin that grows by what a node's own clock has been lifted since a silent node last answered has not been tried.

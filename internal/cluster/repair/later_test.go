@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestAnUndoBringsBackNoHalf(t *testing.T) {
@@ -225,4 +226,23 @@ func TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays(t *testing.T) {
 	if a := s.apply(job+1, undo).Account(); s.get("a") != "" || a.Kept != 2 {
 		t.Errorf("the key holds %q, and the account is %v", s.get("a"), a)
 	}
+}
+
+// The other rewind has switched nothing, and may yet commit at any time since it was asked for.
+func TestUndoIsRefusedBesideARewindThatHasRunForAWholeWindow(t *testing.T) {
+	s := newStore(t, "m")
+	to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
+	s.commit("bad", put("invoice/1", "9000"), put("secret/1", "9000"))
+	s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+	undo, running := undoOf(s.now), &pb.Job{Id: 2, Spans: everything, Rule: &pb.Rule{}, Requested: s.now + 1}
+	undo.Spans, undo.Later = invoices, func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{running}, nil }
+	s.now += 100
+	s.views[1].Threshold = s.now - 10
+	p := s.planOf(undo)
+	defer p.Close()
+	err := p.Advance(t.Context(), s.now)
+	if err == nil {
+		err = p.Solve(t.Context())
+	}
+	knownbug.Shows(t, "a later rewind may have switched .* its history is gone", err)
 }
