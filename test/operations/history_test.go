@@ -27,23 +27,28 @@ func TestDiskLevelsOff(t *testing.T) {
 	s := newSite(t, devcluster.Options{Settings: shortWindow})
 	traffic := s.load("--invoices", "20000", "--ranges", "20", "--mix", "plain", "--rate", fmt.Sprint(rate), "--value-size", fmt.Sprint(valueSize))
 	// The log and the tables each rise and fall by over a minute's writes, in their own time, so the peaks show no trend.
-	var means []uint64 // of the nodes, in each minute
-	for range 10 {
-		var sum, samples uint64
-		for range 12 {
+	const minutes, samples = 10, 12
+	sums := map[uint32][]uint64{} // of each node's samples, in each minute
+	for minute := range minutes {
+		for range samples {
 			time.Sleep(5 * time.Second)
 			status, err := s.client.Status(s.ctx)
 			s.must(err)
 			for _, n := range status.Nodes {
-				sum, samples = sum+n.DiskBytes>>20, samples+1
+				if sums[n.ID] == nil {
+					sums[n.ID] = make([]uint64, minutes)
+				}
+				sums[n.ID][minute] += n.DiskBytes >> 20
 			}
 		}
-		means = append(means, sum/samples)
 	}
 	const writtenAMinute = rate / 5 * valueSize * 60 >> 20
-	t.Logf("mean MiB on a node in each minute: %v, with %d MiB written a minute", means, writtenAMinute)
-	if early, late := (means[2]+means[3]+means[4])/3, (means[7]+means[8]+means[9])/3; late > early+writtenAMinute/2 {
-		t.Errorf("disk use grew from %d to %d MiB over five minutes", early, late)
+	for id, sum := range sums {
+		early, late := (sum[2]+sum[3]+sum[4])/(3*samples), (sum[7]+sum[8]+sum[9])/(3*samples)
+		t.Logf("node %d had a mean of %d MiB and then of %d, with %d MiB written a minute", id, early, late, writtenAMinute)
+		if late > early+writtenAMinute/2 {
+			t.Errorf("the disk use of node %d grew from %d to %d MiB over five minutes", id, early, late)
+		}
 	}
 
 	now, err := s.client.Now(s.ctx)
