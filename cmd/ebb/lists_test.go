@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestListsAreReadExactlyOrRefused(t *testing.T) {
 	t.Parallel()
@@ -20,6 +23,32 @@ func TestListsAreReadExactlyOrRefused(t *testing.T) {
 		s.write("spans", mistyped)
 		s.exits(2, "ebb scan --spans-from spans").says("line 1")
 	}
+}
+
+func TestAHeaderIsNoticedHoweverFarDown(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	const notes = 10_000 // past what is read ahead, too
+	for _, table := range []string{"name\tkey\nada\tz\n", "name,key\nada,z\n", "Key\nz\n"} {
+		s.write("keys", strings.Repeat("A line of notes\n", notes)+table)
+		s.exits(2, "ebb scan --keys-from keys").says("line 10001", "header or a key")
+	}
+}
+
+func TestStrayMarksWidenNoRange(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows", "key,value\n[a,1\n[b]c,2\nk\u200b,3\n")
+	rewind := s.run("ebb import rows").suggested("ebb rewind")
+	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602"} {
+		s.exits(2, "ebb scan --range '%s'", typed).says("remove it")
+		s.write("spans", "range "+typed+"\n")
+		s.exits(2, "ebb scan --spans-from spans").says("line 1", "remove it")
+	}
+	s.run("ebb scan --range '[b]..[c]' --keys-only").prints("[b]c\n")
+	s.run(`ebb scan --quoted --range '"[".."[b"' --keys-only`).prints("[a\n")
+	s.run("%s --yes", rewind)
+	s.run("ebb scan --all --count").prints("0\n")
 }
 
 func TestOneColumnOfKeys(t *testing.T) {

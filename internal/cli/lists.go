@@ -124,6 +124,9 @@ func (a *app) readKeys(paths []string, noVerify bool) (keys [][]byte, err error)
 
 func parseKeyLine(line string) ([]byte, error) {
 	if !strings.HasPrefix(line, "{") {
+		if err := bulk.CheckListed([]byte(line)); err != nil {
+			return nil, err
+		}
 		column, _, _ := strings.Cut(line, "\t")
 		return view.Unquote(true, column)
 	}

@@ -17,3 +17,9 @@ refused unless it is in double quotes under `--quoted`, and Ebb prints such a bo
 
 **The first fix was not enough.** An independent model's test of that fix saved a table that quotes text and not numbers, with a year for a heading. A quoted `key` beside a bare cell
 still passed for a listing's line: another guess from data. Listings now always write that cell as `"k\x65y"`, so the guess is gone, and any line of tabs that names the column is refused.
+
+**Nor was the second.** The same test left two leads, and both were real. A header was looked for only in the first 20 lines, so under longer notes the first column was still taken for the keys.
+Now each line is checked as it is read, by the rule that listings are written by, and a line's meaning no longer depends on its place. And only quotation marks were refused in a bound:
+`[a..b)`, as an interval is often written, or a pasted zero-width space still widened the range. A bound is now also refused if it starts with a space or with a bracket that it never closes,
+or has an invisible character anywhere. Refusing every bracket would have broken keys such as `{tenant}/1`.
+The tests are `TestAHeaderIsNoticedHoweverFarDown` and `TestStrayMarksWidenNoRange`.

@@ -67,15 +67,30 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 	return span, nil
 }
 
-// parseBound refuses quotation marks that would be read as part of a key. They sort far from letters, so the range would be far wider than meant.
+// parseBound refuses stray marks that would be read as part of a key. They sort far from letters, so the range would be far wider than meant.
 func parseBound(quoted bool, s string) ([]byte, error) {
-	if startsWithQuote(s) && (!quoted || s[0] != '"') {
-		return nil, fmt.Errorf(`%s starts with a quotation mark; remove it, or if it is part of the key type --quoted --range '"START".."END"'`, s)
+	if mark := strayMark(s); mark != "" && (!quoted || s[0] != '"') {
+		return nil, fmt.Errorf(`%s %s; remove it, or if it is part of the key type --quoted --range '"START".."END"'`, text.Message(s), mark)
 	}
 	return Unquote(quoted, s)
 }
 
-func startsWithQuote(s string) bool {
-	first, _ := utf8.DecodeRuneInString(s)
-	return first == '`' || unicode.Is(unicode.Quotation_Mark, first)
+var closingBracket = map[rune]rune{'[': ']', '(': ')', '{': '}', '<': '>'}
+
+// strayMark describes what a range's bound has that typing or pasting may have left there, or returns "".
+func strayMark(bound string) string {
+	first, _ := utf8.DecodeRuneInString(bound)
+	closing, opens := closingBracket[first]
+	switch {
+	case first == '`' || unicode.Is(unicode.Quotation_Mark, first):
+		return "starts with a quotation mark"
+	case opens && !strings.ContainsRune(bound, closing):
+		return "starts with a bracket that it does not close"
+	case unicode.Is(unicode.Zs, first):
+		return "starts with a space"
+	case strings.ContainsFunc(bound, func(r rune) bool { return unicode.Is(unicode.Cf, r) }):
+		return "has an invisible character"
+	default:
+		return ""
+	}
 }

@@ -35,7 +35,7 @@ func showBound(key []byte) string {
 	switch {
 	case len(key) == 0:
 		return ""
-	case key[0] == '.' || key[len(key)-1] == '.' || bytes.Contains(key, []byte("..")) || startsWithQuote(string(key)):
+	case key[0] == '.' || key[len(key)-1] == '.' || bytes.Contains(key, []byte("..")) || strayMark(string(key)) != "":
 		return strconv.Quote(string(key))
 	default:
 		return text.Value(key)
