@@ -81,3 +81,9 @@ Later runs of these seeds found two more faults.
   With repeated packets that never ended. The leader now ignores such a rejection.
 
 How a voter leaves, which these seeds also put to the test, is in [moving a voter](moving-a-voter.md).
+
+## Showing that the scenarios can fail
+
+The three scenarios of a promotion had no planted fault, so when the timing of their set-up changed nothing showed that they still bit. Two of them fail without
+the copying of logs, and the first loses its write if a learner's log is also left out of the floor. Those are planted now. `TestEmptyDiskWhileALearnerIsAhead`
+passes without the copying, under 100 seeds now and under 30 on the second release, so the change did not weaken it. It only shows that this history is served.

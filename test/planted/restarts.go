@@ -1,9 +1,16 @@
 package main
 
+import "slices"
+
 const (
 	recallFile   = "replication/consensus/recall.go"
 	tokensFile   = "kv/replica/restart.go"
 	lifetimeFile = "kv/store/restart.go"
+)
+
+var (
+	noRelay        = []edit{{"replication/consensus/relay.go", "case g.Led() || !g.recall.admitted:", "case true:"}}
+	learnerIgnored = []edit{{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"}}
 )
 
 // excusing lets a restarted replica do without the word of each node n of which a condition holds.
@@ -58,9 +65,7 @@ func init() {
 		{name: "restart: voting below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
 			{"replication/consensus/election.go", " && !last.before(g.floor())", ""},
 		}},
-		{name: "restart: leaving a learner's log out of the floor", unit: "TestLearnersLogCountsTowardsTheFloor", edits: []edit{
-			{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"},
-		}},
+		{name: "restart: leaving a learner's log out of the floor", unit: "TestLearnersLogCountsTowardsTheFloor", edits: learnerIgnored},
 		{name: "restart: voting in the term of admission", unit: "TestToken", edits: []edit{
 			{"replication/consensus/election.go", " || binding && m.Term <= g.recall.term", ""},
 		}},
@@ -70,6 +75,11 @@ func init() {
 		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", takesPeers: true, edits: []edit{
 			{"kv/replica/move.go", ", r.group.Stuck() == m.add:", ":"},
 		}},
+
+		// Promotions.
+		{name: "promotion: a learner keeps the only copy of a write", scenario: "TestOldDiskAfterAPromotionToThreeVoters", edits: noRelay},
+		{name: "promotion: a new voter keeps the longest log", scenario: "TestLeaderStopsBeforeTheNewVoterKnowsOfItsPromotion", edits: noRelay},
+		{name: "promotion: a learner's write is outvoted", scenario: "TestOldDiskAfterAPromotionToThreeVoters", edits: slices.Concat(learnerIgnored, noRelay)},
 
 		// Tokens.
 		{name: "restart: a token below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{

@@ -48,12 +48,12 @@ func (j *judge) preview(r *Rewind) *eager.Job {
 }
 
 // verify compares a report with a job. An undo, or a rewind of pinned keys, may have had to do without the history of other keys.
-func (j *judge) verify(job *eager.Job, c *Call, r eager.Report, same func(got, want Version) bool) error {
+func (j *judge) verify(job *eager.Job, gone int64, r eager.Report, same func(got, want Version) bool) error {
 	err := job.Verify(r, same)
 	if err == nil || job.Undoes == nil && !j.pinsHold(job) {
 		return err
 	}
-	return job.VerifyUnchecked(r, j.gone(c), same)
+	return job.VerifyUnchecked(r, gone, same)
 }
 
 // gone returns the latest timestamp whose history may have gone by the end of a call. A job may outlast one whose outcome is unknown.
@@ -75,8 +75,8 @@ func (j *judge) applyRewind(r *Rewind) error {
 	if _, to := r.Target(); to >= r.At {
 		return violation("rewind outcome", "%v to %d committed earlier, at %d", r, to, r.At)
 	}
-	job := j.preview(r)
-	if err := errors.Join(j.verify(job, &r.Call, eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
+	job, gone := j.preview(r), r.At-j.Retention // it was planned before it committed, whatever its caller learnt
+	if err := errors.Join(j.verify(job, gone, eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
 		return violation("wrong account", "%v, %+v, committed at %d: %v", r, r.Plan, r.At, err)
 	}
 	op := j.serialize(&r.Call, r.At-1, j.store.Reach(job.Plan))
@@ -183,7 +183,7 @@ func (j *judge) checkReport(r *Read) error {
 	if r.Report.Preview {
 		job = j.preview(r.Of)
 	}
-	if err := j.verify(job, &r.Call, r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
+	if err := j.verify(job, j.gone(&r.Call), r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
 		return violation("wrong account", "%v, of %v, %+v, at %d: %v", r, r.Of, job.Plan, r.At, err)
 	}
 	return nil
