@@ -21,7 +21,7 @@ func TestOnlyItsOwnerOrAnAdministratorChangesAPin(t *testing.T) {
 	}
 	bob := &pb.PinRights{User: "bob", Administers: prefix("a")}
 	pin, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("a"), Owner: "bob"}, 0, bob)
-	if err != nil || pin.Owner != "ann" || pin.Expires != 0 {
+	if err != nil || pin.Owner != "bob" || pin.Expires != 0 {
 		t.Fatalf("an administrator's renewal gave %v, %v", pin, err)
 	}
 	pin, err = db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("c"), Owner: "bob"}, 0, bob)
@@ -30,6 +30,21 @@ func TestOnlyItsOwnerOrAnAdministratorChangesAPin(t *testing.T) {
 	}
 	wantCode(t, db.DropPin(ctx, "p", &pb.PinRights{User: "ann"}), pb.Code_DENIED)
 	must(t, db.DropPin(ctx, "p", &pb.PinRights{User: "bob"}))
+}
+
+// The stored spans say nothing of the owner's rights: those of a long list are widened over others' keys.
+func TestNoUserReleasesWhatAnotherHasPinned(t *testing.T) {
+	db, ctx := metatest.New(t), t.Context()
+	ann, root := &pb.PinRights{User: "ann"}, &pb.PinRights{User: "root", Administers: prefix("")}
+	var listed []*pb.Span
+	for i := range 302 {
+		listed = append(listed, prefix(fmt.Sprintf("%s/%03d/", []string{"invoice", "tax"}[i/151], i))...)
+	}
+	_, err := db.PutPin(ctx, &pb.Pin{Name: "p", Spans: listed, Owner: "ann"}, time.Hour, ann)
+	must(t, err)
+	_, err = db.PutPin(ctx, &pb.Pin{Name: "p", Spans: prefix("payroll/"), Owner: "root"}, time.Hour, root)
+	must(t, err)
+	wantCode(t, db.DropPin(ctx, "p", ann), pb.Code_DENIED)
 }
 
 func TestChangesToAUser(t *testing.T) {

@@ -97,12 +97,10 @@ func (tx *Tx) peekPins() (_ []Entry, err error) {
 	return tx.pins, err
 }
 
+// extendPin passes the pin to the caller, or its old owner could release what the caller relies on.
 func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
 	old := record.Pin
-	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: old.Owner}
-	if len(keys.Subtract(wanted.Spans, old.Spans)) > 0 { // its owner, who may release it, may have no right over the new keys
-		both.Owner = wanted.Owner
-	}
+	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: wanted.Owner}
 	if old.Expires != 0 && wanted.Expires != 0 {
 		both.Expires = max(old.Expires, wanted.Expires)
 	}
