@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +55,41 @@ func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Each sector of the log or the mark goes to zeros or to what it held before the last write, or its file ends there.
+func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
+	const sector = 512
+	fs := vfs.NewCrashableMem()
+	opts := Options{FS: fs, Dir: "log", SegmentBytes: 3 * slotBytes}
+	l := must(Open(opts))
+	g, other := l.Group(1, 1, 0, 0), l.Group(2, 1, 0, 0)
+	for _, padding := range []int{0, 3 * sector, slotBytes, 0, slotBytes, slotBytes, 3 * sector, 0} {
+		before := map[string][]byte{}
+		for _, name := range must(fs.List("log")) {
+			before[name] = contents(fs, "log/"+name)
+		}
+		other.Append(nil, []*raftpb.Entry{entry(other.last()+1, 1, bytes.Repeat([]byte{1}, padding))})
+		fill(g, 1)
+		for _, name := range []string{l.current.name(), l.current.name() + markSuffix} {
+			data := contents(fs, "log/"+name)
+			old := append(before[name], make([]byte, len(data))...)
+			for at := 0; at < len(data); at += sector {
+				end := min(at+sector, len(data))
+				for fault, damaged := range map[string][]byte{
+					"zeros":        slices.Concat(data[:at], make([]byte, end-at), data[end:]),
+					"a lost write": slices.Concat(data[:at], old[at:end], data[end:]),
+					"a cut":        data[:at],
+				} {
+					opts.FS = afterPowerCut(fs)
+					replace(opts.FS, "log/"+name, damaged)
+					if opened, err := Open(opts); !errors.Is(err, ErrCorrupt) && (err != nil || !holdsAll(opened, g.last())) {
+						t.Fatalf("%s at byte %d of %s lost entry %d, with the error %v", fault, at, name, g.last(), err)
+					}
+				}
+			}
+		}
 	}
 }
 

@@ -64,8 +64,9 @@ func (l *Log) recover() error {
 		}
 		data = append(data[:last.offset(from)], slices.Concat(copied[:end-from], data[min(last.offset(end), int64(len(data))):])...)
 	}
-	// A file that ends in its trailer is whole. It was copied before the mark was, and is merely an older log.
-	if end < marked && !bytes.HasPrefix(data[last.offset(end):], last.trailer(end)) {
+	// A file that ends in its trailer was copied before the mark was, and is merely an older log. But if it also has the
+	// trailer that the mark expects, the earlier one is in a block that the disk failed to overwrite.
+	if end < marked && (!last.hasTrailer(data, end) || last.hasTrailer(data, marked)) {
 		return last.corrupt(end, "a frame that had been synced is cut short or fails its checksum")
 	}
 	if err := last.rewrite(data, unsure, end); err != nil {
@@ -123,6 +124,11 @@ func (s *segment) rewrite(data []byte, from, to uint64) error {
 		return err
 	}
 	return s.file.SyncData()
+}
+
+// hasTrailer reports whether a write ended at a position, given the file's contents.
+func (s *segment) hasTrailer(data []byte, position uint64) bool {
+	return position-s.start < uint64(len(data)-segmentHeaderBytes) && bytes.HasPrefix(data[s.offset(position):], s.trailer(position))
 }
 
 // wasSynced looks in rest, which starts with a bad frame at position, for a frame written after that one was
