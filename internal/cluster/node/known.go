@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -86,6 +88,22 @@ func worthSaving(saved, k *pb.Known) bool {
 		!sameNodes(saved.Nodes, k.Nodes) || len(saved.Unrecorded) != len(k.Unrecorded) ||
 		saved.Meta.GetRange().GetGeneration() != k.Meta.GetRange().GetGeneration() ||
 		k.Policy.Horizon-saved.Policy.Horizon > drift
+}
+
+// saveKnown writes what is known to disk if it has changed materially.
+func (m *member) saveKnown() error {
+	if !worthSaving(m.saved.Load(), m.known.Load()) {
+		return nil
+	}
+	_, err := sched.WithLock(context.Background(), m.saving, func() (*pb.Known, error) {
+		known := m.known.Load()
+		err := m.write(knownFile, known)
+		if err == nil {
+			m.saved.Store(known)
+		}
+		return nil, err
+	})
+	return err
 }
 
 // learn replaces what is known with change's result, and puts it in force.

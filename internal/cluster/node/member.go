@@ -66,6 +66,9 @@ type member struct {
 	known   atomic.Pointer[pb.Known]
 	mu      sync.Mutex
 	waiting []*waiter
+	// saved is what the disk has of that. It is replaced under saving.
+	saved  atomic.Pointer[pb.Known]
+	saving sched.Mutex
 	// stranger is the last node to have sent a packet without being known, or 0.
 	stranger atomic.Uint32
 	// accounted is how many nodes were known when neither they nor --join led to any more, or 0. None is ever forgotten.
@@ -89,8 +92,10 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
 		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), soleAsks: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
+		saving: sched.NewMutex(cfg.Runtime), turns: turns{lock: sched.NewMutex(cfg.Runtime)},
 	}
 	m.known.Store(known)
+	m.saved.Store(known)
 	if m.self().GetToken() != id.Token {
 		return n.folder.damaged(knownFile, "belongs to another node")
 	}
@@ -108,6 +113,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	}
 	m.copied.Store(m.sealBroken())
 	m.loadGuess()
+	m.loadTurn()
 	m.records = meta.New(m.rt, m.router)
 	m.announcer = announce.New(announce.Config{
 		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,

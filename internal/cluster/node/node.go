@@ -102,6 +102,9 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = rt.WithCancel(context.Background())
 	if id.Cluster == 0 {
+		if err := n.loadReservation(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
 		n.tasks.Go(n.keepJoining)
 		return n, nil
 	}

@@ -29,7 +29,10 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		return &pb.ControlResult{}, nil
 	case *pb.Control_Meet_:
 		m.hear(op.Meet)
-		rival := m.turns.grant(op.Meet.GetTurn(), m.rt.Mono(), m.known.Load().Nodes)
+		rival, err := m.answerTurn(ctx, op.Meet.GetTurn())
+		if err != nil {
+			return nil, err
+		}
 		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other turns
 		news.Turn = rival
 		return &pb.ControlResult{Meet: news}, nil

@@ -42,7 +42,6 @@ type reporter struct {
 
 	due, fullDue, busyUntil time.Duration
 	failingSince            time.Duration // 0 if the last report arrived
-	saved                   *pb.Known
 	saveFailed              bool
 	// reached says that a report has arrived since the node started.
 	reached bool
@@ -51,7 +50,7 @@ type reporter struct {
 }
 
 func newReporter(m *member) *reporter {
-	return &reporter{member: m, saved: m.known.Load(), revision: m.self().Revision, reported: map[uint64]*pb.Route{}}
+	return &reporter{member: m, revision: m.self().Revision, reported: map[uint64]*pb.Route{}}
 }
 
 func (r *reporter) run() {
@@ -118,7 +117,7 @@ func (r *reporter) round() {
 	}
 	r.save()
 	for _, w := range waiting {
-		w.err, w.usersUnsaved = err, r.saveFailed && r.saved.Edition.GetUsers() != r.known.Load().Edition.GetUsers()
+		w.err, w.usersUnsaved = err, r.saveFailed && r.saved.Load().Edition.GetUsers() != r.known.Load().Edition.GetUsers()
 		w.ended.Notify()
 	}
 	if err != nil {
@@ -250,16 +249,10 @@ func (m *member) fullReport(ctx context.Context) (*pb.Report, error) {
 	return &pb.Report{Status: status, Ranges: led, Full: true}, err
 }
 
-// save writes what is known to disk if it has changed materially. A full disk must not stop the node.
+// save only warns if it fails, for a full disk must not stop the node.
 func (r *reporter) save() {
-	known := r.known.Load()
-	if !worthSaving(r.saved, known) {
-		return
-	}
-	err := r.write(knownFile, known)
-	if err == nil {
-		r.saved = known
-	} else if !r.saveFailed {
+	err := r.saveKnown()
+	if err != nil && !r.saveFailed {
 		r.log.Warn("cannot save what is known of the cluster", "error", err)
 	}
 	r.saveFailed = err != nil

@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,6 +14,20 @@ import (
 // Runs of Init whose founders overlap must not each get some of them. So a run reserves all of its founders before any
 // enters the cluster, and the node that leads it enters first. A reservation needs no release and no timer:
 // it stands for as long as that node says that it is starting the cluster, or belongs to it.
+
+// reservedFile holds a reservation through a restart. A member ignores it.
+const reservedFile = "reserved"
+
+func (n *Node) loadReservation() error {
+	r := &pb.Bootstrap{}
+	err := n.folder.read(reservedFile, r)
+	if err == nil {
+		n.reserved = r
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
 
 // reserveAll takes the first few founders one by one, in an order that all runs share, so that one of them gets through.
 func (n *Node) reserveAll(ctx context.Context, plan *pb.Bootstrap) error {
@@ -44,11 +60,11 @@ func (n *Node) reserve(ctx context.Context, b *pb.Bootstrap) error {
 		if m := n.member.Load(); m != nil {
 			return nil, n.taken(m)
 		}
-		err := n.checkFree(ctx, b.Cluster)
-		if err == nil {
-			n.reserved = &pb.Bootstrap{Step: pb.Bootstrap_INQUIRE, Cluster: b.Cluster, Leader: b.Leader}
+		if err := n.checkFree(ctx, b.Cluster); err != nil {
+			return nil, err
 		}
-		return nil, err
+		n.reserved = &pb.Bootstrap{Step: pb.Bootstrap_INQUIRE, Cluster: b.Cluster, Leader: b.Leader}
+		return nil, n.folder.write(reservedFile, n.reserved)
 	})
 	return err
 }
@@ -68,7 +84,7 @@ func (n *Node) checkFree(ctx context.Context, cluster uint64) error {
 		return pb.Errorf(pb.Code_CONFLICT, "%s is a founder of the cluster that %s is starting", n.cfg.Address, r.Leader)
 	default:
 		return pb.Errorf(pb.Code_CONFLICT, "%s is a founder of the cluster that %s was starting, which does not answer; "+
-			"start that node or, if it is gone for good, restart this one", n.cfg.Address, r.Leader)
+			"start that node or, if it is gone for good, empty the data folder of this one", n.cfg.Address, r.Leader)
 	}
 }
 

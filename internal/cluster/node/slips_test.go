@@ -183,3 +183,96 @@ func TestNoNodeIsGivenUpWhileKeysAreUnaccountedFor(t *testing.T) {
 		l.check(strings.Contains(fmt.Sprint(err), "may have the last copy"), "giving up node %d: %v", voters[0], err)
 	})
 }
+
+// The first call has its turn, and is cut off as it tells of the loss. Meanwhile every other node restarts, and is asked by a second.
+func TestTurnToLoseANodeOutlastsARestart(t *testing.T) {
+	inLab(t, func(l *lab) {
+		two, running := l.twoOffAndNoLeaders()
+		first, others := running[0], running[1:]
+		var told bool
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			told = told || slices.ContainsFunc(req.GetControl().GetMeet().GetNodes(), (*pb.Node).Gone)
+			if told && (from == first.address || to == first.address || req.GetSetNode().GetNode() == two[0]) {
+				return 0, true
+			}
+			return dropPackets(from, to, message)
+		}
+		calls := sched.NewGroup(l.driver)
+		calls.Go(func() { _ = l.lose(first, two[0]) })
+		l.asSoonAs(func() bool { return told })
+		l.restartWithoutLeaders(others)
+		l.refused(l.lose(others[0], two[1]), client.ErrUnavailable)
+		calls.Wait()
+	})
+}
+
+// The first loss is over, and the node that declared it is off.
+func TestLossWithoutTheMetaRangeOutlastsARestart(t *testing.T) {
+	inLab(t, func(l *lab) {
+		two, running := l.twoOffAndNoLeaders()
+		l.must(l.lose(running[0], two[0]))
+		var disks []*vfs.MemFS
+		for _, m := range running { // as a crash would leave them
+			disks = append(disks, vfs.NewMem())
+			_, err := vfs.Clone(m.disk, disks[len(disks)-1], "data", "data")
+			l.must(err)
+		}
+		l.stop(running...)
+		for i, m := range running {
+			m.disk = disks[i]
+		}
+		l.restartWithoutLeaders(running[1:])
+		l.refused(l.lose(running[1], two[1]), client.ErrConflict)
+	})
+}
+
+func dropPackets(_, _ string, message any) (time.Duration, bool) {
+	_, packet := message.(*pb.Packet)
+	return 0, packet
+}
+
+// twoOffAndNoLeaders makes a cluster of seven, stops two voters of a range, and cuts Raft's links between the rest.
+func (l *lab) twoOffAndNoLeaders() (two []uint32, running []*machine) {
+	machines, c := l.cluster(7, client.Settings{})
+	voters := l.ranges(c)[0].Voters
+	l.stop(machines[voters[0]-1], machines[voters[1]-1])
+	l.network.Divert = dropPackets
+	l.driver.Sleep(5 * time.Second)
+	last := machines[voters[2]-1]
+	return voters[:2], append(slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil || m == last }), last)
+}
+
+func (l *lab) restartWithoutLeaders(machines []*machine) {
+	l.stop(machines...)
+	l.start(machines...)
+	l.driver.Sleep(5 * time.Second)
+}
+
+func (l *lab) lose(at *machine, id uint32) error {
+	patient, cancel := l.driver.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return l.client(at).SetNodeState(patient, id, client.Lost)
+}
+
+// The first run has got no further than its own node when the founder that it shares with another restarts.
+func TestReservedFounderOutlastsARestart(t *testing.T) {
+	inLab(t, func(l *lab) {
+		var all []*machine
+		for range 5 {
+			all = append(all, l.add(1)...)
+		}
+		l.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetBootstrap().GetMeta() != nil && to != all[0].address
+		}
+		l.check(l.client(all[:3]...).Init(ctx, client.InitOptions{}) != nil, "init succeeded without its founders")
+		l.driver.Sleep(time.Minute)
+		l.network.Divert = nil
+		l.stop(all[2])
+		l.start(all[2])
+		l.refused(l.client(all[2:]...).Init(ctx, client.InitOptions{}), client.ErrConflict)
+		l.must(l.client(all[:3]...).Init(ctx, client.InitOptions{}))
+		l.healthy(l.client(all[:3]...), active(3)...)
+	})
+}

@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
-	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -14,8 +17,11 @@ import (
 // Two losses that each leave a range a majority can together leave it none, and the meta range may not be there to order
 // them. So voters are given up one at a time. A call needs its turn from most of the nodes that would remain, and any
 // two such majorities share a node. That node gives the next turn only with the news of the last loss.
+// It may restart in between, so it answers only once its disk has both the turn and the news.
 
 const (
+	// turnFile holds the turns that are given, as one.
+	turnFile = "turn"
 	// turnLasts frees the turn of a call that has died. A call uses half of it at most.
 	turnLasts = time.Minute
 	// firstPatience is how long silent nodes are waited for at first. Most clusters that give a node up have some.
@@ -24,8 +30,10 @@ const (
 
 // turns holds the turns that a node has given, which are all for giving up the same node.
 type turns struct {
-	mu    sync.Mutex
+	lock  sched.Mutex
 	given []turn
+	// stored is what turnFile has, or nil.
+	stored *pb.Control_Turn
 }
 
 type turn struct {
@@ -35,11 +43,6 @@ type turn struct {
 
 // grant gives or ends a turn, or returns the one that is in its way.
 func (ts *turns) grant(ask *pb.Control_Turn, now time.Duration, nodes []*pb.Node) (rival *pb.Control_Turn) {
-	if ask == nil {
-		return nil
-	}
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
 	ts.given = slices.DeleteFunc(ts.given, func(t turn) bool {
 		n := meta.FindNode(nodes, t.Node)
 		return t.Call == ask.Call || now >= t.expires || n != nil && n.Gone()
@@ -52,6 +55,53 @@ func (ts *turns) grant(ask *pb.Control_Turn, now time.Duration, nodes []*pb.Node
 		ts.given = append(ts.given, turn{ask.CloneVT(), now + turnLasts})
 	}
 	return nil
+}
+
+// asOne returns a turn that stands for all that are given, or nil. No call can end it if there are several.
+func (ts *turns) asOne() *pb.Control_Turn {
+	switch len(ts.given) {
+	case 0:
+		return nil
+	case 1:
+		return ts.given[0].Control_Turn
+	}
+	return &pb.Control_Turn{Node: ts.given[0].Node}
+}
+
+// answerTurn grants a request, if there is one, and returns once a restart would forget neither that nor any loss.
+func (m *member) answerTurn(ctx context.Context, ask *pb.Control_Turn) (rival *pb.Control_Turn, _ error) {
+	if ask == nil {
+		return nil, nil
+	}
+	ts := &m.turns
+	return sched.WithLock(ctx, ts.lock, func() (*pb.Control_Turn, error) {
+		rival := ts.grant(ask, m.rt.Mono(), m.known.Load().Nodes)
+		err := m.saveKnown() // first, since a loss may have ended the stored turn
+		one := ts.asOne()
+		switch {
+		case err != nil, proto.Equal(one, ts.stored):
+			return rival, err
+		case one == nil:
+			err = m.node.folder.remove(turnFile)
+		default:
+			err = m.write(turnFile, one)
+		}
+		if ts.stored = one; err != nil {
+			ts.stored = &pb.Control_Turn{} // the file may have either
+		}
+		return rival, err
+	})
+}
+
+// loadTurn takes up the turn that an earlier life gave. It lasts as if it had been given now.
+func (m *member) loadTurn() {
+	stored := &pb.Control_Turn{}
+	if err := m.node.folder.read(turnFile, stored); errors.Is(err, fs.ErrNotExist) {
+		return
+	} else if err != nil { // a turn for no node is in the way of every other
+		m.log.Warn("cannot read which node was being given up", "error", err)
+	}
+	m.turns.stored, m.turns.given = stored, []turn{{stored, m.rt.Mono() + turnLasts}}
 }
 
 // takeTurn returns nil once no node but id can be given up, and spare has passed with every earlier loss counted.
@@ -79,10 +129,10 @@ func (m *member) takeTurn(ctx context.Context, id uint32, spare func([]*pb.Node)
 	}
 }
 
-// tellMost reports whether most of the nodes but one have had this node's news.
+// tellMost reports whether most of the nodes but one have stored this node's news.
 func (m *member) tellMost(ctx context.Context, but uint32) bool {
 	for patience := firstPatience; patience <= callTimeout; patience *= 4 {
-		if v := m.canvass(ctx, but, nil, patience); v.most(v.answered) {
+		if v := m.canvass(ctx, but, &pb.Control_Turn{Call: m.rt.Uint64()}, patience); v.most(v.answered) {
 			return true
 		}
 	}
@@ -98,7 +148,7 @@ type votes struct {
 
 func (v votes) most(count int) bool { return 2*count > v.asked }
 
-// canvass swaps news with every active node but one, and passes on a request for a turn if there is one.
+// canvass swaps news with every active node but one, and passes on a request to give or end a turn.
 func (m *member) canvass(ctx context.Context, but uint32, ask *pb.Control_Turn, patience time.Duration) (v votes) {
 	rest := slices.DeleteFunc(m.activeNodes(), func(n *pb.Node) bool { return n.Id == but })
 	ctx, cancel := m.rt.WithTimeout(ctx, patience)
