@@ -116,14 +116,23 @@ func (c *Client) ClusterID(ctx context.Context) (uint64, error) {
 
 // SetNodeState drains a node, decommissions it, declares it lost, or makes it active again.
 func (c *Client) SetNodeState(ctx context.Context, id uint32, state NodeState) error {
-	if state == Lost { // the node that takes the request may be the one that is cut off
+	return c.setNode(ctx, &pb.SetNode{Node: id, State: pb.Node_State(state)})
+}
+
+// AbandonNode declares a node lost even if ranges are left without a majority. Their keys can then never be read or written again.
+func (c *Client) AbandonNode(ctx context.Context, id uint32) error {
+	return c.setNode(ctx, &pb.SetNode{Node: id, State: pb.Node_LOST, AbandonRanges: true})
+}
+
+func (c *Client) setNode(ctx context.Context, set *pb.SetNode) error {
+	if id := set.Node; set.State == pb.Node_LOST { // the node that takes the request may be the one that is cut off
 		brief, cancel := c.rt.WithTimeout(ctx, min(2*time.Second, c.rt.Remaining(ctx)/4))
 		resp, err := c.router.Node(brief, id, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
 		if cancel(); err == nil && resp.GetHello().GetNode().GetId() == id && !resp.GetHello().Node.Gone() {
 			return failure(ctx, resp.GetHello().Node.NotLost())
 		}
 	}
-	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: id, State: pb.Node_State(state)}}})
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SetNode{SetNode: set}})
 	return err
 }
 

@@ -60,7 +60,7 @@ func nodesCommand(a *app) *cobra.Command {
 }
 
 func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
-	var wait, yes bool
+	var wait, yes, abandon bool
 	cmd := &cobra.Command{
 		Use:     action.verb + " NODE",
 		Short:   action.short,
@@ -70,7 +70,7 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 		RunE: a.connected(func(ctx context.Context, args []string) error {
 			node, err := a.findNode(ctx, args[0])
 			if err == nil && action.state == client.Lost {
-				err = a.declareLost(ctx, node, yes)
+				err = a.declareLost(ctx, node, yes, abandon)
 			} else if err == nil {
 				err = a.client.SetNodeState(ctx, node.ID, action.state)
 			}
@@ -93,6 +93,7 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 	}
 	if action.state == client.Lost {
 		cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+		cmd.Flags().BoolVar(&abandon, "abandon-ranges", false, "even if ranges are left without a majority, and can never serve again")
 	}
 	return cmd
 }

@@ -102,12 +102,15 @@ func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiti
 
 // declareLost gives a node up, and then asks for the operator's word for each node that waits for it.
 // That is about another node's folder, so --yes does not give it.
-func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error {
+func (a *app) declareLost(ctx context.Context, node client.Node, yes, abandon bool) error {
 	waiting, err := a.waitingFor(ctx, node.ID)
 	if err != nil {
 		return err
 	}
 	warning := fmt.Sprintf("node %d at %s can then never return with its disk, and any write that only it still holds is lost", node.ID, node.Address)
+	if abandon {
+		warning += ", as is every key of a range that needs it for a majority"
+	}
 	switch {
 	case yes:
 	case isTerminal(a.stdin):
@@ -118,7 +121,12 @@ func (a *app) declareLost(ctx context.Context, node client.Node, yes bool) error
 	if err != nil {
 		return err
 	}
-	if err := a.client.SetNodeState(ctx, node.ID, client.Lost); errors.Is(err, client.ErrUnavailable) && len(waiting) > 0 {
+	if abandon {
+		err = a.client.AbandonNode(ctx, node.ID)
+	} else {
+		err = a.client.SetNodeState(ctx, node.ID, client.Lost)
+	}
+	if errors.Is(err, client.ErrUnavailable) && len(waiting) > 0 {
 		return fmt.Errorf("%w. Node %d waits for node %d: %s, and then repeat this", err, waiting[0].Node, node.ID, text.TrustAdvice(waiting[0].Node))
 	} else if err != nil {
 		return err

@@ -1368,9 +1368,11 @@ func (*GetPolicy) Descriptor() ([]byte, []int) {
 }
 
 type SetNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	State         Node_State             `protobuf:"varint,2,opt,name=state,proto3,enum=ebb.v1.Node_State" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	State Node_State             `protobuf:"varint,2,opt,name=state,proto3,enum=ebb.v1.Node_State" json:"state,omitempty"`
+	// Declare the node lost even if users' ranges can then never serve again. The second release refuses this field.
+	AbandonRanges bool `protobuf:"varint,3,opt,name=abandon_ranges,json=abandonRanges,proto3" json:"abandon_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1419,13 @@ func (x *SetNode) GetState() Node_State {
 		return x.State
 	}
 	return Node_ACTIVE
+}
+
+func (x *SetNode) GetAbandonRanges() bool {
+	if x != nil {
+		return x.AbandonRanges
+	}
+	return false
 }
 
 type GetStatus struct {
@@ -2500,10 +2509,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12)\n" +
 	"\x06rights\x18\x03 \x01(\v2\x11.ebb.v1.PinRightsR\x06rights\"\v\n" +
-	"\tGetPolicy\"G\n" +
+	"\tGetPolicy\"n\n" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\"\v\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\x12%\n" +
+	"\x0eabandon_ranges\x18\x03 \x01(\bR\rabandonRanges\"\v\n" +
 	"\tGetStatus\"\x80\x02\n" +
 	"\n" +
 	"RangeState\x12#\n" +

@@ -30,7 +30,7 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 	case *pb.Request_DropPin:
 		return &pb.Response{}, m.dropPin(ctx, req, op.DropPin)
 	case *pb.Request_SetNode:
-		return &pb.Response{}, m.setNode(ctx, records, op.SetNode.GetNode(), op.SetNode.GetState())
+		return &pb.Response{}, m.setNode(ctx, records, op.SetNode)
 	case *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser:
 		return m.changeUser(ctx, req)
 	case *pb.Request_ListUsers:
@@ -88,12 +88,12 @@ func (m *member) currentPolicy(ctx context.Context) *pb.Response {
 	return &pb.Response{Result: &pb.Response_Policy{Policy: policy}}
 }
 
-func (m *member) setNode(ctx context.Context, records *meta.DB, id uint32, state pb.Node_State) error {
-	switch state {
+func (m *member) setNode(ctx context.Context, records *meta.DB, set *pb.SetNode) error {
+	switch set.GetState() {
 	case pb.Node_ACTIVE, pb.Node_DRAINING, pb.Node_DECOMMISSIONING:
-		return m.publish(ctx, records.SetNodeState(ctx, id, state))
+		return m.publish(ctx, records.SetNodeState(ctx, set.Node, set.State))
 	case pb.Node_LOST:
-		return m.declareLost(ctx, id)
+		return m.declareLost(ctx, set.Node, set.AbandonRanges)
 	}
 	return pb.Errorf(pb.Code_INVALID, "a node can be made active, draining, decommissioning or lost")
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -12,8 +13,10 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// declareLost gives a node up for good, unless it runs or a range cannot do without it.
-func (m *member) declareLost(ctx context.Context, id uint32) error {
+const abandonAdvice = "; if the disks are gone for good, and those keys with them, add --abandon-ranges"
+
+// declareLost gives a node up for good, unless it runs or a range cannot do without it. With abandon, only the meta range counts.
+func (m *member) declareLost(ctx context.Context, id uint32, abandon bool) error {
 	if meta.FindNode(m.known.Load().Nodes, id) == nil {
 		_ = m.awaitReport(ctx) // in case it has only just joined
 	}
@@ -28,7 +31,7 @@ func (m *member) declareLost(ctx context.Context, id uint32) error {
 		return n.NotLost()
 	default:
 		var err error
-		if held, err = m.rangesOn(ctx, id); err != nil {
+		if held, err = m.rangesOn(ctx, id, abandon); err != nil {
 			return err
 		}
 	}
@@ -80,26 +83,29 @@ func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
 func checkSpare(id uint32, held []*pb.Range, nodes []*pb.Node) error {
 	for _, rg := range held {
 		if !consensus.QuorumOf(rg, func(node uint32) bool { return node != id && !meta.FindNode(nodes, node).Gone() }) {
-			return pb.Errorf(pb.Code_CONFLICT, "range %d would be left without a majority of its replicas, and could never serve again; "+
-				"start node %d with its own folder, and decommission it if it is to go", rg.Id, id)
+			advice := fmt.Sprintf("start node %d with its own folder, and decommission it if it is to go", id)
+			if rg.Id != pb.MetaRange {
+				advice += abandonAdvice
+			}
+			return pb.Errorf(pb.Code_CONFLICT, "range %d would be left without a majority of its replicas, and could never serve again; %s", rg.Id, advice)
 		}
 	}
 	return nil
 }
 
-// rangesOn returns the ranges in which a node votes.
-func (m *member) rangesOn(ctx context.Context, id uint32) (held []*pb.Range, _ error) {
+// rangesOn returns the ranges in which a node votes, or only the meta range among them.
+func (m *member) rangesOn(ctx context.Context, id uint32, onlyMeta bool) (held []*pb.Range, _ error) {
 	note := func(rg *pb.Range) error {
 		if rg.GetId() == 0 {
 			return pb.Errorf(pb.Code_CONFLICT, "no running node has reported the keys %s, so node %d may have the last copy; "+
-				"start the nodes that are down, and try again", keys.Format(rg.GetSpan()), id)
+				"start the nodes that are down, and try again%s", keys.Format(rg.GetSpan()), id, abandonAdvice)
 		}
 		if slices.Contains(rg.Voters(), id) || rg.Swap.GetOut() == id {
 			held = append(held, rg)
 		}
 		return nil
 	}
-	for span := keys.All(); ; {
+	for span := keys.All(); !onlyMeta; {
 		resp, err := m.listRanges(ctx, &pb.ListRanges{Span: span})
 		if err != nil {
 			return nil, err
@@ -111,10 +117,11 @@ func (m *member) rangesOn(ctx context.Context, id uint32) (held []*pb.Range, _ e
 			span = &pb.Span{Start: state.Route.Range.Span.GetEnd()}
 		}
 		if len(span.Start) == 0 {
-			err := note(m.router.Directory().Meta().GetRange())
-			return held, err
+			break
 		}
 	}
+	err := note(m.router.Directory().Meta().GetRange())
+	return held, err
 }
 
 // spreadLoss tells the nodes directly, which ends the turn. If the meta range is down, they pass the word on when they can next report.

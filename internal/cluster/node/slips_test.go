@@ -202,7 +202,8 @@ func TestTurnToLoseANodeOutlastsARestart(t *testing.T) {
 		calls.Go(func() { _ = l.lose(first, two[0]) })
 		l.asSoonAs(func() bool { return told })
 		l.restartWithoutLeaders(others)
-		l.refused(l.lose(others[0], two[1]), client.ErrUnavailable)
+		err := l.lose(others[0], two[1])
+		l.check(strings.Contains(fmt.Sprint(err), "is being given up"), "the second loss gave %v", err)
 		calls.Wait()
 	})
 }

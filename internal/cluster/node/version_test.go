@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,5 +96,58 @@ func TestNewClusterStartsAtTheVersionThatAllHave(t *testing.T) {
 		c := l.client(machines[0])
 		l.must(c.Init(ctx, client.InitOptions{}))
 		l.atVersion(c, nextBuild.Oldest, 2, 3)
+	})
+}
+
+// Two or all of a range's three disks are gone for good. The other ranges should not pay for that.
+func TestDeadRangeDoesNotHoldTheVersion(t *testing.T) {
+	for _, dead := range []int{2, 3} {
+		t.Run(fmt.Sprint(dead), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(9, client.Settings{}, alphabet()...)
+				ranges := l.ranges(c)
+				i := slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Max(r.Voters) > 5 && slices.Min(r.Voters) > 3 })
+				gone := slices.Clone(ranges[i].Voters[:dead])
+				l.stop(machines...)
+				for i, m := range machines {
+					if m.versions = nextBuild; !slices.Contains(gone, uint32(i+1)) {
+						l.start(m)
+					}
+				}
+				l.driver.Sleep(5 * time.Second)
+				for _, n := range l.status(c).Nodes {
+					if n.Waiting != nil {
+						l.must(c.Trust(ctx, *n.Waiting))
+					}
+				}
+				l.atVersion(c, nextBuild.Oldest, slices.Sorted(slices.Values(gone))...)
+				_ = c.SetNodeState(ctx, gone[0], client.Lost) // the first of two is spare
+				err := c.SetNodeState(ctx, gone[1], client.Lost)
+				l.check(errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "--abandon-ranges"), "the second loss gave %v", err)
+				for _, id := range gone {
+					l.must(c.AbandonNode(ctx, id))
+				}
+				l.atVersion(c, nextBuild.Newest)
+				for _, r := range ranges[1:] {
+					key := string(r.Span.Start)
+					if left := slices.DeleteFunc(r.Voters, func(id uint32) bool { return slices.Contains(gone, id) }); len(left) >= 2 {
+						l.expect(c, key, key)
+					} else {
+						_, err := c.Get(ctx, []byte(key))
+						l.refused(err, client.ErrUnavailable)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestMetaRangeIsNeverAbandoned(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{})
+		l.stop(machines[1])
+		l.must(c.AbandonNode(ctx, 2))
+		l.stop(machines[2])
+		l.refused(c.AbandonNode(ctx, 3), client.ErrConflict)
 	})
 }
