@@ -25,9 +25,12 @@ ends in its trailer is whole and merely older. To the released builds a trailer 
 
 The mark's renaming was not synced either, so after a power cut the loss of a new segment's whole file went unnoticed.
 
-**What is left.** Damage to both the last write and the mark, which is another file.
+The trailer opened a hole of its own, which a test of every sector found. If the disk lost the write of a large sync's first block, that block still had the last trailer, and the log passed for an older one.
+Such a file also has a trailer where the mark expects one, which no older copy has. It is now refused.
 
-**Tests.** `TestDamageToTheLastSyncIsNotTakenForATornWrite` flips, cuts and zeroes at every byte, after a kill and after a power cut. `TestDamageToTheLastSyncBeforeAPowerCut` has a small and a large write,
+**What is left.** Damage to both the last write and the mark. They are separate files and share no block, so that takes two faults. A disk that drops every block of a synced write leaves exactly an older log, and counts as an old disk.
+
+**Tests.** `TestDamageToTheLastSyncIsNotTakenForATornWrite` flips, cuts and zeroes at every byte, after a kill and after a power cut. `TestNoFaultInOneSectorLosesAWriteSilently` zeroes, reverts and cuts at each sector of both files. `TestDamageToTheLastSyncBeforeAPowerCut` has a small and a large write,
 and `TestOneOfThreeVotersNoticesDamageAfterPowerLoss` a whole node. The first case passed 75 runs of 75, over its variants. Those kill processes, and do not cut the power.
 
 **Cost.** Twice the fsyncs, and small writes go to disk twice. On a busy virtual disk, the median for 1 KB was 295 µs with one sync, 499 with two at once and 622 with two in a row.

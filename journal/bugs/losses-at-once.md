@@ -18,10 +18,14 @@ the second turn only with the news of the first loss. A call that gets too few g
 | Announce, and then look for other announcements | Two rounds, and both calls refuse without a further rule. |
 | Take the turn from the range's own voters | They may be the nodes that are off, while the directory still knows the range. |
 
-**What it assumes.** Turns are in memory, so the shared node must not restart in the seconds between one call's turn and its news. A node of the second release grants every turn.
+**Nor was that, beside a restart.** Turns were in memory, and a node answered the news of a loss before it had saved it. If the shared nodes restarted, a second loss passed, even after the first had succeeded.
+A node now answers only once its disk has both. A stored turn lasts a minute from the next start. Refusing turns for a while after each start would have needed no file, but nodes are often given up just then.
 
-**Tests.** `TestLossesAtOnceLeaveAMajority` and `TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority`.
+**What is left.** A call that is cut off just as it tells of its loss ends with an unknown outcome. If it is not repeated, and its node stays out of reach for a minute, its turn ends and another loss can pass. Both count once that node is back.
+A turn without an end would instead block every loss for as long as that node is dead. In a cluster that is cut exactly in half, each half can give up a running node of the other. A node of the second release grants every turn.
 
-**Cost.** A node that still votes somewhere cannot be given up while half of the other nodes are down. Each loss takes two more rounds, of 125 ms each beside a silent node.
+**Tests.** `TestLossesAtOnceLeaveAMajority`, `TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority`, `TestTurnToLoseANodeOutlastsARestart` and `TestLossWithoutTheMetaRangeOutlastsARestart`.
+
+**Cost.** A node that still votes somewhere cannot be given up while half of the other nodes are down. Each loss takes two more rounds, of 125 ms each beside a silent node, and two small writes on every node.
 
 **A swap.** The guard also counted only the voters that a move would end with, though a quorum needs the old majority too until it is over. It now uses the quorum rule of Raft's own group. An independent model suspected that from reading, and `TestLossCountsBothMajoritiesOfASwap` shows it.

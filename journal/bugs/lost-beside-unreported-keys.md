@@ -10,4 +10,4 @@
 
 **Test.** `TestNoNodeIsGivenUpWhileKeysAreUnaccountedFor`.
 
-**Cost.** A cluster that has lost all three disks of a range can declare no more nodes lost.
+**Cost.** A cluster that has lost all three disks of a range must [abandon it](dead-range-holds-the-version.md) to declare any node lost.

@@ -12,10 +12,10 @@ Nodes that are split already are told that the folders must be emptied.
 
 **That was not enough** for runs with different founders, whose lowest tokens differ. Each took some of the shared nodes, and neither could be finished.
 A run now reserves every founder before any enters, and its own node enters first (`node/reserve.go`). A reserved node that is asked by another run asks the first run's node whether it still means to go on.
-A timer would either free the founders of a slow run, or hold up the repeat of a failed one. Reservations are in memory: a founder that restarts during an interrupted `init` is free for another.
+A timer would either free the founders of a slow run, or hold up the repeat of a failed one. Reservations were first kept in memory. A founder that restarted during an interrupted `init` was then taken by another, and the first could never finish. They are now in a file, so a founder whose leader is gone for good must be emptied.
 Founders that include a node of the second release have only the lowest token as their lock.
 
-**Tests.** `TestInitsAtOnceMakeOneCluster`, `TestInitsWithDifferentFoundersSplitNothing` and `TestFoundersOfAnInterruptedInitAreKeptForIt`.
+**Tests.** `TestInitsAtOnceMakeOneCluster`, `TestInitsWithDifferentFoundersSplitNothing`, `TestFoundersOfAnInterruptedInitAreKeptForIt` and `TestReservedFounderOutlastsARestart`.
 `TestInterruptedInitIsFinishedAtAnotherNode` now loses the message that makes a founder enter, and not its reservation, without which nothing is begun.
 
 **Cost.** Up to 17 more round trips one after another in `ebb init`, and one more call to each founder.

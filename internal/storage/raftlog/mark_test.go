@@ -74,7 +74,7 @@ func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
 		fill(g, 1)
 		for _, name := range []string{l.current.name(), l.current.name() + markSuffix} {
 			data := contents(fs, "log/"+name)
-			old := append(before[name], make([]byte, len(data))...)
+			old := slices.Concat(before[name], make([]byte, len(data)))
 			for at := 0; at < len(data); at += sector {
 				end := min(at+sector, len(data))
 				for fault, damaged := range map[string][]byte{
