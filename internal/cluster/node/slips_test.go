@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Every machine runs `ebb init` against its own node, as a start-up script would.
@@ -184,27 +186,63 @@ func TestNoNodeIsGivenUpWhileKeysAreUnaccountedFor(t *testing.T) {
 	})
 }
 
-// The first call has its turn, and is cut off as it tells of the loss. Meanwhile every other node restarts, and is asked by a second.
+// cutShort starts a loss whose node is cut off just as it tells the others, and which its client does not repeat.
+func (l *lab) cutShort(at *machine, id uint32) (call *sched.Group) {
+	var told bool
+	l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		req, _ := message.(*pb.Request)
+		told = told || slices.ContainsFunc(req.GetControl().GetMeet().GetNodes(), (*pb.Node).Gone)
+		if told && (from == at.address || to == at.address || req.GetSetNode().GetNode() == id) {
+			return 0, true
+		}
+		return dropPackets(from, to, message)
+	}
+	call = sched.NewGroup(l.driver)
+	call.Go(func() { _ = l.lose(at, id) })
+	l.asSoonAs(func() bool { return told })
+	return call
+}
+
 func TestTurnToLoseANodeOutlastsARestart(t *testing.T) {
 	inLab(t, func(l *lab) {
 		two, running := l.twoOffAndNoLeaders()
-		first, others := running[0], running[1:]
-		var told bool
-		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			told = told || slices.ContainsFunc(req.GetControl().GetMeet().GetNodes(), (*pb.Node).Gone)
-			if told && (from == first.address || to == first.address || req.GetSetNode().GetNode() == two[0]) {
-				return 0, true
-			}
-			return dropPackets(from, to, message)
-		}
-		calls := sched.NewGroup(l.driver)
-		calls.Go(func() { _ = l.lose(first, two[0]) })
-		l.asSoonAs(func() bool { return told })
-		l.restartWithoutLeaders(others)
-		err := l.lose(others[0], two[1])
+		first := l.cutShort(running[0], two[0])
+		l.restartWithoutLeaders(running[1:])
+		err := l.lose(running[1], two[1])
 		l.check(strings.Contains(fmt.Sprint(err), "is being given up"), "the second loss gave %v", err)
-		calls.Wait()
+		first.Wait()
+	})
+}
+
+func TestLossThatWasCutShortIsForgottenAfterAMinute(t *testing.T) {
+	var verdict error
+	inLab(t, func(l *lab) {
+		two, running := l.twoOffAndNoLeaders()
+		l.cutShort(running[0], two[0]).Wait()
+		l.driver.Sleep(time.Minute)
+		if l.lose(running[1], two[1]) == nil {
+			verdict = errors.New("both nodes are lost")
+		}
+	})
+	knownbug.Shows(t, "^both", verdict)
+}
+
+// Four nodes are cut in half, with an operator on each side who takes the other for dead.
+func TestHalvesGiveUpNoneOfEachOther(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(4, client.Settings{})
+		two := l.ranges(c)[0].Voters[:2]
+		rest := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m == machines[two[0]-1] || m == machines[two[1]-1] })
+		sides := [][]string{{rest[0].address, machines[two[0]-1].address}, {rest[1].address, machines[two[1]-1].address}}
+		for i, side := range sides {
+			sides[i] = append(side, fmt.Sprint("client", l.clients+1+i))
+		}
+		l.network.Divert = func(from, to string, _ any) (time.Duration, bool) {
+			return 0, slices.Contains(sides[0], from) != slices.Contains(sides[0], to)
+		}
+		l.driver.Sleep(5 * time.Second)
+		first, second := l.lose(rest[0], two[1]), l.lose(rest[1], two[0])
+		l.check(first != nil || second != nil, "both nodes are lost")
 	})
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // Two losses that each leave a range a majority can together leave it none, and the meta range may not be there to order
-// them. So voters are given up one at a time. A call needs its turn from most of the nodes that would remain, and any
+// them. So voters are given up one at a time. A call needs its turn from most of the nodes, and any
 // two such majorities share a node. That node gives the next turn only with the news of the last loss.
 // It may restart in between, so it answers only once its disk has both the turn and the news.
 
@@ -109,6 +109,7 @@ func (m *member) takeTurn(ctx context.Context, id uint32, spare func([]*pb.Node)
 	for patience := firstPatience; ; {
 		call := m.rt.Uint64()
 		v := m.canvass(ctx, id, &pb.Control_Turn{Call: call, Node: id}, patience)
+		v.asked++ // the node itself counts against, or each half of a cluster could give up one of the other
 		err := spare(m.known.Load().Nodes)
 		if err == nil && v.most(v.agreed) {
 			return nil
