@@ -202,9 +202,10 @@ func (d *diagnosis) voters(rg *pb.Range) (up int, down []uint32) {
 	return up, down
 }
 
-// stranded reports whether a range has a learner that is down. If that was a voter, the followers may still count on it.
-func (d *diagnosis) stranded(rg *pb.Range) bool {
-	return slices.ContainsFunc(rg.GetMembers(), func(m *pb.Member) bool { return m.Learner && !d.live[m.Node] })
+// short reports whether a range has too few voters, or a member that is down. If a learner was a voter, the followers may still count on it.
+func (d *diagnosis) short(rg *pb.Range) bool {
+	up, _ := d.voters(rg)
+	return up < d.wanted || slices.ContainsFunc(rg.GetMembers(), func(m *pb.Member) bool { return !d.live[m.Node] })
 }
 
 func (d *diagnosis) metaRange(f Facts) {
@@ -213,8 +214,8 @@ func (d *diagnosis) metaRange(f Facts) {
 		why := cmp.Or(d.reasons[pb.MetaRange], "the meta range does not answer")
 		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "%s (%d of its %d nodes are up). Until it is back, "+
 			"other ranges serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
-	} else if rg := f.Meta.GetRange(); len(down) > 0 || d.stranded(rg) {
-		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, len(rg.Members))
+	} else if rg := f.Meta.GetRange(); d.short(rg) {
+		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, max(d.wanted, len(rg.GetMembers())))
 	} else if len(f.metaBehind) > 0 {
 		d.inChange(pb.MetaRange, "the meta range has yet to catch up on %s", text.Nodes(f.metaBehind))
 	}
@@ -245,7 +246,7 @@ func (d *diagnosis) userRange(state *pb.RangeState, settled bool) {
 		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
 	case settled && !d.live[r.Leader]:
 		unavailable("%s", cmp.Or(d.reasons[rg.Id], fmt.Sprintf("range %d (%s) has no leader", rg.Id, keys.Format(rg.Span))))
-	case up < d.wanted || len(down) > 0 || d.stranded(rg):
+	case d.short(rg):
 		d.status.UnderReplicated++
 		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, max(d.wanted, len(rg.Members)))
 	case !settled:

@@ -17,3 +17,17 @@ func TestRangeThatStillCountsALostVoterIsNotHealthy(t *testing.T) {
 		t.Errorf("the status is %v", d.status)
 	}
 }
+
+// A cluster of one grows to three, and the meta range is the last to be copied.
+func TestMetaRangeOfTwoVotersIsNotHealthy(t *testing.T) {
+	for _, members := range [][]*pb.Member{{{Node: 1}}, {{Node: 1}, {Node: 2}}, {{Node: 1}, {Node: 2}, {Node: 3, Learner: true}}} {
+		d := diagnosis{
+			status: &pb.Status{}, live: map[uint32]bool{1: true, 2: true, 3: true}, wanted: 3,
+			counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{},
+		}
+		d.metaRange(Facts{Meta: &pb.Route{Leader: 1, Range: &pb.Range{Id: pb.MetaRange, Members: members}}})
+		if d.counts[pb.Problem_UNDER_REPLICATED] != 1 {
+			t.Errorf("with the members %v, the status is %v", members, d.status)
+		}
+	}
+}
