@@ -1,6 +1,8 @@
 package etcd_test
 
 import (
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -38,4 +40,16 @@ func TestAStoppingNodeAnswersACallThatIsOnItsWay(t *testing.T) {
 	time.AfterFunc(2*time.Second, link.Unlock)
 	c.Terminate(0)
 	check(t, <-answer)
+}
+
+func TestAHalfOpenedConnectionHoldsNoStopUp(t *testing.T) {
+	c := start(t)
+	conn := must(new(net.Dialer).DialContext(patient(t), "tcp", c.Endpoints()[0]))
+	defer func() { _ = conn.Close() }()
+	must(io.WriteString(conn, "PRI"))
+	must(conn.Read(make([]byte, 1))) // the node's settings, after which it waits for the client's
+	began := time.Now()
+	if c.Terminate(0); time.Since(began) > 25*time.Second {
+		t.Errorf("the node took %v to stop", time.Since(began))
+	}
 }

@@ -68,7 +68,7 @@ const streamWorkers = 128
 
 func (f *front) newRPCServer() *grpc.Server {
 	security := newSortedCredentials(f.port.welcome)
-	server := etcdapi.NewServer(grpc.Creds(security), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
+	server := etcdapi.NewServer(grpc.Creds(security), grpc.ConnectionTimeout(greetTimeout), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
 	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{})
 	return server
 }
