@@ -49,6 +49,27 @@ func TestRecordHidesKeysLeftOutsideTheRights(t *testing.T) {
 	s.run("ebb users grant u rewind --prefix a/; ebb undo 1 --yes --token-file token; ebb get a/1")
 }
 
+func TestNoOfferDropsHiddenLeftKeys(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history,rewind --prefix a/")
+	s.run("ebb txn --tag bad put a/1 x put secret/n 1; ebb put a/1 paid; ebb rewind --prefix a/ --only-tag bad --leave secret/ --yes")
+	s.run("ebb rewinds 1").says("Take back those that stay too")
+	if said := s.run("ebb rewinds 1 --token-file token").stdout; strings.Contains(said, "ebb rewind ") {
+		t.Errorf("the user is offered:\n%s", said)
+	}
+	s.run("ebb rewinds --token-file token").says("leaving keys that you may not see")
+}
+
+// The pin of a long list is widened, here over the keys between the user's two prefixes.
+func TestAWidenedPinIsRenewedWithinTheRights(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history --prefix a/ --prefix c/")
+	s.run("seq -f a/%%.0f 151 >keys; seq -f c/%%.0f 151 >>keys; ebb pin add p --keys-from keys --for 1h --token-file token")
+	s.run("ebb pin add p --for 7d --token-file token; ebb pin release p --token-file token")
+}
+
 func TestPartOfAListedRewindIsShownAsPart(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)

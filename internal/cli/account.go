@@ -128,7 +128,7 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 	a.printRediscarded(outcome)
 	if outcome.Listed() > 0 {
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
-		if !job.Partial {
+		if view.SeenWhole(job) {
 			a.printAlternatives(outcome.Alternatives(nil))
 		}
 	}

@@ -149,8 +149,8 @@ func (a *app) showPlan(r client.Rewind) string {
 	if !r.Filter.Empty() {
 		s += ", only " + view.Chosen(r.Filter, a.showTime)
 	}
-	if len(r.Leave) > 0 {
-		s += ", leaving " + view.Spans(r.Leave[:min(len(r.Leave), 2)], len(r.Leave))
+	if left := view.LeftScope(r); left != "" {
+		s += ", leaving " + left
 	}
 	if r.Dependents != client.KeepDependents {
 		s += ", " + view.Dependents(r.Dependents)
@@ -230,8 +230,8 @@ func (a *app) printRewind(r client.Rewind) {
 		t.row("Undoes", r.Undoes)
 	}
 	t.row("Spans", view.Scope(r)+", in "+text.Count(r.Ranges, "range"))
-	if len(r.Leave) > 0 || r.PartialLeave {
-		t.row("Leaving", view.LeftScope(r))
+	if left := view.LeftScope(r); left != "" {
+		t.row("Leaving", left)
 	}
 	t.row("To", a.describe(r.To))
 	if !r.Filter.Empty() {

@@ -37,7 +37,8 @@ func (a asker) policy() (*pb.Response, error) {
 	return a.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: new(pb.GetPolicy)}})
 }
 
-// vetPolicy shows other users' pins as far as u may read their history. A repair looks for damage in what they hold.
+// vetPolicy shows pins as far as u may read their history: a repair looks for damage in what they hold, and a renewal names their spans.
+// An owner who may read none of a pin still sees it, so as to release it.
 func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp, err := node.policy()
 	if err != nil {
@@ -46,8 +47,11 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp = resp.CloneVT()
 	policy := resp.GetPolicy()
 	for _, pin := range policy.Pins {
-		if pin.Partial = pin.Owner != u.Name && !u.Can(pb.Grant_HISTORY, pin.Spans...); pin.Partial {
-			pin.Spans = keys.Common(pin.Spans, u.spans[pb.Grant_HISTORY])
+		if u.Can(pb.Grant_HISTORY, pin.Spans...) {
+			continue
+		}
+		if visible := keys.Common(pin.Spans, u.spans[pb.Grant_HISTORY]); len(visible) > 0 || pin.Owner != u.Name {
+			pin.Spans, pin.Partial = visible, true
 		}
 	}
 	policy.Pins = slices.DeleteFunc(policy.Pins, func(pin *pb.Pin) bool { return len(pin.Spans) == 0 })

@@ -41,7 +41,7 @@ func (v *visit) conflicts(r client.Rewind) (*changeList, error) {
 		listing := v.db.RewindChanges(v.ctx, r.ID, o)
 		return view.Conflicts(v.ctx, v.db, r, listing.All()), listing
 	})
-	if err != nil || r.Partial || !v.mayRewind(r.Spans) {
+	if err != nil || !view.SeenWhole(r) || !v.mayRewind(r.Spans) {
 		return list, err
 	}
 	elsewhere := slices.DeleteFunc(v.Params("tick"), func(key string) bool {

@@ -14,6 +14,7 @@ type record struct {
 	client.Rewind
 	Link, UndoesLink       link
 	Scope, Chosen, State   string
+	Left                   string
 	Asked, Back, Committed *moment
 	// Choice is what it does with dependents, unless it keeps them.
 	Choice string
@@ -35,7 +36,7 @@ func (v *visit) record(r client.Rewind) record {
 		troubles = append(troubles, trouble{v.moment(s.At), view.Setback(s)})
 	}
 	shown := record{
-		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), State: view.Phase(r),
+		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: view.Phase(r),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
 	}
 	if !r.Filter.Empty() {
@@ -117,7 +118,7 @@ func (v *visit) job() error {
 	switch {
 	case v.Param("transactions") != "":
 		var again *client.RewindPlan
-		if head.Allowed && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
+		if head.Allowed && view.SeenWhole(r) && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 			again = new(view.PlanOf(r))
 		}
 		return v.listTransactions(again, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
@@ -143,7 +144,7 @@ type undoRow struct {
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans)}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
-	if r.Phase == client.Failed && !r.Partial && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
+	if r.Phase == client.Failed && view.SeenWhole(r) && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 		h.Again = new(planLink(view.PlanOf(r)))
 	}
 	if !r.Committed() {
@@ -169,7 +170,7 @@ func (v *visit) result(r client.Rewind, head jobHead) error {
 		return err
 	}
 	account := map[string]any{"Outcome": outcome, "Listed": self.With("transactions", "1"), "Keys": self.With("keys", "1")}
-	if head.Allowed && !head.Undone {
+	if head.Allowed && view.SeenWhole(r) && !head.Undone {
 		account["Alternatives"] = alternatives(outcome.Alternatives(nil))
 	}
 	if err := v.add("account", account); err != nil {

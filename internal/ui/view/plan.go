@@ -19,6 +19,9 @@ func PlanOf(r client.Rewind) client.RewindPlan {
 	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, Dependents: r.Dependents}
 }
 
+// SeenWhole reports whether a rewind's record hides none of its plan, so that another can be made from it.
+func SeenWhole(r client.Rewind) bool { return !r.Partial && !r.PartialLeave }
+
 // Scope names the keys of a rewind's record.
 func Scope(r client.Rewind) string {
 	if r.ListedKeys > 0 && !r.Partial {
@@ -206,7 +209,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer("Go back to before the first of the chosen writes", func(plan *client.RewindPlan) { plan.To = p.FirstEarlier - 1 })
 	}
 	if p != nil && len(p.Unpinned) > 0 && o.Account.Outside == o.Account.Unchecked {
-		offer("If all else that those transactions wrote may stay, leave every key that is not pinned", func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, p.Unpinned) })
+		offer("If all else that those transactions wrote may stay, leave every key that is not pinned, which takes the history right over them", func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, p.Unpinned) })
 		return all
 	}
 	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {

@@ -78,7 +78,7 @@ func FreezeScope(f client.Freeze) string { return scope(f.Spans, f.Partial) }
 // PinScope names the keys of a pin.
 func PinScope(p client.Pin) string { return scope(p.Spans, p.Partial) }
 
-// LeftScope names the keys that a rewind leaves.
+// LeftScope names the keys that a rewind leaves, or returns "".
 func LeftScope(r client.Rewind) string { return scope(r.Leave, r.PartialLeave) }
 
 func scope(spans []client.Span, partial bool) string {
