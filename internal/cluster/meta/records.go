@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -31,14 +32,17 @@ const (
 var errUnseeded = pb.Errorf(pb.Code_UNAVAILABLE,
 	"the cluster's start has not finished; if `ebb init` was interrupted, run it again with the same arguments")
 
-// Seed writes a new cluster's first records, for a call of Init. It changes nothing if there are records already.
+// Seed writes a new cluster's first records, for a call of Init. It changes nothing if there are records already,
+// and fails with CONFLICT if they have other settings.
 func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings *pb.Settings, nextRange uint64) error {
+	settings = WithDefaults(settings)
 	return db.Update(ctx, func(tx *Tx) error {
 		e, err := tx.Get(settingsKey)
-		if err != nil || e.At != 0 {
+		if err != nil {
 			return err
+		} else if e.At != 0 {
+			return checkSeeded(e, settings)
 		}
-		settings := WithDefaults(settings)
 		tx.PutMessage(settingsKey, settings)
 		tx.putInt(horizonKey, max(0, tx.at-settings.Retention))
 		tx.putInt(pacedKey, tx.at)
@@ -49,6 +53,14 @@ func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings 
 		}
 		return nil
 	})
+}
+
+func checkSeeded(e Entry, wanted *pb.Settings) error {
+	stored, err := Decode[pb.Settings](e)
+	if err == nil && !proto.Equal(overlay(wanted, stored), stored) {
+		return pb.Errorf(pb.Code_CONFLICT, "another `ebb init` has started the cluster with other settings; `ebb settings` shows and changes them")
+	}
+	return err
 }
 
 // SeededBy reports whether it was this call of Init that wrote the first records.

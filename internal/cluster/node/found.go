@@ -96,7 +96,9 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.records.Seed(ctx, init.GetCall(), founders, plan.Settings, ranges[len(ranges)-1].Id+1); err != nil {
+	if err := m.records.Seed(ctx, init.GetCall(), founders, plan.Settings, ranges[len(ranges)-1].Id+1); pb.Is(err, pb.Code_CONFLICT) {
+		return nil, err
+	} else if err != nil {
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the new cluster's records could not be written; run `ebb init` again: %v", err)
 	}
 	return m, nil

@@ -40,6 +40,21 @@ func TestInitsAtOnceMakeOneCluster(t *testing.T) {
 	})
 }
 
+func TestInitsAtOnceDropNoSettings(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		retentions, outcomes := []time.Duration{time.Hour, 72 * time.Hour}, make([]error, 2)
+		sched.Parallel(l.driver, 2, 2, func(i int) {
+			outcomes[i] = l.client(machines...).Init(ctx, client.InitOptions{Settings: client.Settings{Retention: retentions[i]}})
+		})
+		won := slices.Index(outcomes, nil)
+		l.check(won >= 0, "both failed: %v", outcomes)
+		l.refused(outcomes[1-won], client.ErrConflict)
+		retention := l.status(l.client(machines...)).Policy.Retention
+		l.check(retention == retentions[won], "the retention is %v, want %v", retention, retentions[won])
+	})
+}
+
 // The runs share two founders, and each reaches one of those first.
 func TestInitsWithDifferentFoundersSplitNothing(t *testing.T) {
 	for _, ends := range [][2]int{{0, 3}, {3, 0}, {1, 2}} {
