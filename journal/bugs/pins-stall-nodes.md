@@ -17,5 +17,8 @@ Users had the same product, so a large user can grow only while all take under 1
 
 **Tests.** `TestCheckingAPinnedReadSortsNothing`, `TestPinIndexEqualsAskingEachPinOfEachKey`, `TestPinsWithinTheLimitsStaySmall`, `TestPinsThatCannotBeWidenedAreLimited` and `TestGrantsAreLimitedInBytes`.
 
-**What is left.** A new leader that finds them, or cannot read the records, widens the large pins that an earlier build stored, a few at a time (`TestLargePinsOfTheSecondReleaseAreWidened`). Without that, a cluster
-which 140 of them had stalled stayed so after its upgrade. With it, one with 100 was healthy in 17 s, though its nodes of 256 MiB peaked at 932. Widening only after a failed first read left one with 100 unhealthy. Those outside the window keep their size, and must be released by name. Large pins that are added at the same moment each count the total without the others.
+**What is left.** A leader that finds them, or cannot read the records, widens the large pins that an earlier build stored, a few at a time (`TestLargePinsOfTheSecondReleaseAreWidened`). Without that, a cluster
+which 140 of them had stalled stayed so after its upgrade. With it, one with 100 was healthy in 17 s, though its nodes of 256 MiB peaked at 932. Widening only after a failed first read left one with 100 unhealthy. At first only a new leader looked, and so missed those that older nodes stored during the upgrade. `TestLeaderWidensLargePins` has both moments, with and without a failing read.
+
+Those outside the window keep their size, and must be released by name (`TestLargePinOutsideTheWindowKeepsItsSize` is expected to fail). Their keys are all that says which history exists, and cannot be said in fewer bytes.
+Dropping some would lose history. Widening would claim history that has gone: replicas would refuse to read it, but new pins, repairs and the client's search for damage go by the pins, and so do clients of the second release. Large pins that are added at the same moment each count the total without the others.

@@ -29,8 +29,10 @@ type rig struct {
 	leavesAtGreeting, left atomic.Bool
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{t: t, db: metatest.New(t)}
+func newRig(t *testing.T) *rig { return rigOver(t, metatest.New(t)) }
+
+func rigOver(t *testing.T, db *meta.DB) *rig {
+	r := &rig{t: t, db: db}
 	r.term.Store(1)
 	tasks := sched.NewGroup(sched.Real)
 	t.Cleanup(tasks.Wait)

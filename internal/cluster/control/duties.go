@@ -44,12 +44,7 @@ func (l *leader) run() {
 		if records == nil && !l.leadsAfter(5*recheck) {
 			return
 		}
-		// The pins may be what is too large to read, now or on a later try.
-		if records == nil || records.HasLargePins() {
-			if err := l.Meta.ShrinkPins(l.ctx, 5*roundTimeout); err != nil {
-				l.Logger.Debug("large pins have not all been widened", "error", err)
-			}
-		}
+		l.widenPins()
 	}
 	l.Logger.Info("leading the meta range", "term", l.term)
 	tasks.Go(func() {
@@ -67,6 +62,7 @@ func (l *leader) run() {
 	tasks.Go(func() {
 		for l.leadsAfter(tickEvery) {
 			l.step("calling silent nodes", l.callSilent)
+			l.widenPins()
 		}
 	})
 	for last, pause := began, firstTick; l.leadsAfter(pause); pause = min(l.Runtime.Mono()-began, tickEvery) {

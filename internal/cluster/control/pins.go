@@ -1,0 +1,12 @@
+package control
+
+// widenPins widens the large pins of the second release, which its nodes may store until they are upgraded.
+// If the records cannot be read, such pins may be why.
+func (l *leader) widenPins() {
+	if records, err := l.recent(); err == nil && !records.HasLargePins() {
+		return
+	}
+	if err := l.Meta.ShrinkPins(l.ctx, 5*roundTimeout); err != nil {
+		l.Logger.Debug("large pins have not all been widened", "error", err)
+	}
+}
