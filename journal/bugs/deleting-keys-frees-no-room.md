@@ -24,7 +24,7 @@ A small snapshot only writes a deletion over the old data. The node had 12 MiB f
 | Pebble tries a compaction that has failed again at once, ahead of any that we ask for. So the one that would free the room never runs. | Under half a reserve, or while compactions find no room, every snapshot is ingested and cuts the old data out of its tables. That needs no compaction. | `TestEmptySnapshotsMakeRoomWhereNothingCanBeCompacted` |
 | Pebble's estimate of what a deletion covers leaves out the rest of level 0, where up to three memtables can lie for ever. | A disk that is short compacts a table of level 0 that has deletions and lies over others. | `TestShortDiskGetsBackWhatIsClearedInLevel0` |
 | The log kept 160 MiB that nobody needed, and could have kept 450 with its spare files. | On a spent disk, or while compactions find no room, it keeps one segment and no spares. | `TestLogGivesUpItsRoomOnAFullDisk` |
-| The node said that it was full at 100 MiB free, and its next flush took it to 23. | What is not yet flushed counts as used. | None of its own |
+| The node said that it was full at 100 MiB free, and its next flush took it to 23. | What is not yet flushed counts as used. | `TestWhatIsNotYetFlushedCountsAsUsed` |
 
 Shortening the log as soon as the disk is full would only let users' data take that room too. Lowering the floor would not help the compaction that rewrites dead data, which is the one that Pebble picks.
 

@@ -248,3 +248,46 @@ func TestDeletingMakesRoomOnANodeThatIsLeftBehind(t *testing.T) {
 		})
 	}
 }
+
+// fillUp takes every free byte of a node's disk, for good.
+func (r *rig) fillUp(node int) {
+	filler, err := os.CreateTemp(r.DataDir(node), "filler")
+	r.must(err)
+	for chunk := make([]byte, mib); err == nil; {
+		_, err = filler.Write(chunk)
+	}
+	r.must(filler.Close())
+}
+
+// Another program takes the last byte of every disk, and then what the nodes' logs give up.
+func TestDeletingMakesRoomOnDisksThatAnotherProgramHasFilled(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
+			l := onSmallDisks(t, 1600*mib)
+			l.load(50_000, 8*kib, numbered("a"))
+			l.load(25_000, 8*kib, numbered("b"))
+			for range 4 {
+				time.Sleep(2 * time.Second)
+				for i := range 3 {
+					l.fillUp(i)
+				}
+			}
+			l.eventually(10*time.Second, l.refused)
+			for i := 0; restart && i < 3; i++ {
+				l.Terminate(i)
+				l.must(l.Restart(i))
+				l.must(l.AwaitReady(t.Context(), i))
+			}
+			l.eventually(10*time.Second, func() error {
+				_, err := l.Txn(t.Context(), client.Txn{Then: []client.Write{client.DeleteSpan(client.All())}})
+				return err
+			})
+			clear(l.allowed)
+			_, err := l.Configure(t.Context(), client.Settings{Retention: 2 * time.Second})
+			l.must(err)
+			t.Logf("writes resumed after %v", l.eventually(2*time.Minute, func() error { return l.write(100, "probe") }))
+			l.eventually(time.Minute, l.healthy)
+			l.audit()
+		})
+	}
+}

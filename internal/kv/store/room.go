@@ -20,6 +20,8 @@ import (
 //	1/4          users' deletes: the disk is SPENT, and the log gives up all that it can
 //	1/8          compactions
 //	0            flushes; the log and the manifest go on into the ballast
+//
+// Half of the reserve is held in files, so another program alone can make the disk FULL but not SPENT.
 
 const (
 	// The reserve grows with the data, as its compactions do, and is at most a quarter of the disk.
@@ -127,6 +129,10 @@ func (s *Store) measureRoom() (r room, ok bool) {
 	}
 	r.starved = r.short() && s.engine.Starved()
 	s.engine.SetRoom(r.reserve/8, r.short())
+	if s.disk.ballast != nil {
+		// With less data than that, no deleting could get the reserve back.
+		s.disk.ballast.Reserve(min(r.reserve/2, 2*r.data))
+	}
 	return r, true
 }
 

@@ -2,9 +2,13 @@ package store
 
 import (
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 func TestRoomLevels(t *testing.T) {
@@ -18,6 +22,40 @@ func TestRoomLevels(t *testing.T) {
 	} {
 		if level = (room{free: step.free, reserve: 800}).level(level); level != step.want {
 			t.Fatalf("with %d free the level is %v, want %v", step.free, level, step.want)
+		}
+	}
+}
+
+// steadyDisk always has a GiB free.
+type steadyDisk struct{ vfs.FS }
+
+func (steadyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 4 << 30}, nil
+}
+
+func TestWhatIsNotYetFlushedCountsAsUsed(t *testing.T) {
+	s := &Store{disk: disk{fs: steadyDisk{vfs.NewMem()}}}
+	var err error
+	if s.engine, err = mvcc.Open(mvcc.Options{FS: s.disk.fs, Dir: "data", Memory: 256 << 20}); err != nil {
+		t.Fatal(err)
+	}
+	defer s.engine.Close()
+	used := func() uint64 {
+		r, _ := s.measureRoom()
+		return 1<<30 - r.free
+	}
+	const value = 100 << 10 // the first memtable has room for it
+	batch := s.engine.NewBatch()
+	batch.Write(mvcc.User, []byte("k"), 1, mvcc.Stored{Exists: true, Value: make([]byte, value)})
+	if err := batch.Commit(); err != nil || used() < value {
+		t.Fatalf("before the flush, %d bytes count as used: %v", used(), err)
+	}
+	if err := s.engine.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	for began := time.Now(); used() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("after the flush, %d bytes still count", used())
 		}
 	}
 }

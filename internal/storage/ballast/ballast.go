@@ -3,7 +3,7 @@
 // A node refuses users' writes long before its disk is full, but it must go on logging promises and
 // elections in order to serve reads. So it holds some space in files of no content, and gives one up
 // whenever such a write finds no room. They are many and small, because the other program may take
-// most of each.
+// most of each. A larger reserve (reserve.go) goes first, and lets deleting make room.
 package ballast
 
 import (
@@ -30,12 +30,16 @@ type FS struct {
 	mu sync.Mutex
 	// The pieces from held up are known not to exist.
 	held int
+
+	reserve reserve
 }
 
 // New keeps the ballast in dir. Once it is used up, a write calls wait and tries again, until wait returns false.
-// Files that are exempt are left to fail: large ones, whose writer deletes them and tries again.
+// Files that are exempt draw only on the reserve, and then fail: large ones, whose writer deletes them and tries again.
 func New(fs vfs.FS, dir string, exempt func(name string) bool, wait func() bool) *FS {
-	return &FS{FS: fs, dir: dir, exempt: exempt, wait: wait, held: pieces}
+	b := &FS{FS: fs, dir: dir, exempt: exempt, wait: wait, held: pieces}
+	b.findReserve()
+	return b
 }
 
 // Unwrap returns the file system beneath.
@@ -57,12 +61,17 @@ func (fs *FS) Fill() error {
 	fs.mu.Unlock()
 	err := fs.MkdirAll(fs.dir, 0o700)
 	for i := 0; i < pieces && err == nil; i++ {
-		var f vfs.File
-		if f, err = fs.FS.OpenReadWrite(fs.piece(i), vfs.WriteCategoryUnspecified); err == nil {
-			err = errors.Join(f.Preallocate(0, pieceBytes), f.Close())
-		}
+		err = fs.allocate(fs.piece(i), pieceBytes)
 	}
 	return err
+}
+
+func (fs *FS) allocate(name string, bytes int64) error {
+	f, err := fs.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Preallocate(0, bytes), f.Close())
 }
 
 // release frees a piece, if there is one.
@@ -78,25 +87,28 @@ func (fs *FS) release() bool {
 }
 
 // retry reports whether an operation that ended with err should be tried again.
-func (fs *FS) retry(err error) bool { return fs.Draw(err) || noRoom(err) && fs.wait() }
+func (fs *FS) retry(err error, exempt bool) bool {
+	if exempt {
+		return noRoom(err) && fs.releaseReserve()
+	}
+	return fs.Draw(err) || noRoom(err) && fs.wait()
+}
 
 // Draw frees a piece if err is for lack of room, and reports whether it has.
-func (fs *FS) Draw(err error) bool { return noRoom(err) && fs.release() }
+func (fs *FS) Draw(err error) bool { return noRoom(err) && (fs.releaseReserve() || fs.release()) }
 
 func noRoom(err error) bool { return vfs.IsNoSpaceError(err) || errors.Is(err, syscall.EDQUOT) }
 
 func (fs *FS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	f, err := open()
-	if fs.exempt(name) {
-		return f, err
-	}
-	for fs.retry(err) {
+	exempt := fs.exempt(name)
+	for fs.retry(err, exempt) {
 		f, err = open()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return file{f, fs}, nil
+	return file{f, fs, exempt}, nil
 }
 
 // Create makes a file.
@@ -112,7 +124,8 @@ func (fs *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ..
 // file never repeats a sync, since one that fails may have dropped the data.
 type file struct {
 	vfs.File
-	fs *FS
+	fs     *FS
+	exempt bool
 }
 
 func (f file) Write(p []byte) (int, error) {
@@ -124,7 +137,7 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f file) insist(write func(done int) (int, error)) (done int, err error) {
-	for again := true; again; again = f.fs.retry(err) {
+	for again := true; again; again = f.fs.retry(err, f.exempt) {
 		var n int
 		n, err = write(done)
 		done += n
