@@ -60,7 +60,8 @@ func (fs *FS) Reserve(bytes uint64) {
 	r, wanted := &fs.reserve, bytes/reservePieceBytes
 	for range reserveStep {
 		// One piece too many is kept, so that a size that wavers makes no work.
-		if held := r.held.Load(); !(held > wanted+1 && fs.releaseReserve() || held < wanted && fs.growReserve()) {
+		held := r.held.Load()
+		if moved := held > wanted+1 && fs.releaseReserve() || held < wanted && fs.growReserve(); !moved {
 			return
 		}
 	}
