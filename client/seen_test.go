@@ -66,3 +66,20 @@ func TestNoBurstSlipsInBeforeAConfirmedRewindCommits(t *testing.T) {
 		p.Close()
 	}
 }
+
+func TestAConfirmedRewindOfAListCountsOnlyItsKeys(t *testing.T) {
+	s := newSpace(t, c, 100)
+	plan := client.RewindPlan{To: s.set("app", map[int]string{0: "good"})}
+	for i := range client.MaxRewindSpans + 1 {
+		plan.Spans = append(plan.Spans, client.Key(s.key(2*i)))
+	}
+	s.set("bad", map[int]string{0: "bad"})
+	p, between := s.preview(plan), map[int]string{}
+	for i := range 200 {
+		between[2*i+1] = "good"
+	}
+	s.set("app", between)
+	before := s.rows(client.Current)
+	s.rewind(p.Confirmed())
+	s.same(s.rows(client.Current), append([]string{"0=good"}, before[1:]...))
+}

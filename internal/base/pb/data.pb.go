@@ -2466,9 +2466,12 @@ func (x *Census) GetLastChosen() int64 {
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag and in no order.
 // With Page.limit it may stop at the first.
 type ActivityQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Width         int64                  `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Width int64                  `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	// If set, it counts only the listed keys that the range has staged for this attempt of a rewind. It needs cluster version 3.
+	Job           uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint64 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2516,20 @@ func (x *ActivityQuery) GetFrom() int64 {
 func (x *ActivityQuery) GetWidth() int64 {
 	if x != nil {
 		return x.Width
+	}
+	return 0
+}
+
+func (x *ActivityQuery) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ActivityQuery) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -3453,10 +3470,12 @@ const file_data_proto_rawDesc = "" +
 	"\tconcerned\x18\x03 \x01(\x04R\tconcerned\x12\x1c\n" +
 	"\treturning\x18\x04 \x01(\x04R\treturning\x12\x1f\n" +
 	"\vlast_chosen\x18\x05 \x01(\x03R\n" +
-	"lastChosen\"9\n" +
+	"lastChosen\"e\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\x03R\x05width\"\x8f\x04\n" +
+	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\x8f\x04\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +

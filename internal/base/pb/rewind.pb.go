@@ -122,8 +122,10 @@ type Job struct {
 	// How often it has been taken over. That tells apart two coordinators on one node.
 	Takeovers uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// How many rounds of exceptions the undecided attempt has begun to tell the ranges. It came with cluster version 3.
-	Rounds        uint64 `protobuf:"varint,45,opt,name=rounds,proto3" json:"rounds,omitempty"`
-	Seen          *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
+	Rounds uint64 `protobuf:"varint,45,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	Seen   *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
+	// When the latest attempt began to fence, which is before any timestamp that it can commit at. It came with cluster version 3.
+	FencingSince  int64 `protobuf:"varint,46,opt,name=fencing_since,json=fencingSince,proto3" json:"fencing_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *Job) GetSeen() *Seen {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Job) GetFencingSince() int64 {
+	if x != nil {
+		return x.FencingSince
+	}
+	return 0
 }
 
 // Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
@@ -986,7 +995,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xfb\a\n" +
+	"rule.proto\"\xa0\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1019,7 +1028,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x04list\x18\x1d \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12\x1c\n" +
 	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12\x16\n" +
 	"\x06rounds\x18- \x01(\x04R\x06rounds\x12 \n" +
-	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\"T\n" +
+	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\x12#\n" +
+	"\rfencing_since\x18. \x01(\x03R\ffencingSince\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +

@@ -52,6 +52,7 @@ func (m *Job) CloneVT() *Job {
 	r.Takeovers = m.Takeovers
 	r.Rounds = m.Rounds
 	r.Seen = m.Seen.CloneVT()
+	r.FencingSince = m.FencingSince
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -328,6 +329,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencingSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencingSince))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Rounds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rounds))
@@ -1229,6 +1237,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.Rounds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rounds))
+	}
+	if m.FencingSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencingSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2209,6 +2220,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rounds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencingSince", wireType)
+			}
+			m.FencingSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencingSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4303,6 +4333,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rounds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencingSince", wireType)
+			}
+			m.FencingSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencingSince |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,15 +46,16 @@ func (p *Plan) reachOf(job *pb.Job) []*pb.Span {
 	return keys.Common(keys.Subtract(job.Spans, job.Leave), p.extent)
 }
 
-// reachOfAll returns that for several, and a timestamp no later than at that is before any of them did.
-func (p *Plan) reachOfAll(jobs []*pb.Job, at int64) (spans []*pb.Span, before int64) {
+// reachOfAll returns that for several.
+func (p *Plan) reachOfAll(jobs []*pb.Job) (spans []*pb.Span) {
 	for _, job := range jobs {
-		if reach := p.reachOf(job); len(reach) > 0 {
-			spans, at = append(spans, reach...), min(at, cmp.Or(job.At, job.Requested)-1)
-		}
+		spans = append(spans, p.reachOf(job)...)
 	}
-	return keys.Normalize(spans), at
+	return keys.Normalize(spans)
 }
+
+// before returns a timestamp as of which a rewind had switched nothing.
+func before(job *pb.Job) int64 { return cmp.Or(job.At, job.FencingSince, job.Requested) - 1 }
 
 // ruleOutPatience bounds a search that only spares the undo a wait.
 const ruleOutPatience = 250 * time.Millisecond
@@ -62,7 +63,7 @@ const ruleOutPatience = 250 * time.Millisecond
 // ruleOut takes the keys of some rewinds out of the extent, if it can soon tell that the plan's transactions wrote none of them.
 // It reads the past, and so waits for no fence.
 func (p *Plan) ruleOut(ctx context.Context, jobs []*pb.Job) {
-	spans, _ := p.reachOfAll(jobs, 0)
+	spans := p.reachOfAll(jobs)
 	if len(spans) == 0 {
 		return
 	}

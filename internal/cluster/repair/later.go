@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -117,10 +118,7 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 			return pb.Errorf(pb.Code_CONFLICT, "rewind %d, which started earlier, may be switching other writes of the same transactions", job.Id)
 		}
 	}
-	ask := func(ctx context.Context) error {
-		spans, before := p.reachOfAll(jobs, at)
-		return p.askSwitched(ctx, Reading{spans, at}, before)
-	}
+	ask := func(ctx context.Context) error { return p.askReached(ctx, jobs, at) }
 	if fenced || p.sought {
 		return ask(ctx)
 	}
@@ -135,6 +133,22 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 		p.locate(ctx, pinned, p.extent)
 	}
 	return ask(ctx)
+}
+
+// askReached is askSwitched for the keys that some rewinds reach. Each key is read only from the first of them that
+// reaches it, since a pin may hold that one's keys for longer than the others'.
+func (p *Plan) askReached(ctx context.Context, jobs []*pb.Job, at int64) error {
+	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *pb.Job) int { return cmp.Compare(before(a), before(b)) })
+	shares := make([][]*pb.Span, len(jobs))
+	var taken []*pb.Span
+	for i, job := range jobs {
+		if shares[i] = keys.Subtract(p.reachOf(job), taken); len(shares[i]) > 0 {
+			taken = keys.Normalize(append(taken, shares[i]...))
+		}
+	}
+	return p.parallel(ctx, len(jobs), readers, func(ctx context.Context, i int) error {
+		return p.askSwitched(ctx, Reading{shares[i], at}, before(jobs[i]))
+	})
 }
 
 // takeSwitched makes an exception of each transaction of which a later rewind has switched a write the same way. If the undo

@@ -10,7 +10,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestAnUndoBringsBackNoHalf(t *testing.T) {
@@ -228,21 +227,23 @@ func TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays(t *testing.T) {
 	}
 }
 
-// The other rewind has switched nothing, and may yet commit at any time since it was asked for.
-func TestUndoIsRefusedBesideARewindThatHasRunForAWholeWindow(t *testing.T) {
-	s := newStore(t, "m")
-	to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
-	s.commit("bad", put("invoice/1", "9000"), put("secret/1", "9000"))
-	s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
-	undo, running := undoOf(s.now), &pb.Job{Id: 2, Spans: everything, Rule: &pb.Rule{}, Requested: s.now + 1}
-	undo.Spans, undo.Later = invoices, func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{running}, nil }
-	s.now += 100
-	s.views[1].Threshold = s.now - 10
-	p := s.planOf(undo)
-	defer p.Close()
-	err := p.Advance(t.Context(), s.now)
-	if err == nil {
-		err = p.Solve(t.Context())
+func TestAnUndoNeedsOnlyTheHistoryThatLaterRewindsCouldHaveChanged(t *testing.T) {
+	for _, pinnedOne := range []bool{false, true} {
+		s := newStore(t, "m", "t")
+		to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
+		s.commit("bad", put("invoice/1", "9000"), put("secret/1", "9000"))
+		s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+		// One rewind has been running for the whole window. Another committed before it, in keys that keep their history.
+		undo := undoOf(s.now)
+		later := []*pb.Job{{Id: 2, Spans: everything, Rule: &pb.Rule{}, Requested: s.now + 1, FencingSince: s.now + 95}}
+		if pinnedOne {
+			later = append(later, &pb.Job{Id: 3, Spans: []*pb.Span{s.views[2].Span}, Rule: &pb.Rule{}, At: s.now + 2})
+		}
+		undo.Spans, undo.Later = invoices, func(context.Context, int64, int64) ([]*pb.Job, error) { return slices.Clone(later), nil }
+		s.now += 100
+		s.views[1].Threshold = s.now - 10
+		if a := s.apply(4, undo).Account(); a.Undone != 1 || s.get("invoice/1") != "9000" {
+			t.Errorf("the account is %v", a)
+		}
 	}
-	knownbug.Shows(t, "a later rewind may have switched .* its history is gone", err)
 }

@@ -16,7 +16,8 @@ type Written struct {
 }
 
 // Count adds to w what was written after from, in each reading up to its own timestamp. If it fails, it adds nothing.
-func (e *Env) Count(ctx context.Context, w *Written, from int64, readings ...Reading) error {
+// With a stage, it counts only the listed keys that the ranges have of its attempt.
+func (e *Env) Count(ctx context.Context, w *Written, from int64, listed *pb.Stage, readings ...Reading) error {
 	var mu sync.Mutex
 	plan, sum := &Plan{env: e}, *w
 	err := plan.parallel(ctx, len(readings), len(readings), func(ctx context.Context, i int) error {
@@ -24,7 +25,7 @@ func (e *Env) Count(ctx context.Context, w *Written, from int64, readings ...Rea
 		if at <= from || len(readings[i].Spans) == 0 {
 			return nil
 		}
-		query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: at - from}}}
+		query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: at - from, Job: listed.GetJob(), Attempt: listed.GetAttempt()}}}
 		return pass{
 			Plan: plan, at: at,
 			query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query },

@@ -58,7 +58,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		}
 		err := c.cfg.Router.Ask(ctx, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
 			lock := &pb.Lock{Id: id, Deadline: deadline, Age: int64(fence.Job), Spans: part, Fence: fence}
-			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: c.watched()}
+			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: c.unseen.upTo}
 			if sparing {
 				prepare.Spare = &pb.Spare{At: r.commit, Began: began, Concerned: keys.Common(concerned, part)}
 			}

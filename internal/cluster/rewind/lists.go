@@ -148,20 +148,11 @@ func (j *Jobs) dropAbandoned(ctx context.Context) error {
 }
 
 // matchList reports whether any listed key existed at the job's time or has been written since. The first usually has.
-func (c *coordinator) matchList(ctx context.Context) (matched bool, _ error) {
-	err := c.eachPiece(ctx, func(points []*pb.Span) (more bool, err error) {
-		matched, err = c.plans.Matches(ctx, points, c.job.To, nil)
-		return !matched, err
-	})
-	return matched, err
-}
-
-// eachPiece passes the listed keys to visit, a piece at a time, for as long as it wants more.
-func (c *coordinator) eachPiece(ctx context.Context, visit func(points []*pb.Span) (more bool, err error)) error {
+func (c *coordinator) matchList(ctx context.Context) (bool, error) {
 	for index := range c.job.List.Pieces {
 		list, err := c.readPiece(ctx, index)
 		if err != nil {
-			return err
+			return false, err
 		}
 		points := make([]*pb.Span, list.Len())
 		for i := range points {
@@ -170,16 +161,17 @@ func (c *coordinator) eachPiece(ctx context.Context, visit func(points []*pb.Spa
 		if points = keys.Common(points, c.asked); len(points) == 0 {
 			continue
 		}
-		if more, err := visit(points); !more || err != nil {
-			return err
+		if matched, err := c.plans.Matches(ctx, points, c.job.To, nil); matched || err != nil {
+			return matched, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // stageList has each range log its listed keys for an attempt.
 func (c *coordinator) stageList(ctx context.Context, attempt uint64) error {
 	c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
+	c.unseen = unseen{}
 	hulls, failed := make([]*pb.Span, c.job.List.Pieces), atomic.Pointer[error]{}
 	var listed, bytes atomic.Uint64
 	sched.Parallel(c.rt, len(hulls), listWidth, func(i int) {

@@ -89,8 +89,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		}
 		c.plan.Job = c.job.Id
 	}
-	for last := sched.Forever; ; {
-		began := c.rt.Mono()
+	return c.untilQuick(func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
 		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
 			return err
@@ -102,7 +101,15 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			c.plan.Begin = c.countRound
 			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
 		}
-		err := c.plan.Stage(ctx, c.staged)
+		return c.plan.Stage(ctx, c.staged)
+	})
+}
+
+// untilQuick repeats a round that reads what has been written since the one before, until the fence may follow.
+func (c *coordinator) untilQuick(round func() error) error {
+	for last := sched.Forever; ; {
+		began := c.rt.Mono()
+		err := round()
 		took := c.rt.Mono() - began
 		if err != nil || took < quickRound || took > last/2 {
 			return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -12,7 +11,8 @@ import (
 
 // A plain rewind discards whatever is in its spans when it commits, which may be long after someone has confirmed its preview.
 // So the coordinator of one that has a Seen counts what has been written since: before each attempt, and again inside its fence.
-// Listed keys are counted only before, since the fence covers other keys too.
+// The spans of a list hold other keys too, so each range picks out the listed ones by the pieces that it has staged. Those may
+// have expired, but the attempt then takes no fence, and the next counts afresh.
 
 // unseen is what has been written since the job's preview, up to a timestamp.
 type unseen struct {
@@ -25,42 +25,33 @@ func (c *coordinator) checkUnseen(ctx context.Context) error {
 	if c.job.Seen == nil {
 		return nil
 	}
-	from, written := max(c.unseen.upTo, c.job.Seen.At), c.unseen.Written
-	c.cfg.Clock.Forward(from)
-	now := c.cfg.Clock.Now()
-	count := func(spans []*pb.Span) (more bool, err error) {
-		return true, c.plans.Count(ctx, &written, from, repair.Reading{Spans: keys.Subtract(spans, c.job.Leave), At: now})
+	if c.job.List == nil {
+		return c.countUnseen(ctx)
 	}
-	var err error
-	if c.job.List != nil {
-		err = c.eachPiece(ctx, count)
-	} else {
-		_, err = count(c.spans)
-	}
-	if err != nil {
-		return err
-	}
-	c.unseen = unseen{written, now}
-	return c.refuseUnseen(written)
+	// This count goes from key to key, so it must leave few for the one inside the fence.
+	return c.untilQuick(func() error { return c.countUnseen(ctx) })
 }
 
-// watched returns the timestamp after which a fence must tell of writes, or 0.
-func (c *coordinator) watched() int64 {
-	if c.job.List != nil {
-		return 0
+func (c *coordinator) countUnseen(ctx context.Context) error {
+	from := max(c.unseen.upTo, c.job.Seen.At)
+	c.cfg.Clock.Forward(from)
+	now := c.cfg.Clock.Now()
+	if err := c.plans.Count(ctx, &c.unseen.Written, from, c.staged, repair.Reading{Spans: c.spans, At: now}); err != nil {
+		return err
 	}
-	return c.unseen.upTo
+	c.unseen.upTo = now
+	return c.refuseUnseen(c.unseen.Written)
 }
 
 // checkFenced is checkUnseen inside the fence. As in decide, nothing that it finds is final.
 func (c *coordinator) checkFenced(fenced []repair.Reading) error {
-	if c.watched() == 0 || len(fenced) == 0 {
+	if c.unseen.upTo == 0 || len(fenced) == 0 {
 		return nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
 	written := c.unseen.Written
-	err := c.plans.Count(ctx, &written, c.unseen.upTo, fenced...)
+	err := c.plans.Count(ctx, &written, c.unseen.upTo, c.staged, fenced...)
 	if err == nil {
 		err = c.refuseUnseen(written)
 	}

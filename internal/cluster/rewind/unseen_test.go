@@ -1,12 +1,10 @@
 package rewind
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestWritesUpToTheFenceCountAgainstThePreview(t *testing.T) {
@@ -31,17 +29,14 @@ func TestWritesUpToTheFenceCountAgainstThePreview(t *testing.T) {
 	}
 }
 
-func TestLastWritesToListedKeysPassThePreviewsBound(t *testing.T) {
-	var verdict error
+func TestLastWritesToListedKeysCountAgainstThePreview(t *testing.T) {
 	simulateAt(t, pb.Version3, 1, 3, func(c *cluster) {
 		list := &pb.KeyList{Id: 1, Pieces: 1, Keys: 1}
 		c.check(c.sendPiece("ann", list, 0, 1) == nil, "the piece was refused")
 		c.when(isPrepare, func() { c.ranges[1].written = []*pb.Bucket{{Tag: "app", Writes: 6, FirstWrite: c.now()}} })
 		job, err := c.try(1, &pb.StartRewind{Spans: span(0, 3), To: c.epoch, List: list, Seen: &pb.Seen{At: c.now(), MostUnseen: 5}})
 		c.check(err == nil, "starting: %v", err)
-		if c.wantEnd(job.Id, pb.Job_DONE, pb.Job_FAILED).Phase == pb.Job_DONE {
-			verdict = errors.New("it discards more writes than its bound")
-		}
+		job = c.wantEnd(job.Id, pb.Job_FAILED)
+		c.check(job.Failure == pb.Code_REFUSED && strings.Contains(job.Detail, "6 writes made since") && !c.fenced(), "got %v", job)
 	})
-	knownbug.Shows(t, "^it discards more", verdict)
 }

@@ -24,6 +24,12 @@ func lists(pieces chain.Exceptions, key []byte) bool {
 	return found
 }
 
+// Listed returns a test of whether a key is one that has been staged for an attempt of a rewind.
+func (r *Reader) Listed(job, attempt uint64) func(key []byte) bool {
+	pieces := r.view.exceptions(&pb.Marker{Job: job, Attempt: attempt})
+	return func(key []byte) bool { return lists(pieces, key) }
+}
+
 // piecesOf returns about how many spans a marker covers within bounds.
 func (v *View) piecesOf(m *pb.Marker, bounds *pb.Span) (n int) {
 	if !m.Rule.GetListed() {

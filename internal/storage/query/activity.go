@@ -25,6 +25,9 @@ func (p *page) activity(q *pb.ActivityQuery) error {
 		return err
 	}
 	c, anyWillDo := &chart{from: from, width: width}, p.request.Limit > 0
+	if q.Job != 0 {
+		return p.scanActivity(c, p.reader.Listed(q.Job, q.Attempt))
+	}
 	whole, err := p.reader.Tally(p.request.Spans, from, p.request.At, false,
 		func(first, last int64) bool { return c.index(first) == c.index(last) },
 		func(run mvcc.Run) bool {
@@ -33,17 +36,20 @@ func (p *page) activity(q *pb.ActivityQuery) error {
 			return c.Bytes < indexPages*p.Bytes && !anyWillDo
 		})
 	if err == nil && !whole && (!anyWillDo || c.writes == 0) {
-		c = &chart{from: from, width: width}
-		err = p.scanActivity(c)
+		return p.scanActivity(&chart{from: from, width: width}, nil)
 	}
 	p.result.Count, p.result.Buckets = c.writes, c.Buckets
 	return err
 }
 
-func (p *page) scanActivity(chart *chart) error {
+// scanActivity counts the wanted keys, or all if that is nil.
+func (p *page) scanActivity(chart *chart, wanted func(key []byte) bool) error {
 	err := p.eachWritten(chart.from, func(c *mvcc.Cursor) bool {
 		if chart.Bytes >= p.Bytes {
 			return false
+		}
+		if wanted != nil && !wanted(c.Key()) {
+			return true
 		}
 		for v := c.Newest(); v.At > chart.from && len(chart.Buckets) <= maxBuckets; v = c.Before(v) {
 			by := c.Load(v)
@@ -55,6 +61,7 @@ func (p *page) scanActivity(chart *chart) error {
 	if err == nil && len(chart.Buckets) > maxBuckets {
 		return pb.Errorf(pb.Code_LIMIT, "one key's activity fills over %d buckets: use wider ones or a shorter time", maxBuckets)
 	}
+	p.result.Count, p.result.Buckets = chart.writes, chart.Buckets
 	return err
 }
 
