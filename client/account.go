@@ -78,6 +78,8 @@ type Transaction struct {
 	Writes []TransactionWrite
 	// Elsewhere counts the keys that it wrote outside them.
 	Elsewhere uint64
+	// Unlisted counts instead those that Writes lacks, if keys in Leave have lost their history. Each is one of those, or outside.
+	Unlisted uint64
 }
 
 // TransactionWrite is one write of a Transaction.
@@ -110,6 +112,10 @@ func transactionOf(t *pb.Transaction) Transaction {
 		out.ID = TransactionID{out.At, w.Transaction}
 		out.Writes = append(out.Writes, write)
 	}
-	out.Elsewhere = count - min(count, listed)
+	if lacking := count - min(count, listed); t.GetLeftGone() {
+		out.Unlisted = lacking
+	} else {
+		out.Elsewhere = lacking
+	}
 	return out
 }

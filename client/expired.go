@@ -24,6 +24,8 @@ var expiredSteps = []time.Duration{10 * time.Minute, 24 * time.Hour}
 type expired struct {
 	keys  uint64
 	first Timestamp
+	// unattributed counts the keys that held a sum or a restored value, whose writers are no longer known.
+	unattributed uint64
 	// unsearched, if it is not 0, is the time before which it may have missed some.
 	unsearched Timestamp
 }
@@ -58,7 +60,7 @@ func (p *Preview) findExpired(ctx context.Context, policy *pb.Policy, edges []ed
 	}
 }
 
-// countHeld adds the keys that as of To held a chosen write of (after, upTo].
+// countHeld adds the keys whose value as of To rests on a chosen write of (after, upTo], or may.
 func (p *Preview) countHeld(ctx context.Context, spans []*pb.Span, after, upTo Timestamp) error {
 	filter := p.meant.Rule.Filter.CloneVT()
 	if filter.Until = rows.Earlier(filter.Until, int64(upTo)); len(spansOf(spans)) == 0 || filter.Until <= int64(after) {
@@ -72,6 +74,7 @@ func (p *Preview) countHeld(ctx context.Context, spans []*pb.Span, after, upTo T
 	}
 	_, err = total(p.client.pages(ctx, q), func(page *pb.PageResult) {
 		p.expired.keys, p.expired.first = p.expired.keys+page.Count, Timestamp(rows.Earlier(int64(p.expired.first), page.FirstWrite))
+		p.expired.unattributed += page.Unattributed
 	})
 	return err
 }

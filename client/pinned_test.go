@@ -100,3 +100,22 @@ func TestWholeRepairIsNeverListedAsCut(t *testing.T) {
 	}
 	s.fails(err, client.ErrTooOld)
 }
+
+func TestAWriteToALeftKeyIsNotListedAsElsewhere(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	to := s.txn("app", s.putOf(0, "due"))
+	s.txn("bad", s.putOf(0, "wrong"), client.Add(s.key(1), 1))
+	s.txn("app", s.putOf(0, "paid"))
+	s.txn("bad", s.putOf(2, "wrong"), client.Add(s.key(1), 1))
+	plan := s.repairOf(to, "bad")
+	plan.Spans, plan.Leave = []client.Span{client.Key(s.key(0)), client.Key(s.key(2))}, []client.Span{client.Key(s.key(1))}
+	_, err := s.Pin(ctx, "damage", plan.Spans, to, time.Hour)
+	s.ok(err)
+	s.outliveWindow(s.key(1), s.txn("app", client.Add(s.key(1), 1)))
+	var listed [][]any
+	for kept, err := range s.previewOnceUnchecked(plan).Transactions(ctx, client.TransactionOptions{}) {
+		s.ok(err)
+		listed = append(listed, []any{kept.Fate, len(kept.Writes), kept.Elsewhere, kept.Unlisted})
+	}
+	s.same(listed, "[[kept 1 0 1]]")
+}

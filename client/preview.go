@@ -296,8 +296,8 @@ func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp
 			return
 		}
 		for rest, left := keys.Clip(meant.switched, &pb.Span{Start: opts.Start}), uint64(opts.Limit); len(rest) > 0; {
-			question := meant.question(at)
-			question.Listing = &pb.PreviewRewind_Changes{Changes: &pb.Page{Spans: rest, Limit: left, Query: q.kind.Query}}
+			question := meant.question(at) // it has the spans, so the listing need only say where among them
+			question.Listing = &pb.PreviewRewind_Changes{Changes: &pb.Page{Spans: []*pb.Span{keys.Hull(rest)}, Limit: left, Query: q.kind.Query}}
 			result, err := c.askPreview(ctx, question)
 			page := result.GetPage()
 			if !yield(page, err) || !page.GetMore() || left > 0 && page.Count >= left {

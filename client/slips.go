@@ -55,6 +55,10 @@ func (p *Preview) slips() (warnings []Warning) {
 	} else if p.expired.unsearched != 0 {
 		add(EarlierUnchecked, "the search for chosen writes that are too old to take back did not finish: there may be some from before %s", hlc.Format(int64(p.expired.unsearched)))
 	}
+	if n := p.expired.unattributed; n > 0 && p.expired.keys == 0 {
+		add(EarlierUnchecked, "%s held a sum or a restored value from before the history kept, so Ebb cannot tell whether earlier writes that the filter chooses are part of it",
+			text.Count(n, "key"))
+	}
 	if len(p.Unmatched) > 0 {
 		add(UnmatchedSpans, "there was no key at that time, and has been no write since, in %s", listFew(p.Unmatched, describeSpan))
 	}
@@ -64,7 +68,7 @@ func (p *Preview) slips() (warnings []Warning) {
 	names := p.UnmatchedNames
 	for _, f := range []Filter{{Tags: names.Tags, TagPrefixes: names.TagPrefixes}, {Users: names.Users}} {
 		if !f.Empty() {
-			add(UnmatchedNames, "the filter chooses no write %s", keys.FormatFilter(f.message()))
+			add(UnmatchedNames, "the filter chooses no write %s after the time to go back to", keys.FormatFilter(f.message()))
 		}
 	}
 	return warnings

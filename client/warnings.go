@@ -53,7 +53,8 @@ const (
 	// RevivesOldKeys is a filtered rewind that would revive keys which the first release deleted. That release kept no
 	// record of span deletes, so a later one may have been meant for them too.
 	RevivesOldKeys
-	// EarlierUnchecked is a filter of tags whose spans could not all be searched, in two seconds, for chosen writes from before the history kept.
+	// EarlierUnchecked is a filter of tags whose spans could not all be searched, in two seconds, for chosen writes from before the history kept,
+	// or have values from then whose writers are not known: sums, and what rewinds restored.
 	EarlierUnchecked
 )
 

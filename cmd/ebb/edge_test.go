@@ -10,7 +10,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // These are about history at the edge of the retention window.
@@ -158,22 +157,40 @@ func TestRewindThatFindsNothingNamesOlderDamage(t *testing.T) {
 	s.exits(3, "ebb rewind --all --only-tag bad --yes").says("which pins hold", "a/", "at least 1 key held")
 }
 
-// The rewind's version has the bad value and its own tag, and the write beneath it is collected.
-func TestOldDamageThatARewindRestoredGoesUnmentioned(t *testing.T) {
+func TestOldDamageBeneathARewindOrAnAddIsMentioned(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.run("ebb put a/old bad --tag bad")
-	s.run("ebb put a/old slip; ebb rewind --prefix a/ --to %s --yes", s.now())
+	bury := func(prefix string) {
+		s.run("ebb put %s/restored/old slip; ebb rewind --prefix %[1]s/restored/ --to %s --yes; ebb add %[1]s/added/old 1", prefix, s.now())
+	}
+	s.run("for k in {before,inside}/{restored,added}/old; do ebb put $k 9000 --tag bad; done")
+	s.run("ebb put repaired/old 1; ebb add repaired/old 9000 --tag bad; ebb rewind --prefix repaired/ --only-tag bad --yes; ebb put repaired/old 2")
+	bury("before")
 	after := s.now()
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
-	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
-	var verdict error
-	if said := s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").stdout; !strings.Contains(said, "earlier_writes") {
-		verdict = fmt.Errorf("no warning of earlier writes in %s", said)
+	s.run("ebb retention 1h")
+	bury("inside")
+	s.run("for k in {before,inside}/{restored,added}/new repaired/new; do ebb put $k bad --tag bad; done")
+	for _, how := range []string{"restored", "added"} {
+		s.run("ebb rewind --prefix inside/%s/ --only-tag bad --dry-run", how).says("at least 1 key held a write that the filter chooses")
+		// The write is found for as long as the range has it, and then the key is one that cannot be checked.
+		s.run("ebb rewind --prefix before/%s/ --only-tag bad --dry-run --json", how).says(`"earlier_`, "1 key held")
 	}
-	s.run("ebb get a/old").prints("bad\n")
-	knownbug.Shows(t, "^no warning", verdict)
+	if said := s.run("ebb rewind --prefix repaired/ --only-tag bad --dry-run --json").stdout; strings.Contains(said, `"earlier_`) {
+		t.Errorf("a key that has been put since is warned of: %s", said)
+	}
+}
+
+func TestWarningsOfATagPastTheWindowAgree(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put old bad --tag first")
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.run("ebb retention 1h; ebb put new bad --tag second")
+	s.run("ebb rewind --all --only-tag first --only-tag second --dry-run").says("at least 1 key held", `no write tagged "first" after the time to go back to`)
 }
 
 func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {

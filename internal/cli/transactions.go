@@ -49,6 +49,9 @@ func appendTransaction(dst []byte, t client.Transaction) []byte {
 	if t.Elsewhere > 0 {
 		why = append(why, "it also wrote "+text.Count(t.Elsewhere, "key")+" outside the spans")
 	}
+	if t.Unlisted > 0 {
+		why = append(why, "it also wrote "+text.Count(t.Unlisted, "key")+" that cannot be listed: left keys whose history is gone, or keys outside the spans")
+	}
 	return fmt.Appendf(dst, "%s\t%s\t%s\t%s\t%s\t%s", t.At, t.Fate, view.Writer(t.Tag, t.User), strings.Join(steps, " "), strings.Join(why, "; "), t.ID)
 }
 
@@ -75,7 +78,7 @@ func stepWord(b []byte) string {
 
 func appendTransactionJSON(dst []byte, t client.Transaction) []byte {
 	dst = appendWriterJSON(fmt.Appendf(dst, `{"id":"%s","fate":"%s"`, t.ID, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
-	dst = fmt.Appendf(dst, `,"elsewhere":%d,"writes":[`, t.Elsewhere)
+	dst = fmt.Appendf(dst, `,"elsewhere":%d,"unlisted":%d,"writes":[`, t.Elsewhere, t.Unlisted)
 	for i, w := range t.Writes {
 		if i > 0 {
 			dst = append(dst, ',')

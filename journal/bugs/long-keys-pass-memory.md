@@ -11,5 +11,4 @@
 **What is left.** Across ranges it peaked at 242 and 246 MiB, and at 283 on a machine with six times more work than cores. The coordinator still copies each key to end its span,
 which may be the rest. That has not been measured. Three callers do not always pass the limit. Eight did in three runs of three, at 266 to 284 MiB, so `TestLongKeysAcrossRangesPassTheMemoryLimit` has eight and is expected to fail.
 
-The same test found that listing a preview's changes sends all the rewind's spans twice with each page. With 100,000 spans in 256 ranges it took minutes, and
-with 12 MiB of spans a node of 256 MiB refuses it as too large. So the test lists only 40 changes, and its long spans take 9 MiB.
+The same test found that [listing a preview's changes](changes-of-many-spans-take-minutes.md) was slow.

@@ -108,7 +108,7 @@ func (c caller) repair(plan client.RewindPlan) error {
 		return err
 	}
 	defer p.Close()
-	for _, err := range p.Changes(c.Context(), client.ChangeOptions{Discarded: true, Limit: 40}).All() {
+	for _, err := range p.Changes(c.Context(), client.ChangeOptions{Discarded: true}).All() {
 		if err != nil {
 			return err
 		}

@@ -2157,8 +2157,8 @@ type ChosenQuery struct {
 	Filter *Filter                `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Leaves out those that a rewind has taken back.
 	InForce bool `protobuf:"varint,3,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
-	// If set, it counts instead the keys that as of from held a chosen write made after this timestamp, and that no rewind has
-	// taken back. Such a write may be older than the history kept. It needs cluster version 3.
+	// If set, it counts instead the keys whose value as of from rests on a chosen write that no rewind has taken back, if the first such
+	// was made after this timestamp. It may be older than the history kept. It needs cluster version 3.
 	HeldAfter     int64 `protobuf:"varint,4,opt,name=held_after,json=heldAfter,proto3" json:"held_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2557,7 +2557,9 @@ type PageResult struct {
 	// With a preview's summary, how many keys come back from a deletion of disk format 1.
 	Format1Revivals uint64 `protobuf:"varint,30,opt,name=format1_revivals,json=format1Revivals,proto3" json:"format1_revivals,omitempty"`
 	// For a history: the time at which the range would have ended it. For what remains of chains: where history starts.
-	Earliest      int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Earliest int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// With ChosenQuery.held_after, the keys whose value rests on writes from before the history kept whose writers are not known.
+	Unattributed  uint64 `protobuf:"varint,51,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2700,6 +2702,13 @@ func (x *PageResult) GetFormat1Revivals() uint64 {
 func (x *PageResult) GetEarliest() int64 {
 	if x != nil {
 		return x.Earliest
+	}
+	return 0
+}
+
+func (x *PageResult) GetUnattributed() uint64 {
+	if x != nil {
+		return x.Unattributed
 	}
 	return 0
 }
@@ -3475,7 +3484,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\x8f\x04\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xb3\x04\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3494,7 +3503,8 @@ const file_data_proto_rawDesc = "" +
 	"\boccupied\x18\x17 \x03(\fR\boccupied\x12&\n" +
 	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\x12)\n" +
 	"\x10format1_revivals\x18\x1e \x01(\x04R\x0fformat1Revivals\x12\x1a\n" +
-	"\bearliest\x182 \x01(\x03R\bearliest\"\xd1\x02\n" +
+	"\bearliest\x182 \x01(\x03R\bearliest\x12\"\n" +
+	"\funattributed\x183 \x01(\x04R\funattributed\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +

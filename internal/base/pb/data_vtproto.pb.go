@@ -790,6 +790,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.Census = m.Census.CloneVT()
 	r.Format1Revivals = m.Format1Revivals
 	r.Earliest = m.Earliest
+	r.Unattributed = m.Unattributed
 	if rhs := m.Resume; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3062,6 +3063,13 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unattributed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unattributed))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Earliest != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earliest))
 		i--
@@ -4612,6 +4620,9 @@ func (m *PageResult) SizeVT() (n int) {
 	}
 	if m.Earliest != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Earliest))
+	}
+	if m.Unattributed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unattributed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10066,6 +10077,25 @@ func (m *PageResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Earliest |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unattributed", wireType)
+			}
+			m.Unattributed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unattributed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16669,6 +16699,25 @@ func (m *PageResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Earliest |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unattributed", wireType)
+			}
+			m.Unattributed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unattributed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

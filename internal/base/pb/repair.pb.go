@@ -511,7 +511,9 @@ type Transaction struct {
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
 	Fate  Transaction_Fate       `protobuf:"varint,2,opt,name=fate,proto3,enum=ebb.v1.Transaction_Fate" json:"fate,omitempty"`
 	// Those in the spans and the left prefixes, in key order.
-	Writes        []*ListedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*ListedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Some of the left keys have lost their history, so writes lacks any that it made there.
+	LeftGone      bool `protobuf:"varint,4,opt,name=left_gone,json=leftGone,proto3" json:"left_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Transaction) GetWrites() []*ListedWrite {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *Transaction) GetLeftGone() bool {
+	if x != nil {
+		return x.LeftGone
+	}
+	return false
 }
 
 // Stage logs a piece of a rewind's exceptions in a range, ahead of the decision. It blocks nobody, and
@@ -920,11 +929,12 @@ const file_repair_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\v2\x12.ebb.v1.PageResultR\x04page\x127\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x13.ebb.v1.TransactionR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
-	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\"\xa2\x01\n" +
+	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\"\xbf\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
-	"\x06writes\x18\x03 \x03(\v2\x13.ebb.v1.ListedWriteR\x06writes\"(\n" +
+	"\x06writes\x18\x03 \x03(\v2\x13.ebb.v1.ListedWriteR\x06writes\x12\x1b\n" +
+	"\tleft_gone\x18\x04 \x01(\bR\bleftGone\"(\n" +
 	"\x04Fate\x12\b\n" +
 	"\x04KEPT\x10\x00\x12\r\n" +
 	"\tDISCARDED\x10\x01\x12\a\n" +

@@ -9,10 +9,10 @@ func Totals(q *pb.Page) bool {
 
 // Sum adds up such pages, in time that follows their size however many tags they have. It does not modify them.
 type Sum struct {
-	count      uint64
-	firstWrite int64
-	occupied   [][]byte
-	chart      Chart
+	count, unattributed uint64
+	firstWrite          int64
+	occupied            [][]byte
+	chart               Chart
 	// Each of summaries has under half the tags of the one before, so that no tag is merged more than a few times.
 	summaries []*pb.Summary
 	bytes     int
@@ -21,6 +21,7 @@ type Sum struct {
 // Add adds a page.
 func (s *Sum) Add(page *pb.PageResult) {
 	s.count, s.firstWrite, s.occupied = s.count+page.Count, Earlier(s.firstWrite, page.FirstWrite), append(s.occupied, page.Occupied...)
+	s.unattributed += page.Unattributed
 	for _, key := range page.Occupied {
 		s.bytes += len(key)
 	}
@@ -54,7 +55,7 @@ func (s *Sum) Summary() *pb.Summary { return sumOf(s.summaries...) }
 
 // Page returns the sum of the pages.
 func (s *Sum) Page() *pb.PageResult {
-	page := &pb.PageResult{Count: s.count, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
+	page := &pb.PageResult{Count: s.count, Unattributed: s.unattributed, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
 	if len(s.summaries) > 0 {
 		page.Summary = s.Summary()
 	}

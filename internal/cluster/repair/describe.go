@@ -106,7 +106,8 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 // errEnough ends a pass that has what it wants.
 var errEnough = errors.New("enough")
 
-// Changes returns the first page of the rewind's changes in the spans of a query.
+// Changes returns the first page of the rewind's changes in the spans of a query. It fills the page from as many
+// ranges as that takes, since each question about a plan carries all of its spans.
 func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, error) {
 	where, excepted := p.atlases()
 	together := 1
@@ -115,21 +116,32 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 			together = conflictStretches
 		}
 	}
-	stretches := where.stretches(keys.Common(query.Spans, p.Spans), together)
-	pages := make([]*pb.PageResult, len(stretches))
-	err := p.parallel(route.Evenly(ctx), len(stretches), together, func(ctx context.Context, i int) (err error) {
-		pages[i], err = p.firstChanges(ctx, stretches[i], query, excepted.within(keys.Hull(stretches[i])))
-		return err
-	})
-	result := &pb.PageResult{At: p.At()}
-	for i, size := 0, 0; err == nil && i < len(pages) && size < p.env.ListingBytes/4; i++ {
-		page := pages[i]
-		result.Changes, result.Count, size = append(result.Changes, page.Changes...), result.Count+page.Count, size+page.SizeVT()
-		if result.More, result.Resume = page.More, page.Resume; len(remainder(stretches[i], page)) > 0 {
-			break
+	result, size := &pb.PageResult{At: p.At()}, 0
+	full := func() bool { return size >= p.env.ListingBytes/4 || query.Limit > 0 && result.Count >= query.Limit }
+	stretches := where.stretches(keys.Common(query.Spans, p.Spans), math.MaxInt)
+	for len(stretches) > 0 && !full() {
+		pages := make([]*pb.PageResult, min(together, len(stretches)))
+		rest := &pb.Page{Limit: query.Limit - min(query.Limit, result.Count), Query: query.Query}
+		err := p.parallel(route.Evenly(ctx), len(pages), together, func(ctx context.Context, i int) (err error) {
+			pages[i], err = p.firstChanges(ctx, stretches[i], rest, excepted.within(keys.Hull(stretches[i])))
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(pages) && !full(); i++ {
+			page := pages[i]
+			result.Changes, result.Count, size = append(result.Changes, page.Changes...), result.Count+page.Count, size+page.SizeVT()
+			if stretches[0] = remainder(stretches[0], page); len(stretches[0]) > 0 {
+				break
+			}
+			stretches = stretches[1:]
 		}
 	}
-	return result, err
+	if result.More = len(stretches) > 0; result.More {
+		result.Resume = stretches[0][0].Start
+	}
+	return result, nil
 }
 
 // conflictStretches is how many stretches are asked for their conflicts at once. Each has few as a rule, and a seek for each.

@@ -163,7 +163,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		} else if p.cuts && !stays {
 			fate = pb.Transaction_CUT
 		}
-		page = append(page, &pb.Transaction{At: t.at, Fate: fate, Writes: inKeyOrder(byTxn[transaction{t.txn &^ chain.Returning, t.at}])})
+		page = append(page, &pb.Transaction{At: t.at, Fate: fate, LeftGone: p.leftGone.Load(), Writes: inKeyOrder(byTxn[transaction{t.txn &^ chain.Returning, t.at}])})
 	}
 	return page, err
 }

@@ -99,3 +99,35 @@ func TestAListDoesNotDependOnSplits(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfChangesIsFilledFromManyRanges(t *testing.T) {
+	const ranges = 40
+	var splits []string
+	for i := 1; i < ranges; i++ {
+		splits = append(splits, numbered("k", 2*i))
+	}
+	s := newStore(t, splits...)
+	to := s.now
+	for i := range 2 * ranges {
+		s.commit("bad", put(numbered("k", i), "wrong"))
+	}
+	p := s.plan(to, pb.Rule_KEEP)
+	s.round(p, 1)
+	for limit, wantPages := range map[uint64]int{0: 1, 7: 12} {
+		listed, pages := 0, 0
+		for rest := everything; len(rest) > 0; pages++ {
+			page, err := p.Changes(t.Context(), &pb.Page{Spans: rest, Limit: limit})
+			s.must(err)
+			for _, change := range page.Changes {
+				if string(change.Key) != numbered("k", listed) {
+					t.Fatalf("change %d is of %s", listed, change.Key)
+				}
+				listed++
+			}
+			rest = remainder(rest, page)
+		}
+		if listed != 2*ranges || pages != wantPages {
+			t.Errorf("with a limit of %d, %d changes take %d pages", limit, listed, pages)
+		}
+	}
+}

@@ -2,8 +2,6 @@ package query
 
 import (
 	"bytes"
-	"slices"
-	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -70,26 +68,6 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
 		}
 	}
-	return err
-}
-
-// held counts the keys that held a chosen write as of a time. No index goes back before the threshold, so it scans,
-// but only the blocks that have versions of the time that it is asked about.
-func (p *page) held(q *pb.ChosenQuery) (err error) {
-	unswitched := sync.OnceValue(func() bool { return p.reader.NoRewind(p.request.Spans, q.From, p.request.At) })
-	walk := mvcc.Walk{Spans: p.request.Spans, After: q.HeldAfter, UpTo: rows.Earlier(q.From, q.Filter.GetUntil()), SeesLater: true, StoredOnly: true, Budget: p.Work}
-	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
-		at := c.Newest().At
-		// A deletion may have been collected in another replica.
-		if s := c.Load(c.Newest()); !s.Exists || s.RewoundTo != 0 || !chain.Chooses(q.Filter, &chain.Writer{Tag: s.Tag, User: s.User}, at) || c.AsOf(q.From).At != at {
-			return true
-		}
-		if unswitched() || !slices.ContainsFunc(c.Chain(q.From, p.request.At).Writes, func(w chain.Write) bool { return w.At == at && !w.On }) {
-			p.result.Count, p.result.FirstWrite = p.result.Count+1, rows.Earlier(p.result.FirstWrite, at)
-		}
-		return true
-	})
-	p.result.More = p.result.Resume != nil
 	return err
 }
 
