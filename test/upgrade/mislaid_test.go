@@ -36,22 +36,19 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 	for i := range nodes {
 		cluster.Terminate(i)
 		check(t, cluster.Restart(i))
-		programs[1].awaitHealth(i == nodes-1)
-	}
-
-	all := []client.Span{client.Prefix([]byte("tenant"))}
-	plan := client.RewindPlan{Spans: all, To: before, Filter: client.Filter{Tags: []string{"bad"}}}
-	// A preview shows when the mending has ended.
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Second) {
-		changes := programs[1].run("rewind", "--prefix", "tenant", "--to", before.String(), "--only-tag", "bad", "--dry-run", "--changes", "--json")
-		if changes == "" {
-			break
-		} else if time.Now().After(deadline) {
-			t.Fatalf("a repair would revive:\n%s", changes)
+		if i < nodes-1 {
+			programs[1].awaitHealth(false)
 		}
 	}
-	if _, err = c.Rewind(ctx, plan); !errors.Is(err, client.ErrNotFound) {
-		check(t, err)
+
+	// The repair is asked for as soon as no node of the last release is left. It is refused until the mending has ended.
+	all := []client.Span{client.Prefix([]byte("tenant"))}
+	plan := client.RewindPlan{Spans: all, To: before, Filter: client.Filter{Tags: []string{"bad"}}}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if _, err = c.Rewind(ctx, plan); !errors.Is(err, client.ErrRefused) || time.Now().After(deadline) {
+			check(t, err)
+			break
+		}
 	}
 	revived, err := c.Scan(ctx, all, client.ScanOptions{}).Collect()
 	if check(t, err); len(revived) > 0 {

@@ -310,7 +310,10 @@ type Settings struct {
 	// How long a node may be silent before its replicas are rebuilt, in microseconds.
 	RepairAfter int64 `protobuf:"varint,3,opt,name=repair_after,json=repairAfter,proto3" json:"repair_after,omitempty"`
 	// The cluster version, which only the meta leader moves. 0 stands for 1.
-	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	// From this timestamp on, every range has the span deletes that the second release's splits mislaid. It is 0 in a cluster
+	// that can have none, and the highest there is until they have been mended. It came with cluster version 3.
+	MendedAt      int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +372,13 @@ func (x *Settings) GetRepairAfter() int64 {
 func (x *Settings) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Settings) GetMendedAt() int64 {
+	if x != nil {
+		return x.MendedAt
 	}
 	return 0
 }
@@ -1775,9 +1785,11 @@ type StoreState struct {
 	// Unset unless some replica is waiting.
 	Waiting *Waiting `protobuf:"bytes,27,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The disk has so little room that settling waits, and the node should be given more replicas only for a repair.
-	ShortOfRoom   bool   `protobuf:"varint,29,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
-	Handovers     uint64 `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
-	Busy          uint64 `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
+	ShortOfRoom bool   `protobuf:"varint,29,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	Handovers   uint64 `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
+	Busy        uint64 `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
+	// The span deletes that the second release's splits mislaid on this node have reached their ranges.
+	Mended        bool `protobuf:"varint,60,opt,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2032,13 @@ func (x *StoreState) GetBusy() uint64 {
 		return x.Busy
 	}
 	return 0
+}
+
+func (x *StoreState) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -2428,13 +2447,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x86\x01\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xa3\x01\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
 	"rangeBytes\x12!\n" +
 	"\frepair_after\x18\x03 \x01(\x03R\vrepairAfter\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\":\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
+	"\tmended_at\x18( \x01(\x03R\bmendedAt\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\"\x97\x01\n" +
@@ -2555,7 +2575,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11FREEZE_UNFINISHED\x10\f\x12\v\n" +
 	"\aFRAGILE\x10\r\x12\x10\n" +
 	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
-	"\x14CERTIFICATE_EXPIRING\x10\x0f\"\xb2\a\n" +
+	"\x14CERTIFICATE_EXPIRING\x10\x0f\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2594,7 +2614,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\x1b \x01(\v2\x0f.ebb.v1.WaitingR\awaiting\x12\"\n" +
 	"\rshort_of_room\x18\x1d \x01(\bR\vshortOfRoom\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
-	"\x04busy\x18\x1f \x01(\x04R\x04busy\"\xd1\x02\n" +
+	"\x04busy\x18\x1f \x01(\x04R\x04busy\x12\x16\n" +
+	"\x06mended\x18< \x01(\bR\x06mended\"\xd1\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +

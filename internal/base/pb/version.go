@@ -1,6 +1,9 @@
 package pb
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // The cluster version says what every node is sure to understand. It only rises, and only once every
 // node runs a build that has the next. So a leader must not log a command, and no node may store a record,
@@ -42,4 +45,15 @@ func (p *Policy) Require(version uint32, feature string) error {
 	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d until every node has run this build; "+
 		"`ebb status` names those that have not: start or upgrade each, or run `ebb nodes lost` for one that is gone for good",
 		feature, version, p.ClusterVersion())
+}
+
+// Unmended is the MendedAt of a cluster that may still have mislaid span deletes.
+const Unmended = math.MaxInt64
+
+// MendedAt returns the timestamp from which no range lacks a span delete that a split of the second release mislaid.
+func (p *Policy) MendedAt() int64 {
+	if p.ClusterVersion() < Version3 {
+		return Unmended
+	}
+	return p.Settings.MendedAt
 }

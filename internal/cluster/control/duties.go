@@ -100,7 +100,7 @@ func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records), l.keyUsers(ctx, records))
+	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records), l.noteMended(ctx, records), l.keyUsers(ctx, records))
 }
 
 func (l *leader) keyUsers(ctx context.Context, records *meta.Snapshot) error {

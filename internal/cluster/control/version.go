@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -39,6 +40,26 @@ func (l *leader) raiseVersion(ctx context.Context, records *meta.Snapshot) error
 		return err
 	}
 	l.Logger.Info("the cluster version has moved", "version", version)
+	return l.publish(ctx)
+}
+
+// noteMended records that the mending of mislaid span deletes has ended, once every node has said so of its own.
+func (l *leader) noteMended(ctx context.Context, records *meta.Snapshot) error {
+	if records.Policy.GetSettings().GetMendedAt() != pb.Unmended {
+		return nil
+	}
+	l.mu.Lock()
+	pending := slices.ContainsFunc(records.Nodes, func(n *pb.Node) bool {
+		return !n.Gone() && !l.picture.heardFrom(l.Runtime.Mono(), n.Id).status.GetStore().GetMended()
+	})
+	l.mu.Unlock()
+	if pending {
+		return nil
+	}
+	// Each report has brought its sender's clock, which had passed the stamps of what it had the ranges log.
+	if err := l.Meta.NoteMended(ctx, l.Clock.Stamp()); err != nil {
+		return err
+	}
 	return l.publish(ctx)
 }
 

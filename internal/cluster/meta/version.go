@@ -29,11 +29,50 @@ func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (
 			return err
 		}
 		unable := func(n *pb.Node) bool { return !n.Gone() && !slices.Contains(able, n.Id) }
-		if raised = w.settings.Version < version && !slices.ContainsFunc(nodes, unable); raised {
-			w.settings.Version = version
-			tx.PutMessage(settingsKey, w.settings)
+		if raised = w.settings.Version < version && !slices.ContainsFunc(nodes, unable); !raised {
+			return nil
 		}
+		if w.settings.Version < pb.Version3 && version >= pb.Version3 {
+			if split, err := tx.hasSplit(); err != nil {
+				return err
+			} else if split {
+				w.settings.MendedAt = pb.Unmended
+			}
+		}
+		w.settings.Version = version
+		tx.PutMessage(settingsKey, w.settings)
 		return nil
 	})
 	return raised && err == nil, err
+}
+
+// HasSplit reports whether any range may have been split since the cluster began.
+func (db *DB) HasSplit(ctx context.Context) (split bool, err error) {
+	err = db.Update(ctx, func(tx *Tx) error {
+		split, err = tx.hasSplit()
+		return err
+	})
+	return split, err
+}
+
+// hasSplit goes by whether any range id has been reserved since Seed.
+func (tx *Tx) hasSplit() (bool, error) {
+	seeded, err := tx.Get(seededByKey)
+	if err != nil {
+		return false, err
+	}
+	reserved, err := tx.Get(nextRangeKey)
+	return reserved.At != seeded.At, err
+}
+
+// NoteMended records that the mislaid span deletes of every node had been mended by a timestamp.
+func (db *DB) NoteMended(ctx context.Context, at int64) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		w, err := tx.window()
+		if err == nil && w.settings.MendedAt == pb.Unmended {
+			w.settings.MendedAt = at
+			tx.PutMessage(settingsKey, w.settings)
+		}
+		return err
+	})
 }

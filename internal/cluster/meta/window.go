@@ -111,7 +111,7 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
-		Version: settings.GetVersion(),
+		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(),
 	})
 }
 
@@ -121,6 +121,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		RangeBytes:  cmp.Or(top.GetRangeBytes(), base.RangeBytes),
 		RepairAfter: cmp.Or(top.GetRepairAfter(), base.RepairAfter),
 		Version:     base.Version,
+		MendedAt:    base.MendedAt,
 	}
 }
 

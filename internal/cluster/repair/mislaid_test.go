@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -55,6 +56,48 @@ func TestMendedSpanDeleteHoldsItsKeys(t *testing.T) {
 	if s.mend(); s.revives(before) {
 		t.Error("the erased key is revived")
 	}
+}
+
+func TestNoRepairRevivesAKeyBeforeTheMending(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "p"))
+	s.commit("wrong", put("z", "wrong"), put("new", "wrong"))
+	settings, split := &pb.Settings{Version: pb.Version2}, true
+	solve := func(p *Plan) *Plan {
+		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: settings} }
+		p.env.HasSplit = func(context.Context) (bool, error) { return split, nil }
+		s.round(p, 9)
+		return p
+	}
+	check := func(name string, spec Spec, refused bool) {
+		if spec.Spans = everything; (solve(s.planOf(spec)).Refusal(nil) == errUnmended) != refused {
+			t.Errorf("%s, with %v: whether it is refused is not %t", name, settings, refused)
+		}
+	}
+	puts := Spec{Spans: everything, To: before, Rule: byTag("wrong", pb.Rule_KEEP)}
+	check("a repair of puts", puts, false)
+	split = false
+	check("a cluster that has never split", Spec{To: before, Rule: byTag("bad", pb.Rule_KEEP)}, false)
+	split = true
+	for _, settings = range []*pb.Settings{settings, {Version: pb.Version3, MendedAt: s.now + 1}, {Version: pb.Version3, MendedAt: pb.Unmended}} {
+		for _, dependents := range []pb.Rule_Dependents{pb.Rule_KEEP, pb.Rule_UNDO, pb.Rule_CUT} {
+			check("a repair of the deletion", Spec{To: before, Rule: byTag("bad", dependents)}, true)
+		}
+	}
+
+	early := solve(s.plan(before, pb.Rule_KEEP))
+	s.mend()
+	s.now++
+	settings.MendedAt, early.Job = s.now, 9
+	if s.must(early.Advance(t.Context(), s.now)); !pb.Is(early.Solve(t.Context()), pb.Code_CONFLICT) {
+		t.Error("a rewind goes on with a plan from before the mending")
+	}
+	if p := solve(s.plan(before, pb.Rule_KEEP)); p.Refusal(nil) != nil || p.Account().Kept != 1 {
+		t.Errorf("after the mending the account is %v, and the refusal %v", p.Account(), p.Refusal(nil))
+	}
+
+	s.apply(1, puts)
+	settings.MendedAt = pb.Unmended
+	check("an undo that brings a key back", undoOf(s.now), true)
 }
 
 func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T) {

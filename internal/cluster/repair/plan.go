@@ -19,6 +19,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -49,6 +50,8 @@ type Env struct {
 	Router  Router
 	// Policy, if set, returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
+	// HasSplit, if set, reports whether the cluster has ever split a range.
+	HasSplit func(context.Context) (bool, error)
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()
@@ -127,6 +130,7 @@ type Plan struct {
 	held, located int64
 	outside
 	format1
+	mislaid
 
 	// exceptions, account and fates are as of the last Solve. If the rewind cuts, fates has the transactions that stay, whole or in part.
 	exceptions bitset
@@ -173,7 +177,7 @@ const readers, wideReaders = 48, 64
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
 	old := p.read
-	p.read = []Reading{{p.Spans, at}}
+	p.read, p.firstRead = []Reading{{p.Spans, at}}, cmp.Or(p.firstRead, at)
 	err := p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)

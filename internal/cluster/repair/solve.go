@@ -40,6 +40,9 @@ func (p *Plan) Solve(ctx context.Context) error {
 	if p.env.version() >= pb.Version3 {
 		p.account.Unchecked = p.unchecked
 	}
+	if err := p.checkMislaid(ctx); err != nil {
+		return err
+	}
 	return p.checkFormat1(ctx)
 }
 
@@ -186,6 +189,8 @@ func (p *Plan) goes(t transaction) bool {
 // Refusal says why the rewind must not commit as last solved, or returns nil. maxDiscards may be nil.
 func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	switch a := p.account; {
+	case p.exposed:
+		return errUnmended
 	case p.Rule.GetDependents() == pb.Rule_CUT || !p.Rule.Selective():
 	case p.namesByTime() && a.Undone+a.Kept+a.Cut > 1:
 		return pb.Errorf(pb.Code_REFUSED, "%s share the timestamp %d: to take back one, name it by the id that the list of transactions gives it; "+

@@ -87,7 +87,10 @@ func New(cfg Config) *Jobs {
 	j := &Jobs{cfg: cfg, maxRunning: maxRunning, maxUploads: maxUploads, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}, waiters: map[uint64][]sched.Signal{}}
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
 	j.previews = &previews{Jobs: j}
-	j.plans = &repair.Env{Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits}
+	j.plans = &repair.Env{
+		Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit,
+		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
+	}
 	if cfg.Simulated {
 		j.plans.Limits, j.maxUploads = repair.SmallLimits, maxRunning // every client there sends lists
 	}

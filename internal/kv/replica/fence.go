@@ -55,6 +55,8 @@ func (r *Replica) concerns(p *pb.Prepare) bool {
 	switch {
 	case keys.Meet(p.Spare.Concerned, p.Lock.Spans):
 		return true
+	case r.env.Window.Policy.MendedAt() == pb.Unmended: // a span delete that has yet to reach the range must learn what it missed
+		return true
 	case r.applied.LastWrite <= p.Since:
 		return false
 	case rule.GetDependents() == pb.Rule_UNDO, !r.changes.Recalls(p.Since), r.changes.erased > p.Since:

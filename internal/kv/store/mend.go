@@ -32,18 +32,19 @@ func (s *Store) mendSpanDeletes() {
 		}
 		batches = append(batches, s.findMislaid()...)
 	}
-	if len(batches) == 0 {
-		return
-	}
-	for {
-		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
-			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
-			return
-		}
+	for len(batches) > 0 && !s.doubt(slices.Concat(batches...)) {
 		if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 			return
 		}
 	}
+	for len(batches) > 0 {
+		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
+			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
+		} else if !sched.Sleep(s.ctx, s.rt, mendEvery) {
+			return
+		}
+	}
+	s.mended.Store(s.ctx.Err() == nil) // a search that was cut short finds too few
 }
 
 // findMislaid returns the records in batches, each from one range.
@@ -67,6 +68,15 @@ func (s *Store) findMislaid() (batches [][]*pb.SpanDelete) {
 	}
 	s.fail(errors.Join(err, reader.Close()))
 	return batches
+}
+
+// doubt reports whether the records have been checked against those of the rewinds.
+func (s *Store) doubt(records []*pb.SpanDelete) (done bool) {
+	err := s.cfg.DoubtMislaid(s.ctx, records)
+	if err != nil {
+		s.cfg.Logger.Debug("mending span deletes", "error", err)
+	}
+	return err == nil
 }
 
 // sendMislaid reports whether every range with keys of some records has logged them.

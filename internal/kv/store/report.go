@@ -17,7 +17,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 	if err := s.checkAside(); err != nil {
 		return nil, err
 	}
-	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes()}
+	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes(), Mended: s.mended.Load()}
 	return state, s.onLoop(func() {
 		env, clock := s.env, s.cfg.Clock
 		if s.diskFull() {

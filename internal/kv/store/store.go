@@ -69,6 +69,8 @@ type Config struct {
 	NewLife func()
 	// NewRangeID returns an id that no range has had.
 	NewRangeID func(context.Context) (uint64, error)
+	// DoubtMislaid sets the UnsureUntil of mislaid span deletes that rewinds should perhaps have switched.
+	DoubtMislaid func(context.Context, []*pb.SpanDelete) error
 	// Coordinator runs the transactions that reach beyond a range.
 	Coordinator replica.Coordinator
 }
@@ -100,6 +102,8 @@ type Store struct {
 	indexed     indexedPins // belongs to the caller of SetPolicy
 	// version is the cluster's, for answers to carry.
 	version atomic.Uint32
+	// mended says that mendSpanDeletes has finished.
+	mended atomic.Bool
 	// gathered is the bytes of the ranges' answers that wide requests hold.
 	gathered atomic.Int64
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.

@@ -15,7 +15,7 @@ import (
 //	ranges     a──────m──────z
 //	mislaid       c───────p        in the left half
 
-// Mislaid returns a range's records that reach past its end, in pieces of a bounded size. Any reader of the engine will do.
+// Mislaid returns what a range's records have past its end, in pieces of a bounded size. Any reader of the engine will do.
 func (r *Reader) Mislaid(of *pb.Range) (found []*pb.SpanDelete, err error) {
 	if len(of.Span.GetEnd()) == 0 {
 		return nil, nil
@@ -23,7 +23,8 @@ func (r *Reader) Mislaid(of *pb.Range) (found []*pb.SpanDelete, err error) {
 	past := &pb.Span{Start: of.Span.End}
 	err = r.eachRecord(spanDeletesFrom(of.Id, 0), spanDeletesFrom(of.Id, math.MaxInt64), false, func(_ []byte, _ int64, d *pb.SpanDelete) error {
 		// A shared set stays within its range.
-		if d.Parts = slices.DeleteFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return p.Within != 0 }); len(clipped(d, past).Parts) > 0 {
+		d.Parts = slices.DeleteFunc(d.Parts, shares)
+		if d = clipped(d, past); len(d.Parts) > 0 {
 			found = append(found, divided(d.CloneVT())...)
 		}
 		return nil
@@ -31,7 +32,11 @@ func (r *Reader) Mislaid(of *pb.Range) (found []*pb.SpanDelete, err error) {
 	return found, err
 }
 
+func shares(p *pb.SpanDelete_Part) bool { return p.Within != 0 }
+
 // MendSpanDelete gives a replica those keys of a mislaid record that it has no record for, or only one from before a switch.
+// The record's UnsureUntil is the last rewind that should perhaps have switched it. If that one's planner asked a replica
+// that lacked the record, it may have spared the range, so a replica's own record is in doubt too.
 // Like a split, it reads what is in the engine and in this batch.
 func (b *Batch) MendSpanDelete(v View, bounds *pb.Span, mislaid *pb.SpanDelete) {
 	d := clipped(mislaid, bounds)
@@ -55,6 +60,13 @@ func (b *Batch) MendSpanDelete(v View, bounds *pb.Span, mislaid *pb.SpanDelete) 
 		outdated := v.dropOutdated(own, d)
 		for _, p := range own.Parts {
 			current = append(current, p.Spans...)
+			meets := func(o *pb.SpanDelete_Part) bool { return keys.Meet(p.Spans, o.Spans) }
+			if max(lastChange(own, p), own.UnsureUntil) < d.UnsureUntil && slices.ContainsFunc(d.Parts, meets) {
+				own.UnsureUntil, outdated = d.UnsureUntil, true
+			}
+		}
+		if !slices.ContainsFunc(own.Parts, shares) { // a shared set is found by the time in its record's name
+			changed = max(changed, own.UnsureUntil)
 		}
 		if !outdated {
 			return nil
@@ -70,8 +82,8 @@ func (b *Batch) MendSpanDelete(v View, bounds *pb.Span, mislaid *pb.SpanDelete) 
 		}
 		// Which rewinds have settled differs between replicas, so any that is later than the record counts as missed.
 		one, changed := clipped(d, bounds), lastChange(d, p)
-		if one.Parts = []*pb.SpanDelete_Part{p}; v.Rewound > changed {
-			one.UnsureUntil = v.Rewound
+		if one.Parts, one.UnsureUntil = []*pb.SpanDelete_Part{p}, max(v.Rewound, d.UnsureUntil); one.UnsureUntil <= changed {
+			one.UnsureUntil = 0
 		}
 		b.check(setSpanDelete(b.batch, v.Range, max(changed, one.UnsureUntil), one))
 	}

@@ -14,6 +14,11 @@ func recordOf(start, end string, switched ...int64) *pb.SpanDelete {
 	return &pb.SpanDelete{At: 10, Parts: []*pb.SpanDelete_Part{{Spans: []*pb.Span{{Start: []byte(start), End: []byte(end)}}, Switched: switched}}}
 }
 
+func unsure(d *pb.SpanDelete, until int64) *pb.SpanDelete {
+	d.UnsureUntil = until
+	return d
+}
+
 func (f *fixture) storeRecord(rangeID uint64, d *pb.SpanDelete) {
 	f.commit(func(b *Batch) { f.must(setSpanDelete(b.batch, rangeID, lastChange(d, d.Parts[0]), d)) })
 }
@@ -33,6 +38,10 @@ func TestMendingASpanDelete(t *testing.T) {
 		{"it has missed a switch", recordOf("m", "q"), recordOf("c", "p", 20), View{Rewound: 20}, "m..p off, p..q on"},
 		{"a marker has yet to switch it", recordOf("m", "p"), recordOf("c", "p", 20), View{Rewound: 30, Markers: pending}, "m..p off"},
 		{"a rewind may have missed it", nil, recordOf("c", "p"), View{Rewound: 30}, "m..p on unsure until 30"},
+		{"a rewind has spared the range", nil, unsure(recordOf("c", "p"), 30), View{}, "m..p on unsure until 30"},
+		{"one has spared a replica that has it", recordOf("m", "p"), unsure(recordOf("c", "p"), 30), View{}, "m..p on unsure until 30"},
+		{"the last rewind has switched it", recordOf("m", "p", 30), unsure(recordOf("c", "p"), 30), View{Rewound: 30}, "m..p off"},
+		{"it was mislaid with its last switch", nil, unsure(recordOf("c", "p", 30), 30), View{Rewound: 30}, "m..p off"},
 		{"its history has gone", nil, recordOf("c", "p"), View{Rewound: 30, Threshold: 10}, ""},
 	} {
 		f := newFixture(t)
@@ -67,7 +76,7 @@ func TestASplitKeepsWhatIsMislaid(t *testing.T) {
 		none, err := r.Mislaid(left)
 		f.must(err)
 		found, err := r.Mislaid(right)
-		if f.must(err); len(none) != 0 || len(found) != 1 || found[0].String() != recordOf("f", "p").String() {
+		if f.must(err); len(none) != 0 || len(found) != 1 || found[0].String() != recordOf("m", "p").String() {
 			t.Errorf("the halves have mislaid %v and %v", none, found)
 		}
 	})

@@ -1,0 +1,50 @@
+package rewind
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// DoubtMislaid gives each span delete that a split of the second release mislaid, as its UnsureUntil, the last rewind that should
+// perhaps have switched it. Its range cannot tell, since a rewind that saw nothing to switch there has spared it.
+// This build spares no range until the mending has ended, so every such rewind is on record by cluster version 3.
+func (j *Jobs) DoubtMislaid(ctx context.Context, records []*pb.SpanDelete) error {
+	ctx, cancel := j.rt.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	first := int64(math.MaxInt64)
+	for _, d := range records {
+		first = min(first, d.At)
+	}
+	jobs, err := j.later(ctx, first, j.cfg.Policy().MendedAt())
+	if err != nil {
+		return err
+	}
+	now := j.cfg.Clock.Now()
+	at := func(job *pb.Job) int64 { return cmp.Or(job.At, now) }
+	slices.SortStableFunc(jobs, func(a, b *pb.Job) int { return cmp.Compare(at(a), at(b)) })
+	for _, job := range jobs {
+		spans := keys.Subtract(job.Spans, job.Leave)
+		for _, d := range records {
+			if at(job) > d.At && maySwitch(job, spans, d) {
+				d.UnsureUntil = max(d.UnsureUntil, at(job))
+			}
+		}
+	}
+	return nil
+}
+
+// maySwitch reports whether a rewind of some spans reaches back to before a span delete was made, or was perhaps last switched.
+func maySwitch(job *pb.Job, spans []*pb.Span, d *pb.SpanDelete) bool {
+	if f := job.Rule.GetFilter(); !f.Empty() && job.Rule.Dependents != pb.Rule_UNDO && !chain.Chooses(f, &chain.Writer{Tag: d.Tag, User: d.User}, d.At) {
+		return false
+	}
+	return slices.ContainsFunc(d.Parts, func(p *pb.SpanDelete_Part) bool {
+		return job.To < slices.Max(append(slices.Clip(p.Switched), d.At, d.UnsureUntil)) && keys.Meet(p.Spans, spans)
+	})
+}

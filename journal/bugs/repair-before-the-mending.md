@@ -1,0 +1,21 @@
+# A repair that came before the mending revived erased keys
+
+**Found by** reading [the mending of mislaid span deletes](mislaid-span-deletes-outlive-the-upgrade.md). Its test on real processes had waited for the mending to end.
+
+**Cause.** Nothing told a planner that ranges might still lack records: while builds are mixed, while a node is down, and for a moment after the version has moved.
+
+**Fix.** Each node reports when its records have reached their ranges, and the meta leader then puts a timestamp in the settings. A plan that was first read before that timestamp
+looks for a deletion that it may switch, or a write that it may bring back to an absent key. Only there can a lost record matter. If it finds one it is refused, or made again if the mending has ended meanwhile.
+A cluster that has never split a range has mislaid nothing, and is not held up.
+
+| Option | Why not |
+|---|---|
+| Refuse every repair until then | An incident during an upgrade could not be repaired, though most damage has no deletion in it. |
+| Refuse only in ranges that split after the deletion | The second release recorded no time for a split, and takes its range ids in blocks. |
+| Each node serves no plan until its own records are mended | The replica that lacks a record may be on another node than the one that has it. |
+
+**What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release.
+
+**Tests.** `TestNoRepairRevivesAKeyBeforeTheMending`. `TestMislaidSpanDeletesHoldAfterTheUpgrade` now repairs as soon as the last node has been restarted.
+
+**Cost.** From the first node's upgrade until a second or two after the last's, such repairs and undos are refused, and other repairs read their keys twice. There are two new fields, from cluster version 3.
