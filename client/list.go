@@ -129,10 +129,24 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 	return pieces, &pb.KeyList{Pieces: uint32(len(pieces)), Keys: uint64(len(l.keys)), Digest: digest.Sum(nil)}, nil
 }
 
+// keepWithinPins cuts a start's spans down to the pins that hold all of its list, if any do. The keys between those may have lost their history.
+func (c *Client) keepWithinPins(ctx context.Context, l *keyList, start *pb.StartRewind) error {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	pinned := keys.Common(start.Spans, keys.PinnedByName(resp.GetPolicy().GetPins(), start.To))
+	lacks := func(key []byte) bool { return !keys.Has(pinned, key) && !keys.Has(start.Leave, key) }
+	if len(keys.Subtract(pinned, start.Leave)) > 0 && len(pinned) <= keys.MaxRewindSpans && !slices.ContainsFunc(l.keys, lacks) {
+		start.Spans = pinned
+	}
+	return err
+}
+
 // upload stores a list in the cluster, and adds it to a start.
 func (c *Client) upload(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	pieces, list, err := l.pack()
 	if err != nil {
+		return err
+	}
+	if err := c.keepWithinPins(ctx, l, start); err != nil {
 		return err
 	}
 	list.Id, start.List = c.rt.Uint64()|1, list

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,4 +120,47 @@ func TestAWriteToALeftKeyIsNotListedAsElsewhere(t *testing.T) {
 		listed = append(listed, []any{kept.Fate, len(kept.Writes), kept.Elsewhere, kept.Unlisted})
 	}
 	s.same(listed, "[[kept 1 0 1]]")
+}
+
+func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	to := s.txn("app", s.putOf(0, "due"), s.putOf(1, "due"))
+	s.txn("bad", s.putOf(0, "wrong"))
+	s.txn("app", s.putOf(1, "slip"))
+	last := s.txn("app", s.putOf(2, "7"))
+	spans, counter := []client.Span{{Start: s.key(0), End: s.key(3)}}, []client.Span{{Start: s.key(2), End: s.key(3)}}
+	_, err := s.Pin(ctx, "damage", []client.Span{{Start: s.key(0), End: s.key(2)}}, to, time.Hour)
+	s.ok(err)
+	s.outliveWindow(s.key(2), last)
+	plan := func(tags ...string) client.RewindPlan {
+		return client.RewindPlan{Spans: spans, Leave: counter, To: to, Filter: client.Filter{Tags: tags}}
+	}
+	_, err = s.Preview(ctx, plan("typo"))
+	s.fails(err, client.ErrNotFound)
+	_, err = s.Rewind(ctx, plan("typo"))
+	s.fails(err, client.ErrNotFound)
+	s.same(s.preview(plan("bad", "typo")).UnmatchedNames.Tags, "[typo]")
+	s.rewind(plan("bad"))
+	s.same(s.rows(client.Current), "[0=due 1=slip 2=7]")
+	s.rewind(plan())
+	s.same(s.rows(client.Current), "[0=due 1=due 2=7]")
+}
+
+func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Token: "once"}
+	for i := range client.MaxRewindSpans + 2 {
+		plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+	}
+	plan.Spans[0] = client.Key(s.key(0))
+	last := s.txn("bad", s.putOf(0, "wrong"))
+	for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
+		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, plan.To, time.Hour)
+		s.ok(err)
+	}
+	s.outliveWindow(s.key(1), last)
+	done := s.rewind(plan)
+	s.same(s.rows(client.Current), "[0=due]")
+	s.ok(s.Unpin(ctx, "half0"))
+	s.same(s.rewind(plan).ID, done.ID)
 }

@@ -229,12 +229,10 @@ func (p *Preview) checkChosen(ctx context.Context) error {
 	if a := p.Account; p.Filter.Empty() || a.Undone+a.Kept+a.Cut > 0 {
 		return nil
 	}
-	q := query{spans: p.Spans, at: p.At, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}
-	_, first, err := p.client.chosen(ctx, q, p.To, p.meant.Rule.Filter)
-	if err != nil || first != 0 {
+	if matched, err := p.choosesAny(ctx, p.At, p.meant.Rule.Filter); matched || err != nil {
 		return err
 	}
-	err = keys.NothingToRewind(p.meant.Rule.Filter)
+	err := keys.NothingToRewind(p.meant.Rule.Filter)
 	if p.Earlier > 0 {
 		return errorf(ErrNotFound, "%v, but %s came earlier: go further back", err, text.Count(p.Earlier, "such write"))
 	}

@@ -129,9 +129,9 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 			if err != nil || len(f.Users) == 0 && slices.ContainsFunc(p.Tags, func(t TagCounts) bool { return t.Discarded > 0 && one.Matches(t.Tag, "", 0) }) {
 				return true
 			}
-			var first Timestamp
-			_, first, err = p.client.chosen(ctx, query{spans: p.Spans, at: at, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}, p.To, one.message())
-			return err != nil || first != 0
+			var matched bool
+			matched, err = p.choosesAny(ctx, at, one.message())
+			return err != nil || matched
 		})
 	}
 	if f.Untagged || len(f.Tags)+len(f.TagPrefixes) > 1 {
@@ -148,6 +148,25 @@ func (p *Preview) findUnmatchedNames(ctx context.Context, at Timestamp) (err err
 		})
 	}
 	return err
+}
+
+// choosesAny reports whether a filter chooses any write since To. Left keys count only while they have their history, since they need no pin.
+func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filter) (bool, error) {
+	in := func(spans []*pb.Span) (bool, error) {
+		if len(spans) == 0 {
+			return false, nil
+		}
+		_, first, err := p.client.chosen(ctx, query{spans: spansOf(spans), at: at, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}, p.To, filter)
+		return first != 0, err
+	}
+	if found, err := in(p.meant.switched); found || err != nil {
+		return found, err
+	}
+	found, err := in(keys.Common(p.meant.Spans, p.meant.Leave))
+	if errors.Is(err, ErrTooOld) {
+		return false, nil
+	}
+	return found, err
 }
 
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys

@@ -1,6 +1,12 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
 
 func TestNamedTransactionOutsideTheSpansIsNotFound(t *testing.T) {
 	t.Parallel()
@@ -67,4 +73,52 @@ func TestPinnedUndoOutlastsOtherTenantsRewinds(t *testing.T) {
 	s.eventually("(ebb undo 2 --dry-run 2>&1 || true) | grep 'later rewind may have'")
 	s.run("ebb undo 1 --yes --json").has("transactions_undone", "1")
 	s.run("ebb scan --all").prints("t1/account\t30\nt1/invoice\t30\n")
+}
+
+// rewindBesideATenant rewinds part of a transaction in a/, whose other key has been written again, and returns its To and its commit.
+func (s *shell) rewindBesideATenant() (before, commit string) {
+	before = s.now()
+	s.run("ebb txn put a/invoice 30 put a/account 30; ebb put a/account 31; ebb put b/x 1")
+	return before, s.run("ebb rewind --prefix a/invoice --to %s --yes --json | tail -1", before).field("at")
+}
+
+// outliveOtherTenant returns once the ranges have given up the history of b/ at its rewind, which goes back to a time.
+func (s *shell) outliveOtherTenant(to string) {
+	s.run("ebb put b/x 2; ebb rewind --prefix b/ --to %s --yes", to)
+	// The undo of this one is refused once that is so, since the rest of its transaction is not pinned.
+	from := s.now()
+	s.run("ebb pin add probe --prefix c/; ebb txn put c/x 1 put d/x 1; for p in c/ d/; do ebb rewind --prefix $p --to %s --yes; done; ebb retention 3s --yes", from)
+	s.eventually("(ebb undo 3 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+}
+
+func TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before, commit := s.rewindBesideATenant()
+	s.run("ebb pin add undo --prefix a/ --at %s", commit)
+	s.outliveOtherTenant(before)
+	s.run("ebb undo 1 --yes; ebb get a/invoice | grep -x 30")
+}
+
+// The pin comes too late to hold the transaction. A rewind that goes back less far cannot have had any of it.
+func TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	_, commit := s.rewindBesideATenant()
+	s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
+	s.outliveOtherTenant(s.now())
+	s.run("ebb undo 1 --yes; ebb get a/invoice | grep -x 30")
+}
+
+func TestLatePinLosesAnUndoToAnotherTenantsRewind(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before, commit := s.rewindBesideATenant()
+	s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
+	s.outliveOtherTenant(before)
+	var verdict error
+	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
+		verdict = errors.New(said)
+	}
+	knownbug.Shows(t, "a later rewind may have switched", verdict)
 }

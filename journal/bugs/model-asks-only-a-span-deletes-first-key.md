@@ -10,4 +10,4 @@
 
 **Fix.** The model asks every key. This changes a checker, and makes it neither looser nor stricter.
 
-**Test.** The seed. `TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays` holds the store to the same rule.
+**Test.** A story in `TestStories`. `TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays` holds the store to the same rule.

@@ -11,6 +11,6 @@
 
 **The first fix failed.** The undo then kept 28 transactions where the model kept 14. Such a span delete was now shown beside its own deletion, and held what lay beneath both. It is left out of the keys that it found.
 
-**Test.** `TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays`, and a planted fault. Only the seed showed the second half.
+**Tests.** `TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays` and, for the second half, `TestASpanDeleteThatStaysWithoutItsDeletionHoldsNothingThere`. Each has a planted fault.
 
 **Cost.** An undo with `cut` is sent more span deletes. That was not measured.

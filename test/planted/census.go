@@ -21,6 +21,8 @@ func init() {
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
 		inPlan("a planner takes a long chain to be short", "TestAChainIsRepairedOnEitherSideOfLong", chains, "len(writes.Writes) > c.LongChain &&", "len(writes.Writes) > c.LongChain+1 &&"),
 		inPlan("an undo that cuts overlooks a span delete that stays", "TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays", "storage/query/span_deletes.go", " || s.undo)", ")"),
+		inPlan("a span delete that stays builds beneath its own deletion", "TestASpanDeleteThatStaysWithoutItsDeletionHoldsNothingThere", "storage/query/span_deletes.go",
+			" || pass.Role == chain.Leaves)", ")"),
 		inPlan("a plan reads every key written since", "TestAPlanFollowsTheDamage", chains, "case !q.Rule.Selective():", "case true:"),
 
 		// The census.

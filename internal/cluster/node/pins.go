@@ -53,17 +53,17 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	return stored, m.publish(ctx, err)
 }
 
-// putLastingPin holds a rewind's commit from just before it, which is the time that an undo goes back to.
+// putLastingPin holds a rewind's commit from as far back as its undo needs, if that history is still there.
 func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
 	if pin.At == 0 {
 		return records.PutPin(ctx, pin, ttl, rights)
 	}
-	commit, err := m.jobs.CommittedAt(ctx, pin.At)
+	earlier, err := m.jobs.UndoNeeds(ctx, pin.At)
 	if err != nil {
 		return nil, err
 	}
-	if commit {
-		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At - 1, Owner: pin.Owner}, ttl, rights)
+	for _, at := range earlier {
+		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: at, Owner: pin.Owner}, ttl, rights)
 		if !pb.Is(err, pb.Code_TOO_OLD) {
 			return stored, err
 		}

@@ -227,6 +227,30 @@ func TestAnUndoThatCutsRevivesNoKeyBeneathASpanDeleteThatStays(t *testing.T) {
 	}
 }
 
+func TestASpanDeleteThatStaysWithoutItsDeletionHoldsNothingThere(t *testing.T) {
+	s := newStore(t)
+	job := uint64(0)
+	rewind := func(start, end string, to int64) {
+		job, s.now = job+1, s.now+10 // none is an undo of the last
+		s.apply(job, Spec{Spans: []*pb.Span{spanOf(start, end)}, To: to, Rule: &pb.Rule{}})
+	}
+	empty := s.now
+	s.commit("good", put("a", "1"))
+	s.clear("wipe", spanOf("a", "c"), "a")
+	wiped := s.now
+	rewind("a", "c", empty)
+	rewind("a", "c", wiped)
+	undo := undoOf(s.now)
+	undo.Rule.Dependents = pb.Rule_CUT
+
+	// These make the undo leave the span delete on. Its deletion of a still goes, and so must the put beneath that.
+	rewind("b", "c", empty)
+	rewind("b", "c", wiped)
+	if a := s.apply(job+1, undo).Account(); s.get("a") != "" || a.Undone != 1 || a.Cut != 1 {
+		t.Errorf("the key holds %q, and the account is %v", s.get("a"), a)
+	}
+}
+
 func TestAnUndoNeedsOnlyTheHistoryThatLaterRewindsCouldHaveChanged(t *testing.T) {
 	for _, pinnedOne := range []bool{false, true} {
 		s := newStore(t, "m", "t")

@@ -4,12 +4,28 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // Matches reports whether a rewind of spans finds anything: a write after to that its filter chooses, even one already
-// taken back, or without a filter any key as of to or write since. It stops at the first.
-func (e *Env) Matches(ctx context.Context, spans []*pb.Span, to int64, filter *pb.Filter) (bool, error) {
+// taken back, or without a filter any key as of to or write since. It stops at the first. The keys that it leaves
+// count only while they have their history, since they need no pin.
+func (e *Env) Matches(ctx context.Context, spans, leave []*pb.Span, to int64, filter *pb.Filter) (bool, error) {
+	if found, err := e.matchIn(ctx, keys.Subtract(spans, leave), to, filter); found || err != nil {
+		return found, err
+	}
+	found, err := e.matchIn(ctx, keys.Common(spans, leave), to, filter)
+	if pb.Is(err, pb.Code_TOO_OLD) {
+		return false, nil
+	}
+	return found, err
+}
+
+func (e *Env) matchIn(ctx context.Context, spans []*pb.Span, to int64, filter *pb.Filter) (bool, error) {
+	if len(spans) == 0 {
+		return false, nil
+	}
 	ctx, cancel := e.Runtime.WithCancel(ctx)
 	defer cancel()
 	query := &pb.Page{Limit: 1, Query: &pb.Page_Vacant{Vacant: &pb.VacantQuery{From: to}}}

@@ -161,7 +161,7 @@ func (c *coordinator) matchList(ctx context.Context) (bool, error) {
 		if points = keys.Common(points, c.asked); len(points) == 0 {
 			continue
 		}
-		if matched, err := c.plans.Matches(ctx, points, c.job.To, nil); matched || err != nil {
+		if matched, err := c.plans.Matches(ctx, points, c.job.Leave, c.job.To, nil); matched || err != nil {
 			return matched, err
 		}
 	}

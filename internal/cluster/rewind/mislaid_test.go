@@ -24,7 +24,9 @@ func TestAMislaidSpanDeleteIsDoubtedAfterARewindOfItsKeys(t *testing.T) {
 		for i := range 3 {
 			records = append(records, &pb.SpanDelete{At: made, Tag: "bad", Parts: []*pb.SpanDelete_Part{{Spans: span(i, i+1)}}})
 		}
-		c.nodes[1].Go(func() { c.check(c.nodes[1].jobs.DoubtMislaid(context.Background(), records) == nil, "the records cannot be read") })
+		c.nodes[1].Go(func() {
+			c.check(c.nodes[1].jobs.DoubtMislaid(context.Background(), records) == nil, "the records cannot be read")
+		})
 		c.main.Sleep(time.Second)
 		for i, want := range []int64{0, first, second} {
 			c.check(records[i].UnsureUntil == want, "record %d is unsure until %d, want %d", i, records[i].UnsureUntil, want)

@@ -72,7 +72,7 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 	if c.job.List != nil {
 		c.matched, err = c.matchList(ctx)
 	} else {
-		c.matched, err = c.plans.Matches(ctx, c.asked, c.job.To, c.job.Rule.Filter)
+		c.matched, err = c.plans.Matches(ctx, c.asked, c.job.Leave, c.job.To, c.job.Rule.Filter)
 	}
 	if err == nil && !c.matched {
 		return keys.NothingToRewind(c.job.Rule.Filter)

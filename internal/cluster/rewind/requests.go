@@ -139,7 +139,7 @@ func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched
 	}
 	ctx, cancel := j.rt.WithTimeout(ctx, min(longestMatch, j.rt.Remaining(ctx)/2))
 	defer cancel()
-	matched, err := j.plans.Matches(ctx, plan.Spans, plan.To, plan.Rule.GetFilter())
+	matched, err := j.plans.Matches(ctx, plan.Spans, plan.Leave, plan.To, plan.Rule.GetFilter())
 	if err == nil && !matched {
 		return false, keys.NothingToRewind(plan.Rule.GetFilter())
 	}
@@ -161,8 +161,8 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
 // meaning encodes what a job does, in whichever disk format it was recorded.
 func meaning(job *pb.Job, spans []*pb.Span) []byte {
 	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: job.Leave, MaxDiscards: job.MaxDiscards}
-	if job.List != nil {
-		meant.List = &pb.KeyList{Digest: job.List.Digest}
+	if job.List != nil { // its spans are only an outline, which depends on the pins
+		meant.Spans, meant.List = nil, &pb.KeyList{Digest: job.List.Digest}
 	}
 	meant.Rule = &pb.Rule{Filter: filterWith(job.Rule.GetFilter(), job.OnlyTag), Dependents: job.Rule.GetDependents()}
 	return encode(meant)

@@ -7,6 +7,9 @@ import (
 	"testing"
 )
 
+// cutting undoes a step, and may cut transactions.
+type cutting int
+
 // tell plays a story, in which step n happens at timestamp n. A string is a transaction: its tag, then writes
 // such as a=1, a+1, a- and, for a span delete of everything, *. A number undoes that step. It returns the
 // live keys, and the last rewind's account or refusal.
@@ -16,6 +19,8 @@ func tell(steps ...any) string {
 		at := int64(i + 1)
 		if n, ok := step.(int); ok {
 			step = Plan{Undoes: jobs[n]}
+		} else if n, ok := step.(cutting); ok {
+			step = Plan{Undoes: jobs[int(n)], Dependents: Cut}
 		}
 		switch step := step.(type) {
 		case string:
@@ -64,6 +69,8 @@ func TestStories(t *testing.T) {
 	}
 	narrow, stale, limited := repair("bad", Keep), repair("B", Keep), repair("bad", Undo)
 	narrow.Spans, stale.To, limited.MaxDiscards = []Span{Point("a")}, 2, new(0)
+	back := func(to int64, spans ...Span) Plan { return Plan{Spans: spans, To: to} }
+	a, b, n := Point("a"), Point("b"), Point("n")
 	for _, c := range []struct{ name, got, want string }{
 		{"bad adds come out from under good ones", tell("ok a=100", "bad a+10000", "ok a-10", "bad a+10000", repair("bad", Keep)),
 			"a=90; undone 2, discarded 0, kept 0, cut 0, conflicts []"},
@@ -89,6 +96,10 @@ func TestStories(t *testing.T) {
 			"a=1; undone 0, discarded 0, kept 1, cut 0, conflicts [a]"},
 		{"a rewind that is redone can be undone", tell("ok a=1", "bad a+5", repair("bad", Keep), 3, 4, 3),
 			"a=6; undone 1, discarded 0, kept 0, cut 0, conflicts []"},
+		// The steps that write nothing keep a rewind from going back to just before another, which would undo that.
+		{"an erasure that is overruled in its second key holds its first",
+			tell("ok n=0", "ok a=1", "ok", back(1, a), "ok *", "ok", back(2, a, b), back(5, a, b), back(2, b, n), back(5, b, n), cutting(8)),
+			"; undone 0, discarded 0, kept 2, cut 0, conflicts [a]"},
 		{"an undo brings back no half", tell("ok n=0", "bad a=1 n+1", Plan{Spans: narrow.Spans, To: 1}, repair("bad", Keep), 3),
 			"n=0; undone 0, discarded 0, kept 1, cut 0, conflicts [a]"},
 	} {

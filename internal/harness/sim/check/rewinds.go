@@ -67,8 +67,21 @@ func (j *judge) gone(c *Call) int64 {
 // pinsHold reports whether pins have held every key that a job reaches.
 func (j *judge) pinsHold(job *eager.Job) bool {
 	return !slices.ContainsFunc(j.store.Reach(job.Plan), func(key string) bool {
-		return !slices.ContainsFunc(j.Pins, func(p *Pin) bool { return p.At <= job.To && eager.Covers(p.Spans, key) })
+		return !slices.ContainsFunc(j.Pins, func(p *Pin) bool { return j.heldFrom(p) <= job.To && eager.Covers(p.Spans, key) })
 	})
+}
+
+// heldFrom returns the earliest time that a pin may hold. One at a rewind's commit reaches back to that rewind's To, or to that of the one it undoes.
+func (j *judge) heldFrom(p *Pin) int64 {
+	i := slices.IndexFunc(j.Rewinds, func(r *Rewind) bool { return r.At == p.At })
+	if i < 0 || p.At == 0 {
+		return p.At
+	}
+	r := j.Rewinds[i]
+	for r.Undoes != nil {
+		r = r.Undoes
+	}
+	return r.To
 }
 
 func (j *judge) applyRewind(r *Rewind) error {

@@ -1,0 +1,17 @@
+# A pin at a rewind's commit did not keep its undo once another tenant had rewound (partly open)
+
+**Found by** an independent model's test of the clients.
+
+**How it showed.** A rewind took part of a transaction, and its tenant pinned all its keys at the commit. Another tenant rewound. A window later the undo was refused: "a later rewind may have switched other writes".
+
+**Cause.** To [rule that out](undos-depend-on-other-tenants.md), the undo looks for the rest of its transactions among the pinned keys. Those writes are older than the commit, and had been collected.
+
+**Fix.** A pin at a commit starts at the time that the rewind went back to, if that can still be read. And a later rewind that goes back no further than the commit is left out of account:
+it can switch older writes only by reversing another rewind, which is looked at by itself.
+
+**What is left.** If no pin holds the transactions' own time, and another rewind that reaches back past the commit has left the window, nothing that remains shows that it missed them. The undo is refused unless it may cut.
+To record where a plain rewind's transactions wrote, or that it cut none, the rewind would have to read all that it takes back. It now reads nothing. That was not built.
+
+**Tests.** `TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds` and `TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites`. `TestLatePinLosesAnUndoToAnotherTenantsRewind` is expected to fail.
+
+**Cost.** Such a pin holds more history. The simulator's checker had to learn that it may.

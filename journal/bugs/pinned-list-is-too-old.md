@@ -1,0 +1,13 @@
+# A rewind of a long list was too old though each key was pinned
+
+**Found by** an independent model's test of the clients, with 110,000 keys in two pins.
+
+**Cause.** The job has a few spans around its list, and pins and fences those. They took in the gaps between the pins' spans, whose history had gone.
+
+**Fix.** If named pins hold every listed key, the client cuts the spans down to them. A token then names the list without its spans, so that a retry is recognized whatever has become of the pins.
+
+Cutting them on the node would have needed it to check each piece against the pins, also after a takeover.
+
+**Test.** `TestPinningEachListedKeyIsEnoughToRewindThem`.
+
+**Cost.** One more request for each rewind of a list.
