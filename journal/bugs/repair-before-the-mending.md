@@ -5,7 +5,7 @@
 **Cause.** Nothing told a planner that ranges might still lack records: while builds are mixed, while a node is down, and for a moment after the version has moved.
 
 **Fix.** Each node reports when its records have reached their ranges, and the meta leader then puts a timestamp in the settings. A plan that was first read before that timestamp
-looks for a deletion that it may switch, or a write that it may bring back to an absent key. Only there can a lost record matter. If it finds one it is refused, or made again if the mending has ended meanwhile.
+looks for a deletion that it may switch, or a write that it may bring back to an absent key. Only there can a lost record matter. If it finds one it is refused. From version 3 a rewind that has started waits instead, and is planned again.
 A cluster that has never split a range has mislaid nothing, and is not held up.
 
 | Option | Why not |
@@ -13,6 +13,8 @@ A cluster that has never split a range has mislaid nothing, and is not held up.
 | Refuse every repair until then | An incident during an upgrade could not be repaired, though most damage has no deletion in it. |
 | Refuse only in ranges that split after the deletion | The second release recorded no time for a split, and takes its range ids in blocks. |
 | Each node serves no plan until its own records are mended | The replica that lacks a record may be on another node than the one that has it. |
+
+**The first fix failed** `TestFoldersOpenWhole`: a repair that the upgrade had interrupted was refused as it resumed. Such a one now waits too.
 
 **What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release.
 

@@ -26,6 +26,9 @@ var (
 	errJustMended = pb.Errorf(pb.Code_CONFLICT, "the plan was begun before the upgrade had ended")
 )
 
+// AwaitsMending reports whether the plan is refused only until the mending has ended.
+func (p *Plan) AwaitsMending() bool { return p.exposed }
+
 // checkMislaid sets exposed, or fails if a new plan would do.
 func (p *Plan) checkMislaid(ctx context.Context) error {
 	if p.env.HasSplit == nil || !p.Rule.Selective() {

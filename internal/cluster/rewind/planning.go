@@ -26,6 +26,8 @@ const (
 
 var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
 
+var errMending = pb.Errorf(pb.Code_CONFLICT, "waiting for every node to be up with this build, and to mend the span deletes that the last one mislaid")
+
 func specOf(job *pb.Job, spans []*pb.Span) repair.Spec {
 	return repair.Spec{Spans: keys.Subtract(spans, job.Leave), Leave: job.Leave, To: job.To, Rule: job.Rule}
 }
@@ -126,6 +128,10 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	if err != nil {
 		c.dropPlan()
 		return err
+	}
+	// The mending follows the last node's upgrade within seconds. Before that, only a job that a restart has interrupted waits.
+	if c.plan.AwaitsMending() && (c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.takeovers > 0) {
+		return errMending
 	}
 	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
 		return refusal
