@@ -122,6 +122,9 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 // absorb learns all that the answer to a lookup says.
 func (r *Router) absorb(resp *pb.Response) {
 	result := resp.GetLookup()
+	if r.cfg.Self == 0 {
+		r.dir.forgetHopeless(result)
+	}
 	r.dir.mergeNodes(result.GetNodes(), false)
 	r.dir.SetMeta(result.GetMeta())
 	r.dir.Learn(result.GetRoutes()...)
