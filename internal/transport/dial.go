@@ -141,6 +141,9 @@ func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
 // secure does the TLS handshake. If that fails it closes the connection.
 func (p *Pool) secure(ctx context.Context, d dialled, lockstep bool) (_ dialled, err error) {
 	config := p.config.TLS.Clone()
+	if p.config.Roots != nil {
+		config.RootCAs = p.config.Roots()
+	}
 	// With a cache the node would send tickets after the handshake, out of step.
 	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = nil, nil, true
 	config.ServerName = cmp.Or(config.ServerName, NodeName)

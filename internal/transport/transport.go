@@ -13,6 +13,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ const (
 type Config struct {
 	// TLS, if set, is used for every connection.
 	TLS *tls.Config
+	// Roots, if set, gives the authorities to trust at each new connection, in place of those in TLS.
+	Roots func() *x509.CertPool
 	// Token is a user's secret. It is sent only over TLS.
 	Token string
 	// Source, if set, is the IP address that connections come from.

@@ -30,12 +30,12 @@ const (
 // Certs is a node's credentials.
 type Certs struct {
 	dir     string
-	trust   *tls.Config
 	current atomic.Pointer[renewable]
 }
 
 // renewable is what can be replaced while the node runs.
 type renewable struct {
+	trust   *tls.Config
 	cert    tls.Certificate
 	expires time.Time
 	root    tokenHash
@@ -46,23 +46,23 @@ func LoadCerts(dir string) (*Certs, error) {
 	if _, err := os.Stat(filepath.Join(dir, NodeDir, nodeCertFile)); err == nil {
 		return nil, fmt.Errorf("%s holds the authority's key and root's token, which no node should have; give it %s", dir, filepath.Join(dir, NodeDir))
 	}
-	trust, err := transport.ClientTLS(filepath.Join(dir, CAFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w; `ebb certs` makes the files", err)
-	}
-	c := &Certs{dir: dir, trust: trust}
+	c := &Certs{dir: dir}
 	return c, c.Reload()
 }
 
-// Reload takes up a renewed certificate and a replaced root token. On an error, the old ones stay.
+// Reload takes up renewed certificates and a replaced root token. On an error, the old ones stay.
 func (c *Certs) Reload() error {
+	trust, err := transport.ClientTLS(filepath.Join(c.dir, CAFile))
+	if err != nil {
+		return fmt.Errorf("%w; `ebb certs` makes the files", err)
+	}
 	certFile, hashFile := filepath.Join(c.dir, nodeCertFile), filepath.Join(c.dir, rootHashFile)
 	cert, err := tls.LoadX509KeyPair(certFile, filepath.Join(c.dir, nodeKeyFile))
 	if err != nil {
 		return fmt.Errorf("reading the certificate in %s: %w", c.dir, err)
 	}
-	next := &renewable{cert: cert}
-	if next.expires, err = c.verify(cert); err != nil {
+	next := &renewable{trust: trust, cert: cert}
+	if next.expires, err = verify(cert, trust.RootCAs); err != nil {
 		return fmt.Errorf("%s: %w", certFile, err)
 	}
 	text, err := os.ReadFile(hashFile)
@@ -79,11 +79,11 @@ func (c *Certs) Reload() error {
 }
 
 // verify checks that other nodes will accept cert, and returns until when.
-func (c *Certs) verify(cert tls.Certificate) (expires time.Time, err error) {
+func verify(cert tls.Certificate, roots *x509.CertPool) (expires time.Time, err error) {
 	if !isNode(cert.Leaf) {
 		return expires, fmt.Errorf("a node's certificate must name %s", transport.NodeName)
 	}
-	options := x509.VerifyOptions{Roots: c.trust.RootCAs, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, der := range cert.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(der)
 		if err != nil {
@@ -108,21 +108,27 @@ func (c *Certs) Expires() time.Time { return c.current.Load().expires }
 
 // ServerTLS returns the configuration for the node's port.
 func (c *Certs) ServerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current.Load().cert, nil },
-		ClientAuth:     tls.VerifyClientCertIfGiven,
-		ClientCAs:      c.trust.RootCAs,
-		// Browsers offer both and get the first; gRPC offers only h2.
-		NextProtos: []string{"http/1.1", "h2"},
-		// Small records at first would only cost more: nothing here is shown before it has all arrived.
-		DynamicRecordSizingDisabled: true,
-	}
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := c.current.Load()
+		return &tls.Config{
+			MinVersion:   tls.VersionTLS13,
+			Certificates: []tls.Certificate{current.cert},
+			ClientAuth:   tls.VerifyClientCertIfGiven,
+			ClientCAs:    current.trust.RootCAs,
+			// Browsers offer both and get the first; gRPC offers only h2.
+			NextProtos: []string{"http/1.1", "h2"},
+			// Small records at first would only cost more: nothing here is shown before it has all arrived.
+			DynamicRecordSizingDisabled: true,
+		}, nil
+	}}
 }
 
-// ClientTLS returns the configuration for the node's connections to its peers.
+// ClientTLS returns the configuration for the node's connections to its peers. Roots keeps its authorities current.
 func (c *Certs) ClientTLS() *tls.Config {
-	config := c.trust.Clone()
+	config := c.current.Load().trust.Clone()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current.Load().cert, nil }
 	return config
 }
+
+// Roots returns the authorities that the node trusts now.
+func (c *Certs) Roots() *x509.CertPool { return c.current.Load().trust.RootCAs }

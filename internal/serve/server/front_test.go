@@ -374,6 +374,25 @@ func TestCredentialsAreReplacedWithoutARestart(t *testing.T) {
 	}
 }
 
+func TestAnAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	ours, next := issue(t), issue(t)
+	f := startFront(t, ours.certs)
+	asNode := transport.Config{TLS: ours.certs.ClientTLS(), Roots: ours.certs.Roots}
+	for _, file := range must(os.ReadDir(filepath.Join(next.dir, auth.NodeDir))) {
+		if err := os.Rename(filepath.Join(next.dir, auth.NodeDir, file.Name()), filepath.Join(ours.dir, auth.NodeDir, file.Name())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := ours.certs.Reload(); err != nil {
+		t.Fatal(err)
+	}
+	for name, config := range map[string]transport.Config{"a client": {TLS: next.client, Token: next.rootToken()}, "a node": asNode} {
+		if err := getWith(config, f.address, "k").Error; err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 	ours := issue(t)
 	reader := caller{config: transport.Config{TLS: ours.client, Token: "reader"}}

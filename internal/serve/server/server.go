@@ -72,7 +72,7 @@ func Start(config Config) (_ *Server, err error) {
 		if certs, err = auth.LoadCerts(config.Certs); err != nil {
 			return nil, fmt.Errorf("--certs: %w", err) // the folder may not be mounted yet, or the wall clock not set
 		}
-		peers.TLS, certExpires = certs.ClientTLS(), certs.Expires
+		peers.TLS, peers.Roots, certExpires = certs.ClientTLS(), certs.Roots, certs.Expires
 	}
 	s := &Server{logger: config.Logger}
 	if s.folder, err = lockFolder(config.Dir); err != nil {
