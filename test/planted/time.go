@@ -88,6 +88,9 @@ func init() {
 		{name: "time: believing a sample of the clocks", scenario: "TestLargeClusterStartsWithAMinorityOfWrongClocks", edits: []edit{
 			{"cluster/node/clock.go", "ok && walls.Asked >= len(nodes) &&", "ok &&"},
 		}},
+		{name: "time: believing the clocks that an old disk knows", scenario: "TestOldDiskCountsTheClocksThatItDoesNotKnow", edits: []edit{
+			{"cluster/node/clock.go", "len(nodes) + unknown", "len(nodes) + 0*unknown"},
+		}},
 		{name: "time: the only voter waits for a second clock", scenario: "TestOnlyVoterRestartsBesideADeadNode", edits: []edit{
 			{"cluster/node/clock.go", "m.votesAlone(meta)", "false"},
 		}},

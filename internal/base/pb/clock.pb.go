@@ -347,7 +347,9 @@ type ClockReading struct {
 	// Those of the node's policy.
 	Doubts []*Doubt `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Since when its time has rested on too few wall clocks, or 0.
-	Guessed       int64 `protobuf:"varint,4,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Guessed int64 `protobuf:"varint,4,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// How many nodes it knows to have ever joined. It came with cluster version 3.
+	Joined        uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *ClockReading) GetDoubts() []*Doubt {
 func (x *ClockReading) GetGuessed() int64 {
 	if x != nil {
 		return x.Guessed
+	}
+	return 0
+}
+
+func (x *ClockReading) GetJoined() uint32 {
+	if x != nil {
+		return x.Joined
 	}
 	return 0
 }
@@ -551,12 +560,13 @@ const file_clock_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"E\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\x03R\treference\"\x7f\n" +
+	"\treference\x18\x02 \x01(\x03R\treference\"\x97\x01\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
 	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
-	"\aguessed\x18\x04 \x01(\x03R\aguessed\"N\n" +
+	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joined\"N\n" +
 	"\bAnnounce\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
 	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +

@@ -170,6 +170,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	r.Physical = m.Physical
 	r.Wall = m.Wall
 	r.Guessed = m.Guessed
+	r.Joined = m.Joined
 	if rhs := m.Doubts; rhs != nil {
 		tmpContainer := make([]*Doubt, len(rhs))
 		for k, v := range rhs {
@@ -559,6 +560,11 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Joined != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Guessed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Guessed))
 		i--
@@ -780,6 +786,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	}
 	if m.Guessed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Guessed))
+	}
+	if m.Joined != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Joined))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1570,6 +1579,25 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Guessed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+			m.Joined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Joined |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2471,6 +2499,25 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Guessed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
+			}
+			m.Joined = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Joined |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -145,8 +145,10 @@ type readings struct {
 func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int64, enough func(hlc.Walls) bool) (r readings) {
 	// Each wall clock is kept as its lead over the monotonic clock, since physical time may be stepped meanwhile.
 	var leads []int64
+	// If these are all the nodes that this one knows, those that only others know of count as silent. An old disk may know a minority.
+	all, joined, unknown := len(nodes) >= len(m.activeNodes()), len(m.known.Load().Nodes), 0
 	read := func() hlc.Walls {
-		walls := hlc.Walls{Asked: len(nodes), At: m.clock.Read()}
+		walls := hlc.Walls{Asked: len(nodes) + unknown, At: m.clock.Read()}
 		base := walls.At - m.rt.Mono().Microseconds()
 		for _, lead := range leads {
 			walls.Ahead = append(walls.Ahead, time.Duration(lead-base)*time.Microsecond)
@@ -156,6 +158,9 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
+		if all {
+			unknown = max(unknown, int(reading.GetJoined())-joined)
+		}
 		wall, waited, own := reading.GetWall(), (m.rt.Mono() - asked).Microseconds(), m.rt.Wall().UnixMicro()
 		if reading.GetPhysical() == 0 {
 			wall = onArrival(wall, waited, own)
@@ -205,7 +210,9 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 		most := longestSlew.Microseconds()
 		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
 	}
-	reading := &pb.ClockReading{Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts()}
+	reading := &pb.ClockReading{
+		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
+	}
 	if reading.Physical != 0 {
 		reading.Guessed = m.guess.from.Load()
 	}

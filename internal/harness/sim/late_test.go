@@ -53,11 +53,17 @@ func TestFrozenNodeDoesNotMakeAnOldChange(t *testing.T) {
 		// The meta range's leader would commit it without the network.
 		lookup := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}})
 		carrier := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.id != lookup.GetLookup().Meta.Leader })]
-		c.admin.ask(carrier, &pb.Request{
-			Clock: lookup.Clock + 1000, Serial: 1, Call: &pb.Call{Client: 1, Sequence: 1, Start: lookup.Clock}, Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: p.Name}},
-		})
+		release := func(serial uint64, date int64) *pb.Response {
+			return c.admin.ask(carrier, &pb.Request{
+				Clock: date, Serial: serial, Call: &pb.Call{Client: 1, Sequence: 1, Start: date}, Op: &pb.Request_DropPin{DropPin: &pb.DropPin{Name: p.Name}},
+			})
+		}
+		resp := release(1, lookup.Clock)
+		if resp.Error.GetCode() == pb.Code_STALE { // as a node says of the first date that it sees
+			resp = release(2, resp.Clock)
+		}
 		if resume == nil {
-			c.fail("scenario", "the release was never about to commit")
+			c.fail("scenario", "the release was never about to commit: %v", resp.Error)
 		}
 		c.during(resume, 40*time.Second)
 		c.driver.Sleep(5 * time.Second)

@@ -46,6 +46,25 @@ func TestLargeClusterStartsWithAMinorityOfWrongClocks(t *testing.T) {
 	})
 }
 
+// The old disk knows two nodes of three, and its wall clock is behind. The third node is the last to start.
+func TestOldDiskCountsTheClocksThatItDoesNotKnow(t *testing.T) {
+	play(t, steady(2), func(c *cluster) {
+		first := c.machines[0]
+		c.driver.Sleep(time.Second)
+		restore := c.rollBackLater(first)
+		c.start(c.addMachine())
+		c.driver.Sleep(5 * time.Second)
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(time.Minute)
+		defer c.step(first, -30*time.Second)()
+		c.start(c.machines[1])
+		restore()
+		c.driver.Sleep(500 * time.Millisecond)
+		c.heal()
+		c.requireTrueTime()
+	})
+}
+
 // The second node died before it had a vote, so the first is all of every range, and half of the clocks.
 // It cannot know that, since its disk would be the same if it were a copy from that moment.
 func TestOnlyVoterRestartsBesideADeadNode(t *testing.T) {
