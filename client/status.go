@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,12 +95,22 @@ func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
 	s := resp.GetStatus()
-	return Status{
+	status := Status{
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
 		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
 		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
 		ClusterVersion: int(s.GetPolicy().ClusterVersion()),
-	}, err
+	}
+	if status.MayBeStale() {
+		c.router.MoveOn()
+	}
+	return status, err
+}
+
+// MayBeStale reports whether the node that answered could not reach the meta range, and so went by the nodes and
+// settings that it last knew of. The client's next call starts afresh at any node.
+func (s Status) MayBeStale() bool {
+	return slices.ContainsFunc(s.Problems, func(p Problem) bool { return p.Kind == "range_unavailable" && p.Range == pb.MetaRange })
 }
 
 // NodeStatus asks one node for its status as of now, once.

@@ -104,9 +104,21 @@ func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
 	if err != nil {
 		return client.Node{}, err
 	}
-	nodes = slices.DeleteFunc(nodes, func(n client.Node) bool {
+	other := func(n client.Node) bool {
 		return strconv.Itoa(int(n.ID)) != name && (n.Address != name || view.Gone(n))
-	})
+	}
+	if nodes = slices.DeleteFunc(nodes, other); len(nodes) == 0 { // that list is one node's
+		status, err := a.client.Status(ctx)
+		if err != nil {
+			return client.Node{}, err
+		}
+		for _, n := range status.Nodes {
+			nodes = append(nodes, n.Node)
+		}
+		if nodes = slices.DeleteFunc(nodes, other); len(nodes) == 0 && status.MayBeStale() {
+			return client.Node{}, exitf(exitUnavailable, "the node that answered knows of no node %q, and cannot reach the meta range", name)
+		}
+	}
 	switch len(nodes) {
 	case 0:
 		return client.Node{}, exitf(exitNotFound, "there is no node %q; `ebb nodes` lists their ids and addresses", name)
@@ -128,22 +140,27 @@ func (a *app) awaitNode(ctx context.Context, node client.Node, finished func(cli
 		if err != nil {
 			return node, unfinished("node %d is still %s, but waiting for it failed: %w", node.ID, node.State, err)
 		}
-		i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ID == node.ID })
-		if i < 0 {
-			node.State = client.Removed
-			return node, nil
-		}
-		n := status.Nodes[i]
-		if finished(n) {
+		switch n, known := nodeIn(status, node.ID); {
+		case !known:
+		case finished(n):
 			return n.Node, nil
-		}
-		if n.State != node.State {
+		case n.State != node.State:
 			return node, fmt.Errorf("node %d has been made %s meanwhile", node.ID, n.State)
+		default:
+			replicas.Store(int64(n.Replicas))
+			leaders.Store(int64(n.Leaders))
 		}
-		replicas.Store(int64(n.Replicas))
-		leaders.Store(int64(n.Leaders))
 		time.Sleep(200 * time.Millisecond)
 	}
+}
+
+// nodeIn returns what a status says of a node, if that can be relied on. Having gone is final, so anyone's word for it will do.
+func nodeIn(status client.Status, id uint32) (client.NodeStatus, bool) {
+	i := slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ID == id })
+	if i < 0 {
+		return client.NodeStatus{}, false
+	}
+	return status.Nodes[i], view.Gone(status.Nodes[i].Node) || !status.MayBeStale()
 }
 
 func nodeJSON(n client.NodeStatus) object {

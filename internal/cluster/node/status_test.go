@@ -211,3 +211,15 @@ func TestNodeThatStandsAsideIsNotReady(t *testing.T) {
 		l.asSoonAs(m.node.Ready)
 	})
 }
+
+func TestAClientLeavesANodeWhoseStatusIsStale(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(4, client.Settings{})
+		c := l.client(machines[3])
+		_, err := c.Nodes(ctx)
+		l.must(err)
+		l.isolate(machines[3])
+		l.check(l.status(c).MayBeStale(), "the status of a node that is cut off passes for the cluster's")
+		l.asSoonAs(func() bool { return !l.status(c).MayBeStale() })
+	})
+}

@@ -40,6 +40,9 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	return nil, c.expire("the cluster")
 }
 
+// MoveOn has Any's next request start at any node, since the last to answer may be cut off from the others.
+func (r *Router) MoveOn() { r.favourite.Store(nil) }
+
 // round tries a few nodes once each, and returns nothing if none of them gave an answer.
 func (c *call) round(anyone bool) (*pb.Response, error) {
 	if c.r.dir.Cluster() == 0 {
