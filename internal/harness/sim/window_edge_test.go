@@ -75,3 +75,17 @@ func TestRestartedNodeServesNothingOutsideTheWindow(t *testing.T) {
 		c.require("a read under the pin", &pinned.Call, check.OK)
 	})
 }
+
+func TestCutOffNodeServesNothingUnderAnExpiredPin(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		m, at := c.machines[0], c.write("a", "b")
+		c.require("the short pin", &c.admin.pin(points("a"), at, 6*time.Second).Call, check.OK)
+		c.require("the long pin", &c.admin.pin(points("b"), at, time.Hour).Call, check.OK)
+		c.write("a", "b")
+		c.driver.Sleep(time.Second)
+		defer c.separate([]string{m.address}, []string{c.machines[1].address, c.machines[2].address})()
+		c.driver.Sleep(10 * time.Second)
+		c.require("a read under the expired pin", &c.admin.probe(m, "a", at).Call, check.Failed, check.TooOld)
+		c.require("a read under the other", &c.admin.probe(m, "b", at).Call, check.OK)
+	})
+}

@@ -48,6 +48,16 @@ func (w Window) inDoubt(at int64, clock *hlc.Clock) bool {
 	return w.Saved && (!clock.IsSet() || at < clock.Now()-w.Policy.GetSettings().GetRetention())
 }
 
+// stillPinned reports whether pins that have not expired hold spans at a time. It is for a node whose policy is overdue, and so may list some that have.
+func (w Window) stillPinned(spans []*pb.Span, at, now int64) bool {
+	for _, pin := range w.Policy.GetPins() {
+		if pin.At <= at && (pin.Expires == 0 || now <= pin.Expires) && keys.Meet(pin.Spans, spans) {
+			spans = keys.Subtract(spans, pin.Spans)
+		}
+	}
+	return len(spans) == 0
+}
+
 // Advance notes where the window begins, so that no later step of the clock can move it at once.
 func (w *Window) Advance(now int64, mono time.Duration) {
 	if w.Policy != nil {
@@ -78,7 +88,7 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		}
 	}
 	if w := &r.env.Window; !q.Pinned && r.desc.Id != pb.MetaRange && w.inDoubt(at, r.env.Clock) {
-		if r.now()-w.Heard < policyWait || w.Pins.From(q.keys(), at+1) > at {
+		if r.now()-w.Heard < policyWait || !w.stillPinned(q.keys(), at, r.env.Clock.Now()) {
 			return r.unknownPins(at)
 		}
 	}
@@ -86,6 +96,9 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		return nil
 	}
 	if earliest := r.earliest(q.keys()); at >= earliest {
+		if w := &r.env.Window; r.desc.Id != pb.MetaRange && r.now()-w.Heard >= policyWait && !w.stillPinned(q.keys(), at, r.env.Clock.Now()) {
+			return r.unknownPins(at)
+		}
 		return nil
 	} else if r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
 		return tooOld(at, earliest)
