@@ -1,0 +1,59 @@
+//go:build long
+
+package limits
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+// inOwnNetwork reports whether the test has a network namespace to itself. If not, it has run the test again in one.
+func inOwnNetwork(t *testing.T) bool {
+	const mark = "EBB_TEST_OWN_NETWORK"
+	if os.Getenv(mark) != "" {
+		return true
+	}
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	again.Env, again.SysProcAttr = append(os.Environ(), mark+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	out, err := again.CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Errorf("in its own network, which takes root: %v", err)
+	}
+	return false
+}
+
+// All links share 30 Mbit/s. The other range's part reaches its replicas over 10 s after the try was sent, and no try may commit so late.
+func TestLargeTransactionAcrossRangesFailsOverSlowLinks(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	shell := func(command string) {
+		if out, err := exec.CommandContext(t.Context(), "sh", "-c", command).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v: %s", command, err, out)
+		}
+	}
+	shell("ip link set lo up mtu 1500")
+	r := newRig(t, devcluster.Options{SplitKeys: [][]byte{[]byte("b")}})
+	shell("tc qdisc add dev lo root tbf rate 30mbit burst 64k latency 20ms")
+	putBeside := func(first string) error {
+		txn := client.Txn{Then: []client.Write{client.Put([]byte(first), nil)}}
+		for i := range 15 {
+			txn.Then = append(txn.Then, client.Put(fmt.Appendf(nil, "c/%d", i), make([]byte, mib)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := r.Txn(ctx, txn)
+		return err
+	}
+	r.must(putBeside("c"))
+	knownbug.Shows(t, "did not answer in time|may or may not have been applied", putBeside("a"))
+}
