@@ -24,9 +24,26 @@ Let two of a range's three nodes be out of everyone's earshot, while a client ca
 Ebb serves in both of those cases, so both sides take writes, and no message passes between the first write and the second. Only clocks can order them, and a paused machine's clock can be behind by any amount.
 Closing this means that a range serves only while its nodes hear most of the cluster, and a lease on that would again rest on a clock: every write would need a round to a majority of all nodes.
 
-So two silent nodes are waited for, 250 ms and a round trip. From then on a write waits until its own node's clock is past it by a margin: the silent node's last round trip, 10 ms, and 200 parts per million of the silence, up to 100 ms for the last two.
-That covers quartz clocks for about a quarter of an hour. It does not cover a pause of both machines with their clocks, nor an operator's step, nor one side slewing by more than the margin.
-One random seed in some 10,000 showed the same without a pause: clocks 4.8% apart in rate, three seconds into a partition, reversed a pair by 13 ms. The simulator's check allows for that drift, and only across a partition.
+Rates are no different. A pair whose clocks run slow looks just like two dead nodes, and falls behind by more than any wait that a write could afford.
+
+So two silent nodes are waited for, 250 ms and a round trip. From then on a write waits until its own node's clock is past it by a margin, which has four parts.
+
+| Part | Size |
+|---|---|
+| How far the silent node's clock was behind as its last answer arrived | The link's delay, up to 400 ms |
+| What neighbours' clocks differ by | 10 ms |
+| Drift | 200 parts per million of the time since all nodes but one last answered, up to 90 ms |
+| [The leaps](bugs/one-sides-time-leaps.md) that the writer's side has made since then | Up to 1 s |
+
+That covers quartz clocks for about a quarter of an hour. Meanwhile Ebb moves neither side away from the other: it refuses an operator's step, and slews by at most 100 parts per million.
+It does not cover these:
+
+- Both machines are paused with their clocks, or one is and the other restarts and takes its time.
+- The sides' clocks differ in rate by more than the margin allows. At 4.8% that takes under a second.
+- A slew that was under way as the sides parted ends at different times on them. That is at most 300 ms.
+- One side leaps by over a second, or all of its nodes start by wall clocks that are wrong.
+
+The simulator's check allows for the time that two nodes have lost, for drift and for the slews that were ordered, and only for a write that one of those nodes stamped or across a partition.
 The margin is paid whether or not the silent nodes share a range, since only the directory knows, and that is a hint.
 
 A range that has one voter hears no second clock. It exists beside others only for the moments in which a cluster of one grows.
@@ -48,8 +65,18 @@ Twelve real nodes at 3,000 operations a second, in one run each on a crowded mac
 While two or more nodes are silent and not yet declared lost, every write takes 10 to 100 ms more. As the second falls silent, writes stall once for 250 ms, or 500 ms if the two were the hubs.
 An `Update` holds its turn for one round trip longer. In return, a leader that is cut off no longer logs writes whose outcome it cannot learn.
 
-## What 100,000 seeds showed
+## Timekeepers, which close it and were not kept
 
-Three seeds at `b14c1fb` reversed two stamps by 154 to 287 ms: 4030202, 4041066 and 4078570. In each, some nodes were cut off and two were started at that moment, with clocks up to 4.8% apart in rate.
-In the first, the highest clock jumped by 150 ms at the start, to just what the fastest machine's wall clock would show. So a restart can move one side ahead, and the other need not be paused to fall behind. The other two were not traced that far.
-The check was left as it is, so such seeds still fail. A margin that grows by what a node's own clock has been lifted since a silent node last answered has not been tried.
+This was built, to see what an order without any clock costs. The meta range's voters keep the time. A write hears a quorum of them before it is stamped, and is acknowledged once a quorum
+has its timestamp under the ceiling on its disk. It needs no leader, no hubs and no margin, and three nodes need none of it. One that may have an old disk counts only beside a spare. Each answer names the range's generation, so a node that has missed its moves finds out.
+
+It passed the paused pair, and 2,000 seeds with a check that excused nothing. Any two nodes could die with no stall. Its speed was not measured.
+
+But every write in the cluster stops while three of those five nodes are out of reach, or two of three. Nine tests that write then failed, and both releases promise that writes go on without the meta range.
+
+| Variant | Verdict |
+|---|---|
+| A majority of all nodes keeps the time | A range with all its replicas up could not write in a minority, as after a partial restart. Dead nodes would count until declared lost, and losing the largest of uneven zones would stop every write. |
+| The timekeepers while they answer, and the margin otherwise | A pair that stays cut off falls back on its clocks, so this closes only partitions that are shorter than its patience. |
+
+Every such scheme must stop one side of a partition, and that side cannot tell it from the other's death. The choice is between this order and ranges that depend only on their own replicas.

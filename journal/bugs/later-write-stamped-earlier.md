@@ -9,7 +9,7 @@ half of the pairs were stamped in reverse. A read or a rewind to the second writ
 A leader that had been paused with its clocks was behind by the whole pause.
 
 **Fix.** A leader hears a quorum's clocks before it stamps, and an acknowledgement waits until all nodes but one have passed its timestamp.
-[The order of writes](../order-of-writes.md) has the options, the cost, and why one case remains. The same run now reverses no pair, also while nodes are paused or killed.
+[The order of writes](../order-of-writes.md) has the options, the cost, and what remains. The same run now reverses no pair, also while nodes are paused or killed.
 
 **A wrong guess.** This file used to name bounds on the meta leader's time as the design to build. Any such bound fails when one machine is paused with its clocks.
 

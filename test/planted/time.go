@@ -6,6 +6,9 @@ var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.t
 // blindToLostTime is likewise part of those that a long pause would give away first.
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
 
+// withoutNotes is likewise part of those that a node's own note of wrong time would make up for.
+var withoutNotes = edit{"cluster/node/walls.go", "if walls.Refute() {", "if false {"}
+
 func init() {
 	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
 	faults = append(faults, []fault{
@@ -33,7 +36,25 @@ func init() {
 			{"cluster/node/order.go", "if at == 0 {", "if true {"},
 		}},
 		{name: "order: leaving no margin for the silent", scenario: "TestLaterWriteIsStampedLaterAcrossAPartition", edits: []edit{
-			{"cluster/announce/announce.go", "physical-p.margin(now).Microseconds()", "math.MaxInt64"},
+			{"cluster/announce/announce.go", "physical-(margin()+p.behind).Microseconds()", "max(int64(margin()), math.MaxInt64)"},
+		}},
+		{name: "order: presuming that the silent have been lifted too", scenario: "TestLaterWriteIsStampedLaterBesideALift", edits: []edit{
+			{"cluster/announce/margin.go", "longestLeap = time.Second", "longestLeap = 0 * time.Second"},
+		}},
+		{name: "order: going by one machine's leap", scenario: "TestPauseBesideDeadNodesSlowsNoLaterWrite", edits: []edit{
+			{"cluster/announce/margin.go", "all[len(all)/2]", "all[len(all)-1]"},
+		}},
+		{name: "order: taking a stall for a clock that is behind", scenario: "TestStallBeforeTwoNodesDieSlowsNoLaterWrite", edits: []edit{
+			{"cluster/announce/announce.go", "margin()+p.behind", "margin()+p.roundTrip"},
+		}},
+		{name: "order: leaving a leap unsettled", scenario: "TestStepInAnIdleClusterSlowsNoLaterWrite", edits: []edit{
+			{"cluster/announce/margin.go", "rounds = 2", "rounds = 0"},
+		}},
+		{name: "order: slewing away from a silent quorum", scenario: "TestTimeIsNotSlewedAwayFromASilentPair", edits: []edit{
+			{"cluster/node/clock.go", "if m.control.MayServe(silent) {", "if m.control.MayServe(silent) && false {"},
+		}},
+		{name: "order: stepping beside two silent nodes", scenario: "TestStepIsRefusedBesideTwoSilentNodes", edits: []edit{
+			{"cluster/node/clock.go", "walls.Asked-len(walls.Ahead) > 1", "false"},
 		}},
 
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
@@ -58,10 +79,14 @@ func init() {
 			{"cluster/node/doubts.go", "m.guess.from.Store(d.From)", ""},
 		}},
 		{name: "dates: stepping without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
-			{"cluster/node/clock.go", "if walls.Refute() && m.policy()", "if false && m.policy()"},
+			{"cluster/node/clock.go", "if walls.Refute() && m.policy()", "if false && m.policy()"}, withoutNotes,
 		}},
 		{name: "dates: slewing without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
-			{"cluster/node/doubts.go", "case walls.Refute():", "case false:"},
+			{"cluster/node/doubts.go", "case walls.Refute():", "case false:"}, withoutNotes,
+		}},
+		{name: "dates: leaving the record to the meta leader", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{withoutNotes}},
+		{name: "dates: acknowledging before the note", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{
+			{"cluster/node/order.go", "m.afterWalls(resp, reply)", "reply(resp)"},
 		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{

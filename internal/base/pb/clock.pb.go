@@ -427,7 +427,9 @@ type Announce struct {
 	// The sender's physical time.
 	Physical int64 `protobuf:"varint,2,opt,name=physical,proto3" json:"physical,omitempty"`
 	// The node is to tell all the others, and to answer with what they have passed.
-	Onward        bool `protobuf:"varint,3,opt,name=onward,proto3" json:"onward,omitempty"`
+	Onward bool `protobuf:"varint,3,opt,name=onward,proto3" json:"onward,omitempty"`
+	// As in Leaps.
+	Shared        int64 `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,86 @@ func (x *Announce) GetOnward() bool {
 	return false
 }
 
+func (x *Announce) GetShared() int64 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+// Leaps comes with the answer to Announce.
+type Leaps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest physical time that every node but one is known to have reached, or 0.
+	Shared int64 `protobuf:"varint,1,opt,name=shared,proto3" json:"shared,omitempty"`
+	// How far the node's time has leapt since.
+	By int64 `protobuf:"varint,2,opt,name=by,proto3" json:"by,omitempty"`
+	// The node has been running for all of that time.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Its physical time now.
+	Physical      int64 `protobuf:"varint,4,opt,name=physical,proto3" json:"physical,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leaps) Reset() {
+	*x = Leaps{}
+	mi := &file_clock_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leaps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leaps) ProtoMessage() {}
+
+func (x *Leaps) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leaps.ProtoReflect.Descriptor instead.
+func (*Leaps) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Leaps) GetShared() int64 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *Leaps) GetBy() int64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *Leaps) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Leaps) GetPhysical() int64 {
+	if x != nil {
+		return x.Physical
+	}
+	return 0
+}
+
 type Clocks_Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -494,7 +576,7 @@ type Clocks_Node struct {
 
 func (x *Clocks_Node) Reset() {
 	*x = Clocks_Node{}
-	mi := &file_clock_proto_msgTypes[8]
+	mi := &file_clock_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +588,7 @@ func (x *Clocks_Node) String() string {
 func (*Clocks_Node) ProtoMessage() {}
 
 func (x *Clocks_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[8]
+	mi := &file_clock_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,11 +648,17 @@ const file_clock_proto_rawDesc = "" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
 	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
 	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
-	"\x06joined\x18\x05 \x01(\rR\x06joined\"N\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joined\"f\n" +
 	"\bAnnounce\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
 	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +
-	"\x06onward\x18\x03 \x01(\bR\x06onwardB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06onward\x18\x03 \x01(\bR\x06onward\x12\x16\n" +
+	"\x06shared\x18\x04 \x01(\x03R\x06shared\"a\n" +
+	"\x05Leaps\x12\x16\n" +
+	"\x06shared\x18\x01 \x01(\x03R\x06shared\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\x03R\x02by\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x1a\n" +
+	"\bphysical\x18\x04 \x01(\x03R\bphysicalB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -584,7 +672,7 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_clock_proto_goTypes = []any{
 	(*GetClocks)(nil),    // 0: ebb.v1.GetClocks
 	(*StepClock)(nil),    // 1: ebb.v1.StepClock
@@ -594,10 +682,11 @@ var file_clock_proto_goTypes = []any{
 	(*ReadClock)(nil),    // 5: ebb.v1.ReadClock
 	(*ClockReading)(nil), // 6: ebb.v1.ClockReading
 	(*Announce)(nil),     // 7: ebb.v1.Announce
-	(*Clocks_Node)(nil),  // 8: ebb.v1.Clocks.Node
+	(*Leaps)(nil),        // 8: ebb.v1.Leaps
+	(*Clocks_Node)(nil),  // 9: ebb.v1.Clocks.Node
 }
 var file_clock_proto_depIdxs = []int32{
-	8, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
+	9, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
 	3, // 1: ebb.v1.Clocks.doubts:type_name -> ebb.v1.Doubt
 	3, // 2: ebb.v1.Doubts.spans:type_name -> ebb.v1.Doubt
 	3, // 3: ebb.v1.ClockReading.doubts:type_name -> ebb.v1.Doubt
@@ -619,7 +708,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1114,6 +1114,7 @@ type Response struct {
 	//	*Response_Freezes
 	//	*Response_Clocks
 	//	*Response_ClockReading
+	//	*Response_Leaps
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1439,6 +1440,15 @@ func (x *Response) GetClockReading() *ClockReading {
 	return nil
 }
 
+func (x *Response) GetLeaps() *Leaps {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Leaps); ok {
+			return x.Leaps
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1548,6 +1558,10 @@ type Response_ClockReading struct {
 	ClockReading *ClockReading `protobuf:"bytes,91,opt,name=clock_reading,json=clockReading,proto3,oneof"`
 }
 
+type Response_Leaps struct {
+	Leaps *Leaps `protobuf:"bytes,92,opt,name=leaps,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -1599,6 +1613,8 @@ func (*Response_Freezes) isResponse_Result() {}
 func (*Response_Clocks) isResponse_Result() {}
 
 func (*Response_ClockReading) isResponse_Result() {}
+
+func (*Response_Leaps) isResponse_Result() {}
 
 // WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
 // its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
@@ -1868,7 +1884,7 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x12.\n" +
 	"\bannounce\x18] \x01(\v2\x10.ebb.v1.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\xc3\n" +
+	"\x02op\"\xea\n" +
 	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1905,7 +1921,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
-	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
+	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReading\x12%\n" +
+	"\x05leaps\x18\\ \x01(\v2\r.ebb.v1.LeapsH\x00R\x05leapsB\b\n" +
 	"\x06result\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
@@ -2017,7 +2034,8 @@ var file_service_proto_goTypes = []any{
 	(*FreezeList)(nil),      // 79: ebb.v1.FreezeList
 	(*Clocks)(nil),          // 80: ebb.v1.Clocks
 	(*ClockReading)(nil),    // 81: ebb.v1.ClockReading
-	(*Span)(nil),            // 82: ebb.v1.Span
+	(*Leaps)(nil),           // 82: ebb.v1.Leaps
+	(*Span)(nil),            // 83: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2099,15 +2117,16 @@ var file_service_proto_depIdxs = []int32{
 	79, // 76: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
 	80, // 77: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
 	81, // 78: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 79: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	60, // 80: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	82, // 81: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 82: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	82, // 79: ebb.v1.Response.leaps:type_name -> ebb.v1.Leaps
+	5,  // 80: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	60, // 81: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	83, // 82: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 83: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2206,6 +2225,7 @@ func file_service_proto_init() {
 		(*Response_Freezes)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
+		(*Response_Leaps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -6,7 +6,7 @@
 // in rounds that all waiting writes share. Past a few nodes it has two hubs do that, of which one is enough.
 //
 // Two silent nodes may be a quorum that is taking writes out of earshot. Waiting for them would let any two
-// machines stop the cluster. So their clocks are presumed to have run on, and the write waits out a margin.
+// machines stop the cluster. So their clocks are presumed to have run on, and the write waits out a margin: see margin.go.
 package announce
 
 import (
@@ -40,17 +40,22 @@ type Config struct {
 	Nodes func() []*pb.Node
 	// Call sends a request to a node once.
 	Call func(ctx context.Context, node uint32, req *pb.Request) (*pb.Response, error)
+	// InForce reports whether announcements may be made.
+	InForce func() bool
 }
 
 // Announcer is safe for concurrent use.
 type Announcer struct {
-	cfg  Config
-	wake sched.Signal
+	cfg     Config
+	wake    sched.Signal
+	started time.Duration
 
 	mu      sync.Mutex
 	stopped bool
 	// own waits for the nodes themselves, and delegated for hubs.
 	own, delegated audience
+	// shared is the latest physical time that every node but one is known to have reached, or 0.
+	shared int64
 }
 
 // audience is the nodes that are told in one way, and the answers that wait for them.
@@ -75,7 +80,7 @@ var errStopping = pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")
 // New returns an announcer. It lets nothing go until Run is called.
 func New(cfg Config) *Announcer {
 	return &Announcer{
-		cfg: cfg, wake: cfg.Runtime.NewSignal(),
+		cfg: cfg, wake: cfg.Runtime.NewSignal(), started: cfg.Runtime.Mono(),
 		own:       audience{patience: nodePatience, peers: map[uint32]*peer{}},
 		delegated: audience{patience: hubPatience, peers: map[uint32]*peer{}, onward: true},
 	}
@@ -84,36 +89,52 @@ func New(cfg Config) *Announcer {
 // After calls done, perhaps inline, once every write that has yet to begin will be stamped above a committed
 // write's timestamp, or with an error if the node stops first. Neither may block.
 func (a *Announcer) After(at int64, done func(passed int64, err error)) {
-	active := 0
+	switch size, _ := a.place(); {
+	case size <= needless:
+		done(at, nil)
+	case size <= direct:
+		a.await(&a.own, waiter{at, done})
+	default:
+		a.await(&a.delegated, waiter{at, done})
+	}
+}
+
+// place returns the size of the cluster, counted up to just past direct, and whether this node tells the others itself.
+func (a *Announcer) place() (size int, tells bool) {
 	for _, n := range a.cfg.Nodes() {
-		if !n.Gone() {
-			if active++; active > direct {
-				a.await(&a.delegated, waiter{at, done})
-				return
-			}
+		if n.Gone() {
+			continue
+		}
+		tells = tells || size < hubs && n.Id == a.cfg.Self
+		if size++; size > direct {
+			return size, tells
 		}
 	}
-	if active <= needless {
-		done(at, nil)
-	} else {
-		a.await(&a.own, waiter{at, done})
-	}
+	return size, size > needless
 }
 
 // Answer serves another node's announcement. It never blocks.
 func (a *Announcer) Answer(req *pb.Announce, reply func(*pb.Response)) {
 	a.cfg.Clock.Lift(req.GetPhysical())
-	if a.cfg.Clock.Forward(req.GetAt()); !req.GetOnward() {
-		reply(&pb.Response{At: a.cfg.Clock.Now()})
-		return
-	}
-	a.await(&a.own, waiter{req.At, func(passed int64, err error) {
+	a.cfg.Clock.Forward(req.GetAt())
+	a.mu.Lock()
+	a.shared = max(a.shared, req.GetShared())
+	a.mu.Unlock()
+	answer := func(passed int64, err error) {
 		if err != nil {
 			reply(pb.Failure(err))
-		} else {
-			reply(&pb.Response{At: passed})
+			return
 		}
-	}})
+		a.mu.Lock()
+		leaps := a.leaps()
+		a.mu.Unlock()
+		reply(&pb.Response{At: passed, Result: &pb.Response_Leaps{Leaps: leaps}})
+	}
+	if req.GetOnward() {
+		a.await(&a.own, waiter{req.At, answer})
+	} else {
+		answer(a.cfg.Clock.Now(), nil)
+	}
 }
 
 func (a *Announcer) await(to *audience, w waiter) {
@@ -137,6 +158,7 @@ func (a *Announcer) await(to *audience, w waiter) {
 // Run makes the announcements until ctx ends.
 func (a *Announcer) Run(ctx context.Context) {
 	calls := sched.NewGroup(a.cfg.Runtime)
+	calls.Go(func() { a.settleLeaps(ctx) })
 	for wait := sched.Forever; ctx.Err() == nil; {
 		a.wake.Wait(ctx, wait)
 		wait = sched.Forever
@@ -213,19 +235,33 @@ func (a *Announcer) review(to *audience) round {
 
 // hearNodes returns the other nodes, and what all but one of them have passed.
 func (a *Announcer) hearNodes(now time.Duration, physical int64) (peers []*peer, passed int64) {
-	lowest, second := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, n := range a.cfg.Nodes() {
-		if n.Gone() || n.Id == a.cfg.Self {
-			continue
+		if !n.Gone() && n.Id != a.cfg.Self {
+			peers = append(peers, a.own.peer(n.Id))
 		}
-		p := a.own.peer(n.Id)
-		reached := p.passed
-		if p.silent(now, a.own.patience) {
-			reached = max(reached, physical-p.margin(now).Microseconds())
-		}
-		peers, lowest, second = append(peers, p), min(lowest, reached), min(second, max(lowest, reached))
 	}
-	return peers, second
+	if len(peers) < 2 {
+		return peers, math.MaxInt64
+	}
+	if len(peers) >= needless {
+		a.shared = max(a.shared, secondLowest(peers, func(p *peer) int64 { return p.told }))
+	}
+	margin := sync.OnceValue(func() time.Duration { return a.margin(now, physical, peers) })
+	return peers, secondLowest(peers, func(p *peer) int64 {
+		if p.silent(now, a.own.patience) {
+			return max(p.passed, physical-(margin()+p.behind).Microseconds())
+		}
+		return p.passed
+	})
+}
+
+func secondLowest(peers []*peer, value func(*peer) int64) int64 {
+	lowest, second := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, p := range peers {
+		v := value(p)
+		lowest, second = min(lowest, v), min(second, max(lowest, v))
+	}
+	return second
 }
 
 // hearHubs returns the hubs, with the silent nodes that would be hubs in their place, and the best of their answers.
@@ -244,7 +280,7 @@ func (a *Announcer) hearHubs(now time.Duration, physical int64) (peers []*peer, 
 		}
 	}
 	if to.silent(now, to.patience) {
-		passed = max(passed, physical-longestMargin.Microseconds())
+		passed = max(passed, physical-(a.leapt(now, nil)+longestMargin).Microseconds())
 	}
 	return peers, passed
 }
@@ -261,7 +297,9 @@ func (a *Announcer) tell(ctx context.Context, to *audience, p *peer) {
 	rt, clock := a.cfg.Runtime, a.cfg.Clock
 	ctx, cancel := rt.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	sent, news := rt.Mono(), &pb.Announce{At: clock.Now(), Physical: clock.Physical(), Onward: to.onward}
+	a.mu.Lock()
+	sent, news := rt.Mono(), &pb.Announce{At: clock.Now(), Physical: clock.Physical(), Onward: to.onward, Shared: a.shared}
+	a.mu.Unlock()
 	resp, err := a.cfg.Call(ctx, p.id, &pb.Request{Op: &pb.Request_Announce{Announce: news}})
 
 	a.mu.Lock()
@@ -270,8 +308,10 @@ func (a *Announcer) tell(ctx context.Context, to *audience, p *peer) {
 		p.next = now + min(now-p.since, longestPause)/2 + lookEvery
 	} else {
 		p.passed, p.since, to.since = max(p.passed, resp.At), 0, 0
+		p.told, p.leaps, a.shared = news.Physical, resp.GetLeaps(), max(a.shared, resp.GetLeaps().GetShared())
 		if !to.onward { // a hub's answer takes as long as its slowest nodes
 			p.roundTrip = min(now-sent, longestRoundTrip)
+			p.behind = min(max(time.Duration(clock.Read()-p.leaps.GetPhysical())*time.Microsecond, 0), p.roundTrip)
 		}
 	}
 	a.mu.Unlock()

@@ -1,6 +1,10 @@
 package announce
 
-import "time"
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 const (
 	// nodePatience is how long a node is waited for, beyond its round trip. It is as far as a clock can be dragged ahead.
@@ -12,12 +16,6 @@ const (
 	longestPause = time.Second
 	// longestRoundTrip is the longest over which leases work.
 	longestRoundTrip = 400 * time.Millisecond
-
-	// A silent node's clock is presumed to be behind by at most its round trip, leastMargin, and one part in driftShare
-	// of its silence. That is twice what two quartz clocks drift apart. longestMargin bounds what the last two cost a write.
-	leastMargin   = 10 * time.Millisecond
-	longestMargin = 100 * time.Millisecond
-	driftShare    = 5000
 )
 
 // peer is a node to which announcements go, one at a time.
@@ -25,6 +23,11 @@ type peer struct {
 	id uint32
 	// passed is its highest answer.
 	passed int64
+	// told is the physical time in the last call that it answered, and leaps what it said then.
+	told  int64
+	leaps *pb.Leaps
+	// behind is the most that its clock was behind this one then. A node that was only slow to answer is not.
+	behind time.Duration
 	busy   bool
 	// next is the earliest time for another call.
 	next time.Duration
@@ -46,9 +49,4 @@ func (s *silence) begin(now time.Duration) {
 
 func (s *silence) silent(now, patience time.Duration) bool {
 	return s.since != 0 && now-s.since >= patience+s.roundTrip
-}
-
-// margin returns how far a silent node's clock may be behind this one's. Its last answer left it within a round trip.
-func (s *silence) margin(now time.Duration) time.Duration {
-	return s.roundTrip + min(leastMargin+(now-s.since)/driftShare, longestMargin)
 }

@@ -18,9 +18,11 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
 // Config is what a Controller needs of its node.
@@ -92,6 +94,22 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{FirstRange: first}}}, err
 	}
 	return nil, pb.Errorf(pb.Code_INVALID, "the meta leader does not serve %T", req.Op)
+}
+
+// MayServe reports whether some nodes may be a quorum of some range, as far as the meta leader knows.
+func (c *Controller) MayServe(has func(node uint32) bool) (may bool) {
+	l, err := c.leader()
+	if err != nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.picture.walk(c.cfg.Runtime.Mono(), keys.All(), func(state *pb.RangeState, _ bool) bool {
+		rg := state.Route.Range
+		may = len(rg.Voters()) == 0 || consensus.QuorumOf(rg, has)
+		return !may
+	})
+	return may
 }
 
 // leader returns the state of this node's present term as meta leader, starting it if need be.

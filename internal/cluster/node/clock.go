@@ -28,6 +28,8 @@ const (
 	steerEvery = 3 * time.Second
 	// longestSlew is what can be slewed in two of those, so that slewing ends when they do.
 	longestSlew = 2 * steerEvery / hlc.SlewShare
+	// quartzSlew is what two quartz clocks can drift apart in one. The margin for silent nodes allows for that much again.
+	quartzSlew = steerEvery / 10_000
 )
 
 // keepTime sets the node's clock, and then steers the cluster's whenever the node leads the meta range.
@@ -47,14 +49,31 @@ func (m *member) keepTime() {
 		if reference != 0 {
 			reference += m.rt.Mono().Microseconds()
 		}
-		walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil).Walls
-		reference = walls.At + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
+		r := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
+		walls := r.Walls
+		reference = walls.At + m.correction(r).Microseconds() - m.rt.Mono().Microseconds()
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
 		disagreed = walls.Disagree()
 		_ = m.judgeTime(walls) // likewise
 	}
+}
+
+// correction returns how far to slew. Silent nodes would not follow, so it is next to nothing while they may be taking writes.
+func (m *member) correction(r readings) time.Duration {
+	by := r.Correction()
+	if r.Asked-len(r.ids) > 1 {
+		ids := slices.Sorted(slices.Values(r.ids))
+		silent := func(id uint32) bool {
+			_, answered := slices.BinarySearch(ids, id)
+			return !answered
+		}
+		if m.control.MayServe(silent) {
+			return min(max(by, -quartzSlew), quartzSlew)
+		}
+	}
+	return by
 }
 
 // setClock returns once the node knows the time: from any node that does, or else from the wall clocks.
@@ -213,6 +232,9 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	reading := &pb.ClockReading{
 		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
 	}
+	if d := m.unrecorded(); d != nil {
+		reading.Doubts = pb.MergeDoubts(reading.Doubts, []*pb.Doubt{d})
+	}
 	if reading.Physical != 0 {
 		reading.Guessed = m.guess.from.Load()
 	}
@@ -262,6 +284,9 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 	switch {
 	case !ok:
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step needs the wall clocks of most nodes, and %d of %d answer", len(walls.Ahead), walls.Asked)
+	case walls.Asked-len(walls.Ahead) > 1:
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step must reach every node but one, or those out of reach could stamp writes out of order, and %d of %d answer; "+
+			"start the others, or declare them lost", len(walls.Ahead), walls.Asked)
 	case by-hlc.Tolerance > agreed:
 		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))

@@ -61,6 +61,7 @@ type member struct {
 	started  time.Duration
 
 	guess guess
+	walls wallWatch
 
 	// known is replaced under mu, and never modified.
 	known   atomic.Pointer[pb.Known]
@@ -114,9 +115,11 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.copied.Store(m.sealBroken())
 	m.loadGuess()
 	m.loadTurn()
+	m.loadWallWatch()
 	m.records = meta.New(m.rt, m.router)
 	m.announcer = announce.New(announce.Config{
 		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,
+		InForce: m.keepsOrder,
 	})
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
@@ -152,6 +155,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 func (m *member) run() {
 	beside := sched.NewGroup(m.rt)
 	beside.Go(m.keepTime)
+	beside.Go(m.watchWall)
 	beside.Go(func() { m.announcer.Run(m.ctx) })
 	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)

@@ -2,14 +2,18 @@ package node
 
 import "github.com/ebbkv/ebb/internal/base/pb"
 
-// inOrder returns reply, made to keep back the news of a commit until every later write will be stamped above it.
+// keepsOrder reports whether every node takes announcements.
+func (m *member) keepsOrder() bool { return m.policy().ClusterVersion() >= pb.Version3 }
+
+// inOrder returns reply, made to keep back the news of a commit until every later write will be stamped above it,
+// and its timestamp names the right date or is known not to.
 func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
 	switch req.Op.(type) {
 	case *pb.Request_Txn, *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind:
 	default:
 		return reply
 	}
-	if req.Meta || m.policy().ClusterVersion() < pb.Version3 {
+	if req.Meta || !m.keepsOrder() {
 		return reply
 	}
 	return func(resp *pb.Response) {
@@ -23,9 +27,10 @@ func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Res
 		}
 		m.announcer.After(at, func(_ int64, err error) {
 			if err != nil {
-				resp = pb.Failure(err)
+				reply(pb.Failure(err))
+			} else {
+				m.afterWalls(resp, reply)
 			}
-			reply(resp)
 		})
 	}
 }

@@ -53,6 +53,121 @@ func TestLaterWriteIsStampedLaterAcrossAPartition(t *testing.T) {
 	})
 }
 
+// liftOf is a way in which one side's time can leap. It is prepared before the two sides part, and may harm m, which is on that side.
+type liftOf func(k *skew, m *machine) (leap func())
+
+// rejoinWithAFastClock has a machine gain 300 ms while it is cut off.
+func rejoinWithAFastClock(k *skew, m *machine) (leap func()) {
+	rejoin := k.isolate(m)
+	k.driver.Sleep(time.Second)
+	k.ahead = time.Second
+	k.admin.ask(m, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: &pb.ReadClock{Physical: k.witness.clock + 300_000}}})
+	return rejoin
+}
+
+// restartWithAFastWallClock relies on a starting node counting all of its wait for the time, if its wall clock bears that out.
+func restartWithAFastWallClock(k *skew, m *machine) (leap func()) {
+	return func() {
+		defer k.step(m, 300*time.Millisecond)()
+		k.ahead = time.Second
+		k.delay = func(message any) time.Duration {
+			if req, _ := message.(*pb.Request); req.GetReadClock() != nil && req.GetReadClock().Physical == 0 {
+				return 150 * time.Millisecond
+			}
+			return 0
+		}
+		k.powerOff(m)()
+		k.driver.Sleep(300 * time.Millisecond)
+	}
+}
+
+func TestLaterWriteIsStampedLaterBesideALift(t *testing.T) {
+	for name, lift := range map[string]liftOf{"a node rejoins": rejoinWithAFastClock, "a node restarts": restartWithAFastWallClock} {
+		for _, nodes := range []int{5, 7, 12} {
+			t.Run(fmt.Sprint(name, " among ", nodes), func(t *testing.T) {
+				playSkewedOn(t, nodes, func(k *skew) {
+					pair := []*machine{k.slow, k.at(k.deaf[1])}
+					needed := slices.DeleteFunc(k.replicasOf(k.fastKey), func(m *machine) bool { return slices.Contains(pair, m) })[:2]
+					leap := lift(k, k.at(k.others(slices.Concat(pair, needed)...)[0]))
+					first, second := k.writers()
+					defer k.separate(k.deaf, k.others(pair...))()
+					k.mustPut(first, k.fastKey)
+					k.mustPut(second, k.slowKey)
+					leap()
+					k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_GetClocks{GetClocks: &pb.GetClocks{UntilAgreed: true}}}) // which spreads the time
+					k.mustPut(first, k.fastKey)
+					k.mustPut(second, k.slowKey)
+				})
+			})
+		}
+	}
+}
+
+// The machine's clock is lifted as it wakes, but only to the others'.
+func TestPauseBesideDeadNodesSlowsNoLaterWrite(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		a, _ := k.writers()
+		defer k.onAll([]*machine{k.slow, k.at(k.deaf[1])}, k.powerOff)()
+		k.mustPut(a, k.fastKey)
+		k.during(k.freezeMachine(k.fast), 400*time.Millisecond)
+		k.driver.Sleep(time.Second)
+		k.mustPut(a, k.fastKey)
+		if w := k.mustPut(a, k.fastKey); w.Returned-w.Invoked > 60*time.Millisecond {
+			k.fail("scenario", "a write took %v", w.Returned-w.Invoked)
+		}
+	})
+}
+
+func TestStallBeforeTwoNodesDieSlowsNoLaterWrite(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		a, _ := k.writers()
+		pair := []*machine{k.slow, k.at(k.deaf[1])}
+		resume := k.onAll(pair, k.pause)
+		k.mustPut(a, k.fastKey)
+		k.during(resume, 100*time.Millisecond)
+		k.driver.Sleep(50 * time.Millisecond)
+		defer k.onAll(pair, k.powerOff)()
+		k.mustPut(a, k.fastKey)
+		if w := k.mustPut(a, k.fastKey); w.Returned-w.Invoked > 60*time.Millisecond {
+			k.fail("scenario", "a write took %v", w.Returned-w.Invoked)
+		}
+	})
+}
+
+// Every node has followed the step long before two die, though none has written since.
+func TestStepInAnIdleClusterSlowsNoLaterWrite(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		c.write(keySpace...)
+		c.mislead()
+		c.stepEach(c.machines, day)
+		c.eventually("the operator's step", func() error { return c.stepClock(day) })
+		c.driver.Sleep(3 * time.Second)
+		dead := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.id > 2 })
+		key := keySpace[slices.IndexFunc(keySpace, func(key string) bool {
+			return !slices.ContainsFunc(c.replicasOf(key), func(m *machine) bool { return slices.Contains(dead, m) })
+		})]
+		defer c.onAll(dead, c.powerOff)()
+		c.write(key)
+		if w := c.mustPut(c.admin, key); w.Returned-w.Invoked > 150*time.Millisecond {
+			c.fail("scenario", "a write took %v", w.Returned-w.Invoked)
+		}
+	})
+}
+
+// The two could be taking writes out of earshot, and would stamp them a day early.
+func TestStepIsRefusedBesideTwoSilentNodes(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		mend := k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))
+		defer mend()
+		k.driver.Sleep(2 * time.Second)
+		defer k.stepWalls(k.machines, day)()
+		resp := k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_StepClock{StepClock: &pb.StepClock{By: day.Microseconds()}}})
+		if resp.Error.GetCode() != pb.Code_UNAVAILABLE {
+			k.fail("scenario", "the step is answered with %v", resp)
+		}
+	})
+}
+
 // wakeToAWrite pauses machines with their clocks for less than a lease. Meanwhile a write is acknowledged elsewhere. As they wake,
 // the first of them gets a write of its own before any news.
 func (k *skew) wakeToAWrite(paused ...*machine) (a, b *check.Txn) {
@@ -76,12 +191,110 @@ func TestPausedLeaderStampsAboveWhatItMissed(t *testing.T) {
 // Two of a range's three machines wake together, and nothing that they can see says that time has passed.
 func TestPausedMajorityStampsBelowWhatItMissed(t *testing.T) {
 	playSkewed(t, func(k *skew) {
-		var verdict error
-		if a, b := k.wakeToAWrite(k.slow, k.at(k.deaf[1])); b.At <= a.At {
-			verdict = fmt.Errorf("the second write is stamped %d µs before the first", a.At-b.At)
-		}
-		knownbug.Shows(t, "before the first", verdict)
+		knownbug.Shows(t, "before the first", reversal(k.wakeToAWrite(k.slow, k.at(k.deaf[1]))))
 	})
+}
+
+// reversal returns an error if the second of two writes was not stamped later.
+func reversal(a, b *check.Txn) error {
+	if b.At <= a.At {
+		return fmt.Errorf("the second write is stamped %d µs before the first", a.At-b.At)
+	}
+	return nil
+}
+
+// Only the meta leader's side could follow the wall clocks.
+func TestTimeIsNotSlewedAwayFromASilentPair(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		k.setDrift(0, 0)
+		first, second := k.writers()
+		defer k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))()
+		k.driver.Sleep(3 * time.Second)
+		defer k.stepWalls(k.machines, 3*time.Second)()
+		k.driver.Sleep(15 * time.Second)
+		k.mustPut(first, k.fastKey)
+		k.mustPut(second, k.slowKey)
+		if err := reversal(k.mustPut(first, k.fastKey), k.mustPut(second, k.slowKey)); err != nil {
+			k.fail("stamps reversed", "%v", err)
+		}
+	})
+}
+
+func TestTimeIsSlewedBesideDeadNodesThatShareNoRange(t *testing.T) {
+	s := steady(12)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
+		holders := c.replicasOf("a")
+		idle := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) != nil || slices.Contains(holders, m) })
+		defer c.onAll(idle[:2], c.powerOff)()
+		defer c.stepWalls(c.machines, time.Second)()
+		c.driver.Sleep(30 * time.Second)
+		if ahead := time.Duration(c.write("a")-c.dateNow()) * time.Microsecond; ahead < time.Second/2 {
+			c.fail("wrong time", "cluster time has gained only %v", ahead)
+		}
+	})
+}
+
+// setDrift restarts every machine with another rate, one for the deaf and one for the rest.
+func (k *skew) setDrift(deaf, rest int64) {
+	start := k.onAll(k.machines, k.powerOff)
+	for _, m := range k.machines {
+		if m.clock.Drift = rest; slices.Contains(k.deaf, m.address) {
+			m.clock.Drift = deaf
+		}
+	}
+	k.maxDrift = max(k.maxDrift, -deaf, rest)
+	start()
+	k.driver.Sleep(10 * time.Second)
+	k.write(keySpace...)
+}
+
+// To the faster side this looks just like two dead nodes beside sound clocks.
+func TestSlowPairStampsBelowWhatItMissed(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		k.setDrift(-24_000, 24_000)
+		first, second := k.writers()
+		defer k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))()
+		k.driver.Sleep(15 * time.Second)
+		k.mustPut(first, k.fastKey)
+		k.mustPut(second, k.slowKey)
+		knownbug.Shows(t, "before the first", reversal(k.mustPut(first, k.fastKey), k.mustPut(second, k.slowKey)))
+	})
+}
+
+func TestCheckOfStampsExcusesOnlyWhatTwoNodesHaveLost(t *testing.T) {
+	const ms = time.Millisecond
+	pause := func(node uint32, from, to int) *outage {
+		return &outage{node, time.Duration(from) * ms, time.Duration(to) * ms}
+	}
+	two := []*outage{pause(1, 900, 1200), pause(2, 1000, 1200)}
+	for name, test := range map[string]struct {
+		estrangement
+		stamper uint32
+		excused time.Duration
+	}{
+		"two pauses, by the shorter":     {estrangement{frozen: two}, 1, 200 * ms},
+		"two pauses of other nodes":      {estrangement{frozen: two}, 3, 0},
+		"two pauses of one node":         {estrangement{frozen: []*outage{pause(1, 900, 1010), pause(1, 1020, 1200)}}, 1, 0},
+		"two pauses that are over":       {estrangement{frozen: []*outage{pause(1, 500, 700), pause(2, 500, 700)}}, 1, 0},
+		"the same in a partition":        {estrangement{frozen: []*outage{pause(1, 500, 700), pause(2, 500, 700)}, parted: []*outage{{from: 400 * ms}}}, 1, 200 * ms},
+		"one pause in a partition":       {estrangement{frozen: two[:1], parted: []*outage{{from: 400 * ms}}}, 1, 0},
+		"a start beside the paused node": {estrangement{frozen: two[:1], starts: []*outage{pause(2, 1050, 1050)}}, 1, 300 * ms},
+		"a slew in a partition":          {estrangement{slews: []slew{{1, 0, -20 * ms}, {2, 0, -time.Second}}, parted: []*outage{{from: 400 * ms}}}, 1, 20 * ms},
+		"a long one":                     {estrangement{slews: []slew{{2, 0, time.Second}}, parted: []*outage{{from: 400 * ms}}}, 1, 35 * ms},
+		"a slew without one":             {estrangement{slews: []slew{{1, 0, -time.Second}}}, 1, 0},
+		"two starts":                     {estrangement{starts: []*outage{pause(1, 1050, 1050), pause(2, 1050, 1050)}}, 1, 0},
+	} {
+		for early, passes := range map[time.Duration]bool{test.excused - time.Microsecond: true, test.excused: false} {
+			first := &check.Txn{Call: check.Call{Invoked: 1000 * ms, Returned: 1100 * ms, Outcome: check.OK}, Logged: []int64{1e9}}
+			second := &check.Txn{Call: check.Call{Invoked: 1300 * ms, Returned: 1400 * ms}, Logged: []int64{1e9 - early.Microseconds()}}
+			c := &cluster{record: check.Record{Txns: []*check.Txn{first, second}}, witness: witness{stampers: map[*check.Txn]uint32{second: test.stamper}}}
+			if c.estrangement = test.estrangement; (c.checkStampOrder() == nil) != passes {
+				t.Errorf("%s: a stamp that is %v early: %v", name, early, c.checkStampOrder())
+			}
+		}
+	}
 }
 
 // The first nodes to die are the hubs, and the meta range goes with the third.

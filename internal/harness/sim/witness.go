@@ -15,6 +15,8 @@ type witness struct {
 	// clock is the highest timestamp that any message has carried.
 	clock int64
 	logs  map[uint64]*rangeLog
+	// stampers has the node that stamped each transaction, once it has testified.
+	stampers map[*check.Txn]uint32
 }
 
 type txnID struct{ client, sequence uint64 }
@@ -32,7 +34,9 @@ type rangeLog struct {
 type sentEntry struct {
 	*pb.LogEntry
 	previous position
-	sent     time.Duration // first
+	// sent is when it was first sent, and by the node that did so.
+	sent time.Duration
+	by   uint32
 }
 
 func (c *cluster) watch(from, to string, message any) {
@@ -76,7 +80,7 @@ func (w *witness) hear(p *pb.Packet, now time.Duration) {
 		previous := position{m.LogTerm, m.Index}
 		for _, e := range m.Entries {
 			at := position{e.Term, e.Index}
-			log.entries[at], previous = sentEntry{e, previous, cmp.Or(log.entries[at].sent, now)}, at
+			log.entries[at], previous = sentEntry{e, previous, cmp.Or(log.entries[at].sent, now), cmp.Or(log.entries[at].by, p.From)}, at
 		}
 		if previous.term > log.last.term || previous.term == log.last.term && previous.index > log.last.index {
 			log.last = previous
@@ -87,19 +91,22 @@ func (w *witness) hear(p *pb.Packet, now time.Duration) {
 // testify fills in Txn.Logged. Once the cluster has settled, a range's committed log is the chain
 // that ends in its last leader's last entry.
 func (w *witness) testify(txns map[txnID]*check.Txn) {
-	var sent time.Duration
+	var entry sentEntry
+	w.stampers = map[*check.Txn]uint32{}
 	committed := func(id txnID, at int64) {
 		if t := txns[id]; t != nil && !slices.Contains(t.Logged, at) {
 			t.Logged = append(t.Logged, at)
 			slices.Sort(t.Logged)
 		}
 		if t := txns[id]; t != nil {
-			t.Decided = min(cmp.Or(t.Decided, sent), sent)
+			if t.Decided == 0 || entry.sent < t.Decided {
+				t.Decided, w.stampers[t] = entry.sent, entry.by
+			}
 		}
 	}
 	for _, log := range w.logs {
 		for e, ok := log.entries[log.last]; ok; e, ok = log.entries[e.previous] {
-			sent = e.sent
+			entry = e
 			for _, command := range commandsOf(e.LogEntry) {
 				if len(command.Writes) > 0 || command.Count > 0 {
 					committed(txnID{command.Client, command.Sequence}, command.Stamp)

@@ -3,11 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
@@ -176,6 +178,46 @@ func TestDatesAreRefusedAfterEveryMachineWasPaused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The start after the crash steps the time as if the nodes had been off for that much longer.
+func TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind(t *testing.T) {
+	for name, dead := range map[string]int{"before the meta leader has looked": 0, "while the meta range is down": 3} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(8), func(c *cluster) {
+				before := c.dateBeforeTrouble()
+				meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
+				down := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })[:dead]
+				key := keySpace[slices.IndexFunc(keySpace, func(key string) bool {
+					r := c.replicasOf(key)
+					return !slices.Contains(down, r[0]) && (!slices.Contains(down, r[1]) || !slices.Contains(down, r[2]))
+				})]
+				c.onAll(down, c.powerOff)
+				c.mislead()
+				c.stepEach(c.machines, 20*time.Second)
+				date := c.write(key) + 10_000_000
+				c.during(c.onAll(c.machines, c.powerOff), time.Second)
+				c.driver.Sleep(time.Second)
+				c.requireRefused("at once", date)
+				c.awaitAccepted(func() int64 { return c.dateNow() + 20_000_000 })
+				c.requireRefused("once the doubt has ended", date)
+				c.awaitAccepted(before)
+			})
+		})
+	}
+}
+
+func TestOneWrongClockLeavesNoDoubtAfterAFullStop(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		back := c.step(c.replicasOf("a")[0], 20*time.Second)
+		date := c.write("a")
+		start := c.onAll(c.machines, c.powerOff)
+		back()
+		start()
+		c.driver.Sleep(10 * time.Second)
+		c.awaitAccepted(fixed(date))
+	})
 }
 
 func TestOutageLeavesNoDoubt(t *testing.T) {

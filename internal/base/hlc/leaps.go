@@ -1,0 +1,59 @@
+package hlc
+
+const (
+	// Leap is the largest lift, in microseconds, that clocks of different rates give each other from one heartbeat to the next.
+	Leap = 10_000
+	// maxLeaps bounds the larger ones that are remembered. Past it the oldest two become one.
+	maxLeaps = 16
+)
+
+type leap struct{ to, by int64 }
+
+// leaps is the record of a clock's larger lifts, oldest first.
+type leaps struct {
+	// began is the time that the clock was set to. It knows of no leap before that.
+	began int64
+	list  []leap
+	// crept is the sum of the smaller lifts since the last leap. Slewing gives those back first.
+	crept int64
+}
+
+func (l *leaps) note(lift leap, set bool) {
+	switch {
+	case !set:
+		l.began = lift.to
+	case lift.by > Leap:
+		l.list, l.crept = append(l.list, lift), 0
+	default:
+		l.crept += lift.by
+	}
+	if len(l.list) > maxLeaps {
+		l.list[1].by += l.list[0].by
+		l.list = l.list[1:]
+	}
+}
+
+// giveBack takes what the clock has been slewed back off the latest leaps.
+func (l *leaps) giveBack(slewed int64) {
+	crept := min(max(slewed, 0), l.crept)
+	slewed, l.crept = slewed-crept, l.crept-crept
+	for slewed > 0 && len(l.list) > 0 {
+		last := &l.list[len(l.list)-1]
+		if last.by > slewed {
+			last.by -= slewed
+			return
+		}
+		slewed, l.list = slewed-last.by, l.list[:len(l.list)-1]
+	}
+}
+
+// Leapt returns how far physical time has leapt since it read since, less what slewing has given back.
+// whole is false if the clock was set later than that, and so may have taken over leaps that it did not see.
+func (c *Clock) Leapt(since int64) (by int64, whole bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.leaps.list {
+		by += min(l.by, max(l.to-since, 0))
+	}
+	return by, c.IsSet() && c.leaps.began <= since
+}
