@@ -112,7 +112,7 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 	}
 	var first, searched Timestamp
 	switched := keys.Subtract(start.Spans, start.Leave)
-	err = c.fromEarliest(ctx, switched, func(from Timestamp, pinned bool) (err error) {
+	err = c.fromEarliest(ctx, switched, len(start.Leave) > 0, func(from Timestamp, pinned bool) (err error) {
 		pin.Release()
 		searched = from
 		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
@@ -150,8 +150,8 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 const windowMargin = time.Millisecond
 
 // fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
-// pinned says that the time is before the window.
-func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func(from Timestamp, pinned bool) error) error {
+// pinned says that the time is before the window. With namedOnly it goes only by people's own pins, as a rewind that leaves keys must.
+func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
 		return err
@@ -162,7 +162,7 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, search func
 	}
 	var lasting []*pb.Pin // someone's scan, preview or rewind may let go at any moment
 	for _, pin := range policy.Pins {
-		if keys.PinKind(pin.Name) == keys.RewindPin {
+		if kind := keys.PinKind(pin.Name); kind == keys.RewindPin || namedOnly && kind != keys.NamedPin {
 			continue
 		}
 		if pinned, _ := wireSpans(pin.Spans); pin.Expires == 0 || pin.Expires > Timestamp(c.router.Seen()).Add(time.Minute) {

@@ -114,3 +114,16 @@ func TestLeftKeysInsideTheSpansNeedNoPin(t *testing.T) {
 	s.rewind(plan)
 	s.same(s.rows(client.Current), "[0=due 1=1]")
 }
+
+// Only people's own pins let a rewind do without the history of the keys that it leaves.
+func TestSearchForToIgnoresAPreviewsPinIfKeysAreLeft(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	one := []client.Span{client.Key(s.key(0))}
+	_, err := s.Pin(ctx, "preview/console", one, s.txn("app", s.putOf(0, "good")), 15*time.Minute)
+	s.ok(err)
+	s.outliveWindow(s.key(1), s.txn("bad", s.putOf(0, "old")))
+	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})
+	s.ok(err)
+	recent := s.txn("bad", s.putOf(0, "new"))
+	s.same(s.rewind(client.RewindPlan{Spans: one, OnlyTag: "bad", Leave: []client.Span{client.Key(s.key(1))}}).To, recent-1)
+}

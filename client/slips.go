@@ -181,7 +181,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	}
 	inForce, searched := policy.GetPolicy().ClusterVersion() >= pb.Version3, p.To
 	if p.givenTo {
-		err = p.client.fromEarliest(ctx, p.meant.switched, func(from Timestamp, _ bool) (err error) {
+		err = p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
 			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To, inForce)
 			return err

@@ -10,3 +10,5 @@
 **Fix.** The search ignores rewinds' pins. Left keys need no pin, wherever they lie. A preview that cannot read them does not warn of spans that match nothing.
 
 **Tests.** `TestSearchForToIgnoresARewindsPin` and `TestLeftKeysInsideTheSpansNeedNoPin`. The three seeds pass.
+
+**What the fix missed,** as an independent model's test of the clients showed. The console's preview holds a pin for 15 minutes, which the search still took for a lasting one. A plan that leaves keys now goes only by named pins (`TestSearchForToIgnoresAPreviewsPinIfKeysAreLeft`).

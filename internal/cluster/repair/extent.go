@@ -75,21 +75,24 @@ func (p *Plan) ruleOut(ctx context.Context, jobs []*pb.Job) {
 	}
 }
 
-// locatePatience bounds the search for where the transactions wrote. It is less than rangePatience, so a dead range does not end it.
+// locatePatience bounds the search for where the transactions wrote, if that only spares the undo a wait. It is less than rangePatience, so a dead range does not end it.
 const locatePatience = 10 * time.Second
 
 // locate looks for the rest of the plan's transactions in each of some sets of keys in turn, until one has it all.
-// The extent is then only where it lies.
-func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) {
+// The extent is then only where it lies. If none has, it returns any error without which one might have.
+func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 	if p.census.totals().uncounted.last != 0 {
-		return
+		return nil
 	}
-	ctx, cancel := p.env.Runtime.WithTimeout(ctx, locatePatience)
-	defer cancel()
+	note := func(err error) {
+		if failure == nil && !pb.Is(err, pb.Code_TOO_OLD) && !pb.Is(err, pb.Code_LIMIT) {
+			failure = err
+		}
+	}
 	when, remains := p.whenPartial(), p.env.version() >= pb.Version3
 	// The census has only the writes that the undo sets out to switch, and the spans may have more.
 	inSpans := map[transaction]int32{}
-	_ = p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, _ []byte) bool { inSpans[t]++; return true }) // what it has found is true
+	note(p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, _ []byte) bool { inSpans[t]++; return true })) // what it has found is true
 	for _, spans := range sets {
 		lacking := map[transaction]int32{}
 		for t := range p.census.short() {
@@ -100,7 +103,7 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) {
 		}
 		var found []*pb.Span
 		if len(lacking) > 0 {
-			_ = p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, key []byte) bool {
+			err := p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, key []byte) bool {
 				if n := lacking[t]; n > 0 {
 					if found, lacking[t] = append(found, keys.Point(bytes.Clone(key))), n-1; n == 1 {
 						delete(lacking, t)
@@ -108,12 +111,16 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) {
 				}
 				return len(lacking) > 0 && len(found) < maxFound
 			})
+			if len(found) < maxFound {
+				note(err)
+			}
 		}
 		if len(lacking) == 0 {
 			p.extent, p.byRecords = keys.Common(p.extent, outline(keys.Normalize(found))), false
-			return
+			return nil
 		}
 	}
+	return failure
 }
 
 // outline returns a few spans that enclose a set.

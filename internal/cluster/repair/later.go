@@ -130,10 +130,16 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 		return err
 	}
 	pinned := keys.Common(p.extent, p.pinned())
-	if p.sought = true; pb.Is(err, pb.Code_TOO_OLD) {
-		p.locate(ctx, pinned)
-	} else {
-		p.locate(ctx, pinned, p.extent)
+	if p.sought = true; !pb.Is(err, pb.Code_TOO_OLD) {
+		hurried, cancel := p.env.Runtime.WithTimeout(ctx, locatePatience)
+		_ = p.locate(hurried, pinned, p.extent) // the undo can still wait for the ranges
+		cancel()
+		if err = ask(ctx); !pb.Is(err, pb.Code_TOO_OLD) {
+			return err
+		}
+	}
+	if err := p.locate(ctx, pinned); err != nil {
+		return err
 	}
 	return ask(ctx)
 }

@@ -144,6 +144,36 @@ func TestUndoPastTheWindowReadsTheRecordsOnlyAtFirst(t *testing.T) {
 	}
 }
 
+// hiccup is a store that fails the first search for where transactions wrote.
+type hiccup struct {
+	*store
+	over atomic.Bool
+}
+
+func (s *hiccup) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	if q := req.GetPage(); q.GetChains().GetLocate() && keys.Has(q.Spans, []byte("pinned/1")) && !s.over.Swap(true) {
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the range has no leader")
+	}
+	return s.store.Do(ctx, req)
+}
+
+func TestAnUndoDoesNotTakeAFailedSearchForLostHistory(t *testing.T) {
+	s := newStore(t, "m", "t")
+	to, invoices := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}
+	s.commit("bad", put("invoice/1", "9000"), put("pinned/1", "1"))
+	s.apply(1, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+	undo, other := undoOf(s.now), &pb.Job{Id: 2, Spans: []*pb.Span{s.views[2].Span}, Rule: &pb.Rule{}, To: to, At: s.now + 1}
+	undo.Spans, undo.Later = invoices, func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{other}, nil }
+	s.now += 10
+	s.views[2].Threshold = s.now
+	policy := &pb.Policy{Pins: []*pb.Pin{{Name: "held", Spans: []*pb.Span{{End: []byte("t")}}, At: to}}}
+	env := &Env{Runtime: sched.Real, Router: &hiccup{store: s}, Policy: func() *pb.Policy { return policy }, Memory: 1 << 30, Limits: NodeLimits}
+	if err := New(env, undo).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_UNAVAILABLE) {
+		t.Errorf("the first plan ends with %v", err)
+	}
+	s.must(New(env, undo).Advance(t.Context(), s.now))
+}
+
 func TestASpanDeleteHoldsNothingWhereItsDeletionIsOff(t *testing.T) {
 	s := newStore(t)
 	to := s.now
