@@ -6,12 +6,12 @@
 
 **Cause.** To [rule that out](undos-depend-on-other-tenants.md), the undo looks for the rest of its transactions among the pinned keys. Those writes are older than the commit, and had been collected.
 
-**Fix.** A pin at a commit starts at the time that the rewind went back to, if that can still be read. And a later rewind that goes back no further than the commit is left out of account:
-it can switch older writes only by reversing another rewind, which is looked at by itself.
+**Fix.** A pin at a commit starts at the time that the rewind went back to, if that can still be read. And a later rewind that goes back no further than the transactions is left out of account,
+unless it reverses an earlier rewind of the same keys.
 
-**What is left.** If no pin holds the transactions' own time, and another rewind that reaches back past the commit has left the window, nothing that remains shows that it missed them. The undo is refused unless it may cut.
+**What is left.** If no pin holds the transactions' own time, and another rewind that reaches back past them has left the window, nothing that remains shows that it missed them. The undo is refused unless it may cut.
 To record where a plain rewind's transactions wrote, or that it cut none, the rewind would have to read all that it takes back. It now reads nothing. That was not built.
 
-**Tests.** `TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds` and `TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites`. `TestLatePinLosesAnUndoToAnotherTenantsRewind` is expected to fail.
+**Tests.** `TestAnUndoOverlooksOnlyTheRewindsThatCannotReachItsTransactions`, `TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds` and `TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites`. `TestLatePinLosesAnUndoToAnotherTenantsRewind` is expected to fail.
 
 **Cost.** Such a pin holds more history. The simulator's checker had to learn that it may.

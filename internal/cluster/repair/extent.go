@@ -46,6 +46,23 @@ func (p *Plan) reachOf(job *pb.Job) []*pb.Span {
 	return keys.Common(keys.Subtract(job.Spans, job.Leave), p.extent)
 }
 
+// rivals returns the rewinds since the last round, up to a timestamp, whose keys must be read. One that goes back to after
+// the plan's transactions can switch their writes only by reversing another. If that is a rival, its keys are read anyway.
+func (p *Plan) rivals(ctx context.Context, at int64) ([]*pb.Job, error) {
+	since := max(p.switchedRead, p.Rule.Undoes)
+	written := since
+	if p.switchedRead == 0 { // later rounds need only recent history, so they can spare the older records
+		written = min(since, p.whenPartial().last)
+	}
+	jobs, err := p.Later(ctx, written, at)
+	isEarlier := func(job *pb.Job) bool { return job.At != 0 && job.At <= since }
+	earlier := slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return !isEarlier(job) })
+	return slices.DeleteFunc(jobs, func(job *pb.Job) bool {
+		reverses := func(other *pb.Job) bool { return job.To < other.At && keys.Meet(p.reachOf(job), p.reachOf(other)) }
+		return isEarlier(job) || job.To >= written && !slices.ContainsFunc(earlier, reverses)
+	}), err
+}
+
 // reachOfAll returns that for several.
 func (p *Plan) reachOfAll(jobs []*pb.Job) (spans []*pb.Span) {
 	for _, job := range jobs {

@@ -106,13 +106,10 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 		}
 		p.byRecords = !pb.Is(err, pb.Code_TOO_OLD) // the next round needs only recent history
 	}
-	since := max(p.switchedRead, p.Rule.Undoes)
-	jobs, err := p.Later(ctx, since, at)
+	jobs, err := p.rivals(ctx, at)
 	if err != nil {
 		return err
 	}
-	// One that goes back less far switches older writes only by reversing another of these, whose keys are read anyway.
-	jobs = slices.DeleteFunc(jobs, func(job *pb.Job) bool { return job.To >= since })
 	undecided := slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At != 0 })
 	p.ruleOut(ctx, undecided)
 	// Such a rewind may be waiting for this one's fence, so only the earlier of the two waits.

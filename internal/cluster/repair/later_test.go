@@ -144,6 +144,40 @@ func TestUndoPastTheWindowReadsTheRecordsOnlyAtFirst(t *testing.T) {
 	}
 }
 
+func TestAnUndoOverlooksOnlyTheRewindsThatCannotReachItsTransactions(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// The later rewind goes back to so long after the transaction. An earlier one may have come 5 after it.
+		back             int64
+		earlier, refused bool
+	}{
+		{"it goes back to before the transaction", -1, false, true},
+		{"it goes back to the transaction", 0, false, false},
+		{"it reverses an earlier one", 4, true, true},
+		{"it goes back to an earlier one", 5, true, false},
+	} {
+		s := newStore(t, "m")
+		to, invoices, others := s.now, []*pb.Span{keys.Prefix([]byte("invoice/"))}, []*pb.Span{s.views[1].Span}
+		s.commit("bad", put("invoice/1", "9000"), put("secret/1", "9000"))
+		written := s.now
+		s.now += 10
+		s.apply(2, Spec{Spans: invoices, To: to, Rule: &pb.Rule{}})
+		jobs := []*pb.Job{{Id: 3, Spans: others, Rule: &pb.Rule{}, To: written + c.back, At: s.now + 1}}
+		if c.earlier {
+			jobs = append(jobs, &pb.Job{Id: 1, Spans: others, Rule: &pb.Rule{}, To: to, At: written + 5})
+		}
+		undo := undoOf(s.now)
+		undo.Spans, undo.Later = invoices, func(_ context.Context, after, _ int64) ([]*pb.Job, error) {
+			return slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At <= after }), nil
+		}
+		s.now += 10
+		s.views[1].Threshold = s.now
+		if err := s.planOf(undo).Advance(t.Context(), s.now); (err != nil) != c.refused || err != nil && !pb.Is(err, pb.Code_REFUSED) {
+			t.Errorf("%s: %v", c.name, err)
+		}
+	}
+}
+
 // hiccup is a store that fails the first search for where transactions wrote.
 type hiccup struct {
 	*store
