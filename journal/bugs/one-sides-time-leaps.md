@@ -25,6 +25,7 @@ A write beside silent nodes presumed that their clocks were where its own was, l
 | A round every second, to keep the shared time fresh | It doubled an idle cluster's requests. |
 | Pass on a second clock that makes no leaps | A node that had been paused passed its own loss on to others, and every write then took 400 ms. |
 | Take all slewing back off the leaps | A fast neighbour lifted the clock again in small steps, so the leap was paid off and still there. |
+| Bound the target of a slew, and not the order | The target was 3 s old when it was sent, so each order undid the last. Time swung by 150 ms. One seed of 2,400 showed it, and `TestSlewingEndsBesideASilentPair` does now. |
 
 **Tests.** `TestLaterWriteIsStampedLaterBesideALift`, `TestStepIsRefusedBesideTwoSilentNodes` and `TestTimeIsNotSlewedAwayFromASilentPair`. `TestPauseBesideDeadNodesSlowsNoLaterWrite`,
 `TestStepInAnIdleClusterSlowsNoLaterWrite` and `TestTimeIsSlewedBesideDeadNodesThatShareNoRange` hold the other side. [What stays open](../order-of-writes.md#what-cannot-be-closed) has `TestSlowPairStampsBelowWhatItMissed` and `TestPausedMajorityStampsBelowWhatItMissed`.

@@ -37,7 +37,7 @@ func (m *member) keepTime() {
 	m.setClock()
 	// reference is the time by the wall clocks less the monotonic clock, or 0.
 	var reference int64
-	disagreed := false
+	disagreed, most := false, longestSlew
 	for sched.Sleep(m.ctx, m.rt, steerEvery) {
 		if m.guess.from.Load() != 0 {
 			_ = m.settleGuess(m.readClocks(m.ctx, m.activeNodes(), 0, nil).Walls) // it is tried again
@@ -47,11 +47,12 @@ func (m *member) keepTime() {
 			continue
 		}
 		if reference != 0 {
-			reference += m.rt.Mono().Microseconds()
+			now := m.clock.Read()
+			reference = min(max(reference+m.rt.Mono().Microseconds(), now-most.Microseconds()), now+most.Microseconds())
 		}
 		r := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
 		walls := r.Walls
-		reference = walls.At + m.correction(r).Microseconds() - m.rt.Mono().Microseconds()
+		reference, most = walls.At+walls.Correction().Microseconds()-m.rt.Mono().Microseconds(), m.mostSlew(r)
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
@@ -60,9 +61,8 @@ func (m *member) keepTime() {
 	}
 }
 
-// correction returns how far to slew. Silent nodes would not follow, so it is next to nothing while they may be taking writes.
-func (m *member) correction(r readings) time.Duration {
-	by := r.Correction()
+// mostSlew bounds the next slew. Silent nodes would not follow, so it is next to nothing while they may be taking writes.
+func (m *member) mostSlew(r readings) time.Duration {
 	if r.Asked-len(r.ids) > 1 {
 		ids := slices.Sorted(slices.Values(r.ids))
 		silent := func(id uint32) bool {
@@ -70,10 +70,10 @@ func (m *member) correction(r readings) time.Duration {
 			return !answered
 		}
 		if m.control.MayServe(silent) {
-			return min(max(by, -quartzSlew), quartzSlew)
+			return quartzSlew
 		}
 	}
-	return by
+	return longestSlew
 }
 
 // setClock returns once the node knows the time: from any node that does, or else from the wall clocks.

@@ -122,9 +122,13 @@ func TestStallBeforeTwoNodesDieSlowsNoLaterWrite(t *testing.T) {
 	playSkewedOn(t, 5, func(k *skew) {
 		a, _ := k.writers()
 		pair := []*machine{k.slow, k.at(k.deaf[1])}
-		resume := k.onAll(pair, k.pause)
+		k.delay = func(message any) time.Duration { // as if it lay in the socket of a stalled process
+			if req, _ := message.(*pb.Request); req.GetAnnounce() != nil && (req.Node == pair[0].id || req.Node == pair[1].id) {
+				return 200 * time.Millisecond
+			}
+			return 0
+		}
 		k.mustPut(a, k.fastKey)
-		k.during(resume, 100*time.Millisecond)
 		k.driver.Sleep(50 * time.Millisecond)
 		defer k.onAll(pair, k.powerOff)()
 		k.mustPut(a, k.fastKey)
@@ -216,6 +220,28 @@ func TestTimeIsNotSlewedAwayFromASilentPair(t *testing.T) {
 		k.mustPut(second, k.slowKey)
 		if err := reversal(k.mustPut(first, k.fastKey), k.mustPut(second, k.slowKey)); err != nil {
 			k.fail("stamps reversed", "%v", err)
+		}
+	})
+}
+
+// The two die while time is being slewed back, and the meta leader lives.
+func TestSlewingEndsBesideASilentPair(t *testing.T) {
+	playSkewedOn(t, 5, func(k *skew) {
+		k.setDrift(0, 0)
+		defer k.stepWalls(k.machines, -3*time.Second)()
+		k.driver.Sleep(8 * time.Second)
+		meta := k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta
+		pair := slices.DeleteFunc(k.replicasOf(k.slowKey), func(m *machine) bool { return m.id == meta.Leader })[:2]
+		defer k.onAll(pair, k.powerOff)()
+		k.driver.Sleep(10 * time.Second)
+		lead := func() time.Duration {
+			now := k.admin.ask(k.at(k.others(pair...)[0]), &pb.Request{Op: &pb.Request_ReadClock{ReadClock: &pb.ReadClock{}}}).GetClockReading().GetPhysical()
+			return time.Duration(now-k.dateNow()) * time.Microsecond
+		}
+		for first, n := lead(), 0; n < 10; n++ {
+			if k.driver.Sleep(time.Second); (lead() - first).Abs() > 10*time.Millisecond {
+				k.fail("wrong time", "cluster time has moved by %v", lead()-first)
+			}
 		}
 	})
 }
