@@ -82,7 +82,8 @@ func TestLoseAZone(t *testing.T) {
 	}
 	time.Sleep(5 * time.Second)
 	t.Logf("rebuilt in the other zones %v after the loss", 5*time.Second+s.await(2*time.Minute, func(status client.Status) error {
-		if slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind != "node_down" }) {
+		// With two zones left, one of them has two of each range's three replicas.
+		if slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind != "node_down" && p.Kind != "fragile" }) {
 			return fmt.Errorf("problems %v", status.Problems)
 		}
 		return nil

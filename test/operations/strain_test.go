@@ -14,10 +14,8 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -130,24 +128,41 @@ func TestMetaDownForAMinute(t *testing.T) {
 	}
 }
 
-// Five nodes share one core. Their elections keep them so busy that the leaders which they have lose their leases.
-func TestElectionsNeverEndOnLittleCPU(t *testing.T) {
+// Five nodes of 12,000 replicas share one core, so that one message to each replica takes longer than a lease lasts.
+func TestElectionsEndOnLittleCPU(t *testing.T) {
+	const nodes, splits = 5, 20_000
 	if _, err := exec.LookPath("taskset"); err != nil {
 		t.Skip("it needs taskset")
 	}
 	options := devcluster.Options{
-		Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: 5,
+		Nodes: nodes,
 		Wrap: func(int) []string {
 			return []string{"env", "GOMAXPROCS=1", "taskset", "-c", fmt.Sprint(runtime.NumCPU() - 1)}
 		},
 		NodeArgs: func(int) []string { return []string{"--memory", "1GiB"} },
 	}
-	for i := range 20_000 {
+	for i := range splits {
 		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "k%05d", i))
 	}
-	cluster, err := devcluster.Start(t.Context(), options)
-	if err == nil {
-		cluster.Stop()
+	began := time.Now()
+	s := newSite(t, options)
+	t.Logf("the cluster was founded in %v", time.Since(began).Round(time.Second))
+	everyRangeServes := func(after string) {
+		t.Helper()
+		took := s.await(2*time.Minute, func(client.Status) error {
+			_, _, err := s.client.Count(s.ctx, []client.Span{client.All()}, client.AsOfNow)
+			return err
+		})
+		t.Logf("every range served %v after %s", took, after)
 	}
-	knownbug.Shows(t, "(?s)^starting the cluster.*deadline exceeded", err)
+	for i := range nodes {
+		s.Pause(i)
+	}
+	time.Sleep(2 * time.Second)
+	for i := range nodes {
+		s.Resume(i)
+	}
+	everyRangeServes("every lease had run out")
+	s.Kill(nodes - 1)
+	everyRangeServes("a node had died")
 }

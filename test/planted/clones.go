@@ -16,7 +16,7 @@ func init() {
 			{"storage/raftlog/reclaim.go", "l.SetLife(node, life)", "_, _ = node, life"},
 		}},
 		{name: "clone: a recall is answered before the life is on disk", scenario: "TestCloneWaitsUntilItIsOnRecord", edits: []edit{
-			{"kv/store/neighbours.go", "m.Kind == pb.RangeMessage_RECALL && ", "false && "},
+			{"kv/store/unheard.go", "m.Kind == pb.RangeMessage_RECALL && ", "false && "},
 		}},
 		{name: "clone: a change of members names no life", scenario: "TestNewVoterRefusesTheOriginalOfAClone", edits: []edit{
 			{"kv/replica/move.go", "r.group.WithLives(members)", "members"},

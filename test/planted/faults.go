@@ -53,7 +53,13 @@ var faults = []fault{
 
 	// Leases.
 	{name: "waiting for ever for a transferee", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
-		{"replication/consensus/leader.go", "case t.resigned != 0 && now-t.resigned > transferLimit:", "case t.resigned != 0:\nreturn false\ncase false:"},
+		{"replication/consensus/leader.go", "case t.resigned != 0 && g.overdue(t.resigned+transferLimit):", "case t.resigned != 0:\nreturn false\ncase false:"},
+	}},
+	{name: "giving up on a message that is in a queue", unit: "TestTimersAllowForTheMembersQueues", edits: []edit{
+		{"replication/consensus/lag.go", "oneTrip < slightLag ||", "oneTrip < time.Hour ||"},
+	}},
+	{name: "counting support from before a promise was broken", unit: "TestSupportEndsBeforeTheGroupHasNoticed", edits: []edit{
+		{"replication/consensus/peers.go", "f.peer.Broken > f.backedAt", "false"},
 	}},
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
 		{"replication/lease/lease.go", "t.stalled = now", "t.stalled = 0"},
@@ -70,7 +76,7 @@ var faults = []fault{
 		edits: append([]edit{withoutEcho}, leaseThroughTransfer...)},
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
 		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
-		{"replication/consensus/leader.go", "case now-t.leaseless > leaselessLimit:", "case false:"}, // standing down is a second guard
+		{"replication/consensus/leader.go", "case g.overdue(t.leaseless + leaselessLimit):", "case false:"}, // standing down is a second guard
 		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
 	}},
 	{name: "serving before applying an entry of one's own term", edits: []edit{

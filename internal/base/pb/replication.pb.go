@@ -330,8 +330,10 @@ type Heartbeat struct {
 	Highest     uint64 `protobuf:"fixed64,41,opt,name=highest,proto3" json:"highest,omitempty"`
 	HighestRuns bool   `protobuf:"varint,42,opt,name=highest_runs,json=highestRuns,proto3" json:"highest_runs,omitempty"`
 	// Some neighbour has taken the sender's life for the highest.
-	Adopted       bool  `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
-	Pace          *Pace `protobuf:"bytes,44,opt,name=pace,proto3" json:"pace,omitempty"`
+	Adopted bool  `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Pace    *Pace `protobuf:"bytes,44,opt,name=pace,proto3" json:"pace,omitempty"`
+	// How long the work of the sender's replicas waits in its queues, in nanoseconds. Builds before Version3 pass over it.
+	Lag           int64 `protobuf:"varint,45,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *Heartbeat) GetPace() *Pace {
 		return x.Pace
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
 }
 
 // Pace is what a node needs from a neighbour to tell whether it is slow. Times are in nanoseconds.
@@ -1530,7 +1539,7 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xb0\x04\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xc2\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +
@@ -1553,7 +1562,8 @@ const file_replication_proto_rawDesc = "" +
 	"\ahighest\x18) \x01(\x06R\ahighest\x12!\n" +
 	"\fhighest_runs\x18* \x01(\bR\vhighestRuns\x12\x18\n" +
 	"\aadopted\x18+ \x01(\bR\aadopted\x12 \n" +
-	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\"V\n" +
+	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\x12\x10\n" +
+	"\x03lag\x18- \x01(\x03R\x03lag\"V\n" +
 	"\x04Pace\x12\x1a\n" +
 	"\breturned\x18\x01 \x01(\x03R\breturned\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x18\n" +

@@ -13,6 +13,9 @@ import (
 const (
 	surveyGoodFor     = 250 * time.Millisecond
 	surveyGoodForNode = 5 * time.Millisecond
+	// surveyRest is that time for each unit that drawing the picture took. The meta range may be down for want of CPU.
+	surveyRest        = 10
+	longestSurveyRest = 5 * time.Second
 )
 
 // A survey's reports are all entered at time 0 and read at surveyAge, when they have settled and are still live.
@@ -48,13 +51,14 @@ func (c *Controller) surveyed(nodes []*pb.Node) *picture {
 		return c.survey.picture
 	}
 	answers := c.AskAll(c.ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}})
-	p := newPicture()
+	p, began := newPicture(), rt.Mono()
 	for _, answer := range answers {
 		if report := answer.GetControl().GetSurvey(); report != nil {
 			p.take(0, report)
 		}
 	}
-	c.survey.picture, c.survey.expires = p, rt.Mono()+surveyGoodFor+time.Duration(len(nodes))*surveyGoodForNode
+	goodFor := surveyGoodFor + time.Duration(len(nodes))*surveyGoodForNode + min(surveyRest*(rt.Mono()-began), longestSurveyRest)
+	c.survey.picture, c.survey.expires = p, rt.Mono()+goodFor
 	return p
 }
 

@@ -22,6 +22,8 @@ type index struct {
 	// census totals the replicas' Counted. uncounted and unreported may have changed since they were last counted and reported.
 	census                replica.Census
 	uncounted, unreported worklist
+	// troubled were in some trouble when they were last counted.
+	troubled worklist
 }
 
 type placed struct {
@@ -31,7 +33,7 @@ type placed struct {
 
 func newIndex() index {
 	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
-		uncounted: worklist{mark: 128}, unreported: worklist{mark: 256}}
+		uncounted: worklist{mark: 128}, unreported: worklist{mark: 256}, troubled: worklist{mark: 512}}
 }
 
 // after returns the position of the first replica that starts after key.
@@ -144,6 +146,8 @@ type worklist struct {
 	mark            uint16
 	replicas, spare []*replica.Replica
 }
+
+func (w *worklist) has(r *replica.Replica) bool { return r != nil && r.Marks&w.mark != 0 }
 
 func (w *worklist) add(r *replica.Replica) {
 	if r.Marks&w.mark == 0 {

@@ -66,15 +66,17 @@ func (s *Store) releaseEntries(bytes int64) {
 
 // receiveAll takes a turn's packets.
 func (s *Store) receiveAll(packets []*pb.Packet) {
-	var bytes int64
+	r := s.newRation(hearing)
+	s.hearParcels(&r)
 	for _, p := range packets {
-		bytes += entryBytes(p)
+		var stored func()
+		if bytes := entryBytes(p); bytes > 0 {
+			stored = func() { s.releaseEntries(bytes) }
+		}
 		s.traffic.noteEntries(p)
-		s.receive(p, false)
+		s.receive(p, false, &r, stored)
 	}
-	if bytes > 0 {
-		s.afterSync(func() { s.releaseEntries(bytes) })
-	}
+	s.lag.messages.note(s.now(), r.steps, s.neighbours.unheard.messages)
 }
 
 // flooded reports whether large entries should wait for a flush. A full disk may never flush, so then none waits.
@@ -114,8 +116,8 @@ func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
 		synced := s.rt.NewSignal()
 		err := s.onLoop(func() {
 			s.noticeRevert(p)
-			s.receive(p, true)
-			s.afterSync(synced.Notify)
+			r := s.newRation(hearing)
+			s.receive(p, true, &r, synced.Notify)
 		})
 		return err == nil && synced.Wait(s.ctx, sched.Forever), nil
 	})

@@ -20,7 +20,11 @@ const (
 )
 
 // timers holds when each periodic job is next due.
-type timers struct{ tick, heartbeat, upkeep time.Duration }
+type timers struct {
+	tick, heartbeat, upkeep time.Duration
+	// unticked counts the replicas that the present round of ticks has yet to reach.
+	unticked int
+}
 
 func (s *Store) run() {
 	var m mail
@@ -33,7 +37,9 @@ func (s *Store) run() {
 		s.inbox.swap(&m)
 		s.noteBacklog(&m)
 		s.turn(&m)
-		s.noteDelay(late + s.rt.Mono() - s.now())
+		took := s.rt.Mono() - s.now()
+		s.noteDelay(late + took)
+		s.noteLag(took)
 		return s.untilDue()
 	})
 
@@ -74,11 +80,11 @@ func (s *Store) passCeiling() {
 }
 
 func (s *Store) untilDue() time.Duration {
-	if len(s.ready.replicas) > 0 {
+	if len(s.ready.replicas)+len(s.neighbours.untold.replicas)+s.timers.unticked+s.neighbours.unheard.messages > 0 {
 		return 0
 	}
 	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue(), s.batchingDue(), s.admission.due())
-	if len(s.awake.replicas) > 0 {
+	if len(s.awake.replicas) > 0 || s.env.CandidatesWait() {
 		due = min(due, s.timers.tick)
 	}
 	return max(0, due-s.now())
@@ -94,6 +100,7 @@ func (s *Store) turn(m *mail) {
 	for _, call := range m.calls {
 		call()
 	}
+	s.tellReplicas()
 	if len(m.packets) > 0 {
 		s.sendConfirmed()
 	}
@@ -135,24 +142,43 @@ func (s *Store) runTimers() {
 	} else if s.upkeep.position > 0 && now >= s.upkeep.nextSlice {
 		s.lookAtSlice()
 	}
-	if now >= s.timers.tick {
-		s.timers.tick = now + tickEvery
-		// Work that has been left for a later turn may need ticks once it is done.
-		s.awake.each(func(r *replica.Replica) bool {
-			s.replicas.touch(r)
-			return r.Tick() || r.Marks&s.ready.mark != 0
-		})
-	}
+	s.tick()
 }
 
-// advance does the turn's Raft work. It leaves the rest for the next turn once it has copied many bytes, or
+// tick starts a round of ticks if one is due, or goes on with the last.
+func (s *Store) tick() {
+	t := &s.timers
+	if t.unticked == 0 && s.now() >= t.tick {
+		s.env.CallCandidates()
+		t.tick, t.unticked = s.now()+tickEvery, len(s.awake.replicas)
+	}
+	share := s.newRation(ticking)
+	if t.unticked > 0 {
+		// Work that has been left for a later turn may need ticks once it is done.
+		s.awake.eachWhile(func() bool { return share.steps < t.unticked && share.take() }, func(r *replica.Replica) bool {
+			s.replicas.touch(r)
+			return r.Tick() || s.ready.has(r)
+		})
+	}
+	t.unticked -= share.steps
+	if meta := s.replicas.meta; t.unticked > 0 && s.awake.has(meta) {
+		meta.Tick()
+	}
+	s.lag.ticks.note(s.now(), share.steps, t.unticked)
+}
+
+// advance does the turn's Raft work. It leaves the rest for the next turn once its ration is spent or it has copied many bytes, or
 // large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
 func (s *Store) advance() {
 	copied := func() int64 { return s.log.Appended() + s.env.Batch.Written() }
-	limit := copied() + s.sizes.turn
+	limit, share := copied()+s.sizes.turn, s.newRation(advancing)
 	s.resumePostponed()
 	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
-		s.ready.eachWhile(func() bool { return copied() < limit }, s.advanceOne)
+		s.ready.eachWhile(func() bool { return copied() < limit && share.take() }, s.advanceOne)
 	}
+	if meta := s.replicas.meta; share.spent && s.ready.has(meta) {
+		s.advanceOne(meta)
+	}
+	s.lag.ready.note(s.now(), share.steps, len(s.ready.replicas))
 	s.env.Stamped = 0
 }

@@ -22,6 +22,12 @@ type neighbours struct {
 	byNode map[uint32]*neighbour
 	// addressed have something to be sent in this turn.
 	addressed []*neighbour
+	unheard   unheard
+	// changed says that a promise has, in this turn. untold are the replicas that may not have noticed an earlier change.
+	changed bool
+	untold  worklist
+	// closedAt is the time that the last heartbeat closed.
+	closedAt int64
 	// strays are this turn's messages for ranges with no replica here.
 	strays []stray
 	sent   uint64
@@ -48,17 +54,33 @@ type stray struct {
 }
 
 func (s *Store) newLeases() *lease.Table {
-	s.neighbours.byNode = map[uint32]*neighbour{}
+	s.neighbours.byNode, s.neighbours.untold = map[uint32]*neighbour{}, worklist{mark: 1024}
 	s.boot = s.nextLife(0)
 	leases := lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
-		for r := range s.replicas.all() {
-			r.Group().PeerChanged(p)
-		}
+		s.env.PeerChanged(p)
+		s.neighbours.changed = true
 	})
 	for node, life := range s.log.Lives() {
 		leases.SetRecorded(lease.Life{Node: node, ID: life})
 	}
 	return leases
+}
+
+// tellReplicas has the replicas notice the promises that have changed, for as long as a ration lasts.
+func (s *Store) tellReplicas() {
+	n := &s.neighbours
+	if n.changed {
+		n.changed = false
+		for r := range s.replicas.all() {
+			n.untold.add(r)
+		}
+	}
+	share := s.newRation(telling)
+	n.untold.eachWhile(share.take, func(r *replica.Replica) bool {
+		r.Group().NoticePeers()
+		return false
+	})
+	s.lag.untold.note(s.now(), share.steps, len(n.untold.replicas))
 }
 
 func (s *Store) neighbour(node uint32) *neighbour {
@@ -108,7 +130,8 @@ func (s *Store) flushPacket(n *neighbour) {
 }
 
 // receive takes a packet. A large one takes long to carry, so nothing follows from its being late.
-func (s *Store) receive(p *pb.Packet, large bool) {
+// stored, if set, is run once its entries are on disk.
+func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
 	s.cfg.Clock.Forward(p.Clock)
 	n := s.neighbour(p.From)
 	if h := p.Heartbeat; h != nil {
@@ -127,25 +150,15 @@ func (s *Store) receive(p *pb.Packet, large bool) {
 		}
 	}
 	if !s.env.Leases.Heeds(n.Peer, p.Boot) {
+		s.endParcel(parcel{stored: stored})
 		return
 	}
 	if s.env.Leases.Hear(n.Peer, p); p.Ping {
 		s.packetFor(n)
 	}
 	late := !large && s.env.Leases.Late(n.Peer, p)
-	for _, m := range p.Messages {
-		if late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
-			continue
-		}
-		if m.Kind == pb.RangeMessage_RECALL && !s.env.Leases.Recorded(lease.Life{Node: p.From, ID: p.Boot}) {
-			continue // the answer is a promise to refuse lower lives, and the question will be repeated
-		}
-		if r := s.replicas.byID[m.Range]; r != nil {
-			r.Group().Receive(n.Peer, m)
-		} else {
-			s.neighbours.strays = append(s.neighbours.strays, stray{n, m})
-		}
-	}
+	s.queueParcel(parcel{p.From, p.Boot, p.Messages, late, stored})
+	s.hearParcels(r)
 	if p.Closed != nil && !late {
 		s.receiveClosed(n, p)
 	}
@@ -194,7 +207,7 @@ func (s *Store) greet(n *neighbour) bool {
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
 	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
-	h.Reluctant, h.Pace = s.env.Reluctant, s.health.judge.Tell(n.Node, s.now())
+	h.Reluctant, h.Lag, h.Pace = s.env.Reluctant, int64(s.env.Lag), s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
 }
@@ -210,6 +223,10 @@ func (s *Store) heartbeat() {
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
 	s.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
 	at := min(s.cfg.Clock.Now(), leases.Bound())
+	if s.neighbours.changed || len(s.neighbours.untold.replicas) > 0 { // the set may hold a range that has lost its lease
+		at = min(at, s.neighbours.closedAt)
+	}
+	s.neighbours.closedAt = at
 	for _, p := range leases.Peers() {
 		n := s.neighbour(p.Node)
 		set := n.closing.Next(at, func() []*pb.ClosedRange { return s.idleWith(n.Node) })

@@ -9,8 +9,12 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
-// maxProblems bounds the problems that one node reports.
-const maxProblems = 8
+const (
+	// maxProblems bounds the problems that one node reports.
+	maxProblems = 8
+	// maxTroubled is how many replicas that are in trouble one report looks at again, though they have not changed.
+	maxTroubled = 512
+)
 
 // State describes the node's replicas.
 func (s *Store) State(context.Context) (*pb.StoreState, error) {
@@ -18,7 +22,11 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		return nil, err
 	}
 	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes(), Mended: s.mended.Load()}
-	return state, s.onLoop(func() {
+	var anyWaits bool
+	if err := s.drain(&s.replicas.uncounted, func(r *replica.Replica) { s.countOne(r, state) }); err != nil {
+		return nil, err
+	}
+	err := s.onLoop(func() {
 		env, clock := s.env, s.cfg.Clock
 		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
@@ -32,6 +40,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.Problems = append(state.Problems, p)
 		}
 		s.count(state)
+		anyWaits = s.replicas.census.Waiting > 0
 		state.Problems = append(state.Problems, s.failingCopies()...)
 		state.Problems = append(state.Problems, s.failingLinks()...)
 		if state.Replicas > 0 {
@@ -45,62 +54,75 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed
 		state.Refused, state.Busy = env.Refused+s.inbox.refused.Load(), s.inbox.busyTurns
 	})
+	if err != nil || !anyWaits {
+		return state, err
+	}
+	var w waiters
+	if err := s.visitAll(w.add); err != nil {
+		return nil, err
+	}
+	return state, s.onLoop(func() { state.Waiting = s.waiting(w) })
 }
 
-// count adds the replicas to a node's state. It visits those that have changed or are in trouble, and a slice of the rest:
-// idle ranges that have a leader all close time together.
+// count adds the replicas to a node's state. It follows a visit to those that have changed, and visits some
+// of those in trouble and a slice of the rest: idle ranges that have a leader all close time together.
 func (s *Store) count(state *pb.StoreState) {
-	x, now := &s.replicas, s.cfg.Clock.Now()
+	x := &s.replicas
 	for r := range x.slice(&s.upkeep.sampled, s.sliceLength()) {
-		x.uncounted.add(r)
+		s.countOne(r, state)
 	}
-	x.uncounted.each(func(r *replica.Replica) (troubled bool) {
-		if x.recount(r); !x.has(r) {
-			return false
-		}
-		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && !r.Group().Led() && len(state.Problems) < maxProblems {
+	seen := 0
+	x.troubled.eachWhile(func() bool { return seen < maxTroubled }, func(r *replica.Replica) bool {
+		seen++
+		s.countOne(r, state)
+		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && x.has(r) && !r.Group().Led() && len(state.Problems) < maxProblems {
 			state.Problems = append(state.Problems, &pb.Problem{
 				Kind: pb.Problem_RANGE_UNAVAILABLE, Node: s.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
 			})
 		}
-		at, cause := r.Closed()
-		if at > 0 && now-at > state.ClosedLag {
-			state.ClosedLag, state.ClosedLagRange, state.ClosedLagCause = now-at, r.Range().Id, "waiting for "+cause
-		}
-		return r.Counted.Leaderless+r.Counted.Waiting+r.Counted.Locks > 0 || now-at > time.Second.Microseconds()
+		return false
 	})
 	c := x.census
 	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID)), c.Leaders, c.Leaderless
 	state.Bytes, state.Load, state.Markers, state.Locks = c.Bytes, c.Load, c.Markers, c.Locks
-	if state.Decisions, state.CollectionBacklog = c.Decisions, c.Uncollected; c.Waiting > 0 {
-		state.Waiting = s.waiting()
+	state.Decisions, state.CollectionBacklog = c.Decisions, c.Uncollected
+}
+
+// countOne brings a replica's part of the census up to date, and notes how far behind it closes time.
+func (s *Store) countOne(r *replica.Replica, state *pb.StoreState) {
+	x, now := &s.replicas, s.cfg.Clock.Now()
+	if x.recount(r); !x.has(r) {
+		return
+	}
+	at, cause := r.Closed()
+	if at > 0 && now-at > state.ClosedLag {
+		state.ClosedLag, state.ClosedLagRange, state.ClosedLagCause = now-at, r.Range().Id, "waiting for "+cause
+	}
+	if r.Counted.Leaderless+r.Counted.Waiting+r.Counted.Locks > 0 || now-at > time.Second.Microseconds() {
+		x.troubled.add(r)
 	}
 }
 
 // Led returns the users' ranges that this node leads: all, or those that have changed much since the last call.
 func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err error) {
-	err = s.onLoop(func() {
-		u := &s.upkeep
-		if u.reported == nil || all {
-			u.reported = map[uint64]*pb.RangeState{}
-			for r := range s.replicas.all() {
-				s.replicas.unreported.add(r)
-			}
+	u := &s.upkeep
+	visit := func(r *replica.Replica) {
+		id := r.Range().Id
+		switch last := u.reported[id]; {
+		case !r.Leading() || id == pb.MetaRange:
+			delete(u.reported, id)
+		case all || last == nil || last.Route.Range != r.Range() || last.Route.Term != r.Group().Term() || !slices.Equal(last.Behind, r.Group().Behind()) ||
+			last.LearnerSilent != r.Group().LearnerSilent() ||
+			differs(last.Bytes, r.Bytes(), 1<<10) || differs(uint64(last.Load), uint64(r.Rate()), 50):
+			u.reported[id] = r.State()
+			states = append(states, u.reported[id])
 		}
-		s.replicas.unreported.each(func(r *replica.Replica) bool {
-			id := r.Range().Id
-			switch last := u.reported[id]; {
-			case !r.Leading() || id == pb.MetaRange:
-				delete(u.reported, id)
-			case last == nil || last.Route.Range != r.Range() || last.Route.Term != r.Group().Term() || !slices.Equal(last.Behind, r.Group().Behind()) ||
-				last.LearnerSilent != r.Group().LearnerSilent() ||
-				differs(last.Bytes, r.Bytes(), 1<<10) || differs(uint64(last.Load), uint64(r.Rate()), 50):
-				u.reported[id] = r.State()
-				states = append(states, u.reported[id])
-			}
-			return false
-		})
-	})
+	}
+	if all {
+		err = s.visitAll(visit)
+	} else {
+		err = s.drain(&s.replicas.unreported, visit)
+	}
 	return states, err
 }
 
@@ -109,11 +131,9 @@ func differs(was, is, noise uint64) bool { return max(was, is)-min(was, is) > ma
 
 // Leaderless returns the routes of the users' ranges whose replicas here know no leader.
 func (s *Store) Leaderless(context.Context) (routes []*pb.Route, err error) {
-	err = s.onLoop(func() {
-		for _, r := range s.replicas.user {
-			if !r.Group().Led() {
-				routes = append(routes, r.Route())
-			}
+	err = s.visitAll(func(r *replica.Replica) {
+		if r != s.replicas.meta && !r.Group().Led() {
+			routes = append(routes, r.Route())
 		}
 	})
 	return routes, err

@@ -71,19 +71,30 @@ func (s *Store) prepareStop() {
 // It is true only once Close has succeeded.
 func (s *Store) CleanStop() *pb.CleanStop { return s.cleanStop }
 
-// waiting describes the replicas that a restart still holds back, or returns nil.
-func (s *Store) waiting() *pb.Waiting {
-	w := &pb.Waiting{Life: s.boot}
-	var nodes []uint32
-	for r := range s.replicas.all() {
-		if r.Waits() {
-			w.Replicas++
-			nodes = append(nodes, r.Group().Awaits()...)
+// waiters gathers the replicas that a restart still holds back, and the nodes that they await.
+type waiters struct {
+	replicas uint32
+	awaited  []uint32
+}
+
+func (w *waiters) add(r *replica.Replica) {
+	if !r.Waits() {
+		return
+	}
+	w.replicas++
+	for _, node := range r.Group().Awaits() {
+		if !slices.Contains(w.awaited, node) {
+			w.awaited = append(w.awaited, node)
 		}
 	}
-	if w.Replicas == 0 {
+}
+
+// waiting describes them, or returns nil if there are none.
+func (s *Store) waiting(found waiters) *pb.Waiting {
+	if found.replicas == 0 {
 		return nil
 	}
+	w, nodes := &pb.Waiting{Life: s.boot, Replicas: found.replicas}, found.awaited
 	// Trust also covers the halves that are still to come. A neighbour that never meets this life
 	// could vouch for a copy of the disk from before it.
 	nodes = append(nodes, s.env.Tokens.Holders()...)
@@ -101,7 +112,11 @@ func (s *Store) waiting() *pb.Waiting {
 // If none waits, it does nothing.
 func (s *Store) Trust(word *pb.Trust) (refusal error) {
 	stopped := s.onLoop(func() {
-		w := s.waiting()
+		var found waiters
+		for r := range s.replicas.all() {
+			found.add(r)
+		}
+		w := s.waiting(found)
 		unnamed := slices.DeleteFunc(w.GetUnreachable(), func(node uint32) bool { return slices.Contains(word.GetStopped(), node) })
 		switch {
 		case w == nil:

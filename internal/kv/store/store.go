@@ -113,6 +113,7 @@ type Store struct {
 	// ready have work for this turn; awake need ticks; changed have news for the closed set.
 	ready, awake, changed worklist
 	timers                timers
+	lag                   lag
 	batching              proposalBatching
 	pings                 pings
 	traffic               traffic
@@ -213,7 +214,7 @@ func Open(cfg Config) (*Store, error) {
 	s.statusSnapshot.Store(&statusSnapshot{})
 	s.budget = budget.New(s.ctx, s.sizes.budget)
 	s.admission = newAdmission(s.budget, max(int(cfg.Memory/128), 1<<20))
-	s.snapshots.sending = map[transfer]int64{}
+	s.snapshots.sending, s.upkeep.reported = map[transfer]int64{}, map[uint64]*pb.RangeState{}
 
 	if err := s.openFiles(); err != nil {
 		return nil, err

@@ -2,42 +2,57 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// When a node dies, thousands of ranges want an election at the same moment. If all stood at once, the survivors would
-// take longer over the votes than a candidacy lasts, and then than a lease does, and would lose the leaders that they had.
-// So only so many of a node's replicas stand at a time, and the rest take their turns in order.
+// When a node dies, thousands of ranges want an election at the same moment. If all stood at once, none would be
+// led until nearly all were. So only so many of a node's replicas stand at a time, and the rest take their turns
+// in order. One that waits is not ticked and sends nothing. The meta range, which the others need, never waits.
 
 // maxCampaigns is some tens of milliseconds of work for the node and its neighbours.
 const maxCampaigns = 512
 
 // campaigns is a node's queue for elections.
-type campaigns struct {
-	standing []*Group
-	// Tickets up to issued have been taken, and those up to called may stand.
-	issued, called uint64
-	counted        time.Duration
+type campaigns struct{ standing, waiting []*Group }
+
+// standInTurn stands now if there is room, and otherwise joins the queue.
+func (g *Group) standInTurn() {
+	switch q := &g.env.campaigns; {
+	case g.election.queued:
+	case g.desc.Id == pb.MetaRange || len(q.waiting) == 0 && len(q.standing) < maxCampaigns:
+		q.admit(g)
+	default:
+		g.election.queued, q.waiting = true, append(q.waiting, g)
+	}
 }
 
-// takeTurn reports whether a replica whose election is due may stand now.
-func (g *Group) takeTurn() bool {
-	q, e, now := &g.env.campaigns, &g.election, g.now()
-	if e.ticket == 0 {
-		q.issued++
-		e.ticket = q.issued
+func (q *campaigns) admit(g *Group) {
+	q.standing = append(q.standing, g)
+	g.Stand()
+}
+
+// awaitsTurn reports whether the replica has nothing to do until CallCandidates reaches it.
+func (g *Group) awaitsTurn() bool { return g.election.queued && g.wantsToStand() }
+
+// CandidatesWait reports whether CallCandidates is needed, even if no group is awake.
+func (e *Env) CandidatesWait() bool { return len(e.campaigns.waiting) > 0 }
+
+// CallCandidates gives the places of the campaigns that have ended to those that wait. It goes with each round of ticks.
+func (e *Env) CallCandidates() {
+	q := &e.campaigns
+	q.standing = slices.DeleteFunc(q.standing, func(g *Group) bool {
+		return g.state != raft.StatePreCandidate && g.state != raft.StateCandidate || g.overdue(g.election.next) || g.alone()
+	})
+	for len(q.waiting) > 0 && len(q.standing) < maxCampaigns {
+		g := q.waiting[0]
+		if q.waiting[0], q.waiting = nil, q.waiting[1:]; g.raw != nil && g.awaitsTurn() {
+			q.admit(g)
+		} else if g.raw != nil && !g.Led() {
+			g.owner.Wake()
+		}
+		g.election.queued = false
 	}
-	if e.ticket > q.called && q.counted != now {
-		q.standing = slices.DeleteFunc(q.standing, func(g *Group) bool {
-			return g.state != raft.StatePreCandidate && g.state != raft.StateCandidate || now >= g.election.next || g.alone()
-		})
-		q.counted, q.called = now, min(q.called, q.issued-1)+uint64(max(0, maxCampaigns-len(q.standing)))
-	}
-	if e.ticket > q.called {
-		return false
-	}
-	e.ticket, q.standing = 0, append(q.standing, g)
-	return true
 }

@@ -16,7 +16,7 @@ func (g *Group) Confirmed() uint64 {
 			return math.MaxInt64
 		}
 		f := g.otherOn(node)
-		return int64(f.peer.Echoed(f.epoch))
+		return int64(f.peer.Echoed(f.epoch()))
 	}))
 }
 
@@ -40,7 +40,7 @@ func (g *Group) NextToPing(turn uint64) *lease.Peer {
 		}
 		f := g.otherOn(node)
 		_, late := f.peer.EchoTime(now)
-		return f.peer.Echoed(f.epoch) >= turn || f.peer.Backs(f.epoch) != 0 && f.peer.Pinged() >= turn && !late
+		return f.peer.Echoed(f.epoch()) >= turn || f.peer.Backs(f.epoch()) != 0 && f.peer.Pinged() >= turn && !late
 	}
 	if quorum(g.desc, expected) {
 		return nil
@@ -48,7 +48,7 @@ func (g *Group) NextToPing(turn uint64) *lease.Peer {
 	var best *lease.Peer
 	var soonest time.Duration
 	for _, f := range g.others {
-		if !votes(g.desc, g.desc.Member(f.peer.Node)) || f.peer.Backs(f.epoch) == 0 || max(f.peer.Pinged(), f.peer.Echoed(f.epoch)) >= turn {
+		if !votes(g.desc, g.desc.Member(f.peer.Node)) || f.peer.Backs(f.epoch()) == 0 || max(f.peer.Pinged(), f.peer.Echoed(f.epoch())) >= turn {
 			continue
 		}
 		if likely, _ := f.peer.EchoTime(now); best == nil || likely < soonest {

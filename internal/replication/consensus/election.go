@@ -44,8 +44,8 @@ type election struct {
 	likely uint64
 	// invited says that this replica last stood because its leader asked it to.
 	invited bool
-	// ticket is its place in the node's queue for elections, or 0.
-	ticket uint64
+	// queued says that it has a place in the node's queue for elections, which it may no longer want.
+	queued bool
 }
 
 func (g *Group) supporting() bool {
@@ -56,7 +56,7 @@ func (g *Group) supporting() bool {
 // back supports the current leader, if there is a promise to do it under.
 func (g *Group) back(peer *lease.Peer) {
 	e := &g.election
-	e.heard, e.candidacies, e.likely, e.ticket = g.now(), 0, 0, 0
+	e.heard, e.candidacies, e.likely = g.now(), 0, 0
 	was := g.supporting()
 	e.support = support{leader: g.lead, term: g.term, peer: peer, epoch: peer.Given()}
 	if was && !g.supporting() {
@@ -89,7 +89,7 @@ func (g *Group) Led() bool { return g.state == raft.StateLeader || g.supporting(
 // Standing reports whether this replica has only just stood, and so may be about to lead.
 func (g *Group) Standing() bool {
 	campaigning := g.state == raft.StateCandidate || g.state == raft.StatePreCandidate
-	return campaigning && g.now()-g.election.began < stagger && !g.alone()
+	return campaigning && !g.overdue(g.election.began+stagger) && !g.alone()
 }
 
 // alone reports whether so many voters are silent that the rest make no quorum.
@@ -128,10 +128,12 @@ func (g *Group) tickFollower(covered bool) (awake bool) {
 		e.heard = g.now()
 		return false
 	}
-	if !supporting && g.now() >= e.next && g.mayStand() && g.takeTurn() {
-		g.Stand()
+	if g.wantsToStand() {
+		if g.standInTurn(); e.queued {
+			return false
+		}
 	}
-	if g.now()-e.heard >= pokeAfter {
+	if g.overdue(e.heard + pokeAfter) {
 		e.heard = g.now()
 		if supporting {
 			g.PokeLeader()
@@ -172,6 +174,8 @@ func (g *Group) Stand() {
 	g.observe()
 	g.owner.Wake()
 }
+
+func (g *Group) wantsToStand() bool { return !g.Led() && g.overdue(g.election.next) && g.mayStand() }
 
 func (g *Group) mayStand() bool {
 	return !g.desc.Member(g.env.Node).Learner && g.mayElect(lastOf(g.log)) && !g.leaving()

@@ -45,10 +45,14 @@ type Env struct {
 	Reluctant bool
 	// SlowestSync is how long a vote may take to reach a disk, here or on a neighbour.
 	SlowestSync time.Duration
+	// Lag is how long the groups' work waits on this node.
+	Lag time.Duration
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
 	Elections, Handovers uint64
 
 	campaigns campaigns
+	// peerChanges counts the calls of PeerChanged.
+	peerChanges uint64
 }
 
 // Owner is the state machine above a group.
@@ -90,6 +94,8 @@ type Group struct {
 	unsynced []uint64
 	// probing lets through the empty appends of the next Ready; see send.
 	probing bool
+	// noticed is Env.peerChanges as of the last NoticePeers.
+	noticed uint64
 
 	others   []*follower
 	changes  LoggedChanges
@@ -176,6 +182,7 @@ func (g *Group) Tick(covered bool) (awake bool) {
 	if g.raw == nil {
 		return false
 	}
+	g.NoticePeers()
 	awake = g.tickRecall()
 	g.tickRelay()
 	switch {

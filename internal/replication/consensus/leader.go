@@ -25,8 +25,9 @@ type follower struct {
 	voter bool
 	peer  *lease.Peer
 
-	epoch uint64 // of the promise under which it supports this leader
-	match uint64 // the highest index that it has acknowledged
+	// backed is the epoch of the promise under which it last supported this leader. Env.peerChanges was backedAt then.
+	backed, backedAt uint64
+	match            uint64 // the highest index that it has acknowledged
 	// joined is the log's last index when that support began. No earlier life of the follower had more.
 	joined uint64
 	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
@@ -84,7 +85,7 @@ func (g *Group) beginTenure() {
 	g.tenure, g.led = tenure{}, g.term
 	g.election.support, g.election.candidacies, g.election.likely = support{}, 0, 0
 	for _, f := range g.others {
-		f.epoch, f.match, f.owed = 0, 0, 0
+		f.backed, f.match, f.owed = 0, 0, 0
 	}
 	if g.env.Elections++; g.election.invited {
 		g.env.Handovers++
@@ -105,7 +106,7 @@ func (g *Group) Lease() (bound int64, ok bool) {
 			return math.MaxInt64
 		}
 		f := g.otherOn(node)
-		return f.peer.Backs(f.epoch)
+		return f.peer.Backs(f.epoch())
 	}))
 	return bound, bound > 0
 }
@@ -123,7 +124,7 @@ func (g *Group) tickLeader() (awake bool) {
 	switch {
 	case leased:
 		t.leaseless = 0
-	case t.resigned != 0 && now-t.resigned > transferLimit:
+	case t.resigned != 0 && g.overdue(t.resigned+transferLimit):
 		g.standDown("the transferee did not take over")
 		return true
 	case g.alone() && g.env.Leases.Recovering() == 0:
@@ -132,18 +133,18 @@ func (g *Group) tickLeader() (awake bool) {
 		return true
 	case t.leaseless == 0:
 		t.leaseless = now
-	case now-t.leaseless > leaselessLimit:
+	case g.overdue(t.leaseless + leaselessLimit):
 		g.standDown("no quorum supports the lease")
 		return true
 	}
 
 	last, _ := g.log.LastIndex()
-	due, beat := now >= t.nextBeat, false
+	due, beat := g.overdue(t.nextBeat), false
 	for _, f := range g.others {
 		if !f.peer.Holds() {
-			continue // PeerChanged wakes the group when it is back
+			continue // NoticePeers wakes the group when it is back
 		}
-		unsupported, fed := f.peer.Backs(f.epoch) == 0, !g.Cramped(f.peer.Node) // RoomChanged wakes the group too
+		unsupported, fed := f.peer.Backs(f.epoch()) == 0, !g.Cramped(f.peer.Node) // RoomChanged wakes the group too
 		awake = awake || unsupported || fed && f.match < last
 		if due {
 			beat = beat || unsupported || fed && f.match < f.owed
@@ -164,7 +165,8 @@ func (g *Group) tickLeader() (awake bool) {
 func (g *Group) standDown(why string) {
 	g.env.Logger.Debug("standing down", "range", g.desc.Id, "term", g.term, "why", why)
 	g.raiseTerm(g.term + 1)
-	g.Stand()
+	g.election.next = g.now()
+	g.standInTurn()
 	g.owner.Wake()
 }
 
@@ -173,13 +175,13 @@ func (g *Group) standDown(why string) {
 func (g *Group) Supported(node uint32) bool {
 	const nearly = 16
 	f := g.otherOn(node)
-	return f != nil && f.peer.Backs(f.epoch) != 0 && f.match > 0 && f.match+nearly >= g.applied
+	return f != nil && f.peer.Backs(f.epoch()) != 0 && f.match > 0 && f.match+nearly >= g.applied
 }
 
 // Behind returns the voters that have not shown this leader, in their present lives, that they have all that they ever had.
 func (g *Group) Behind() (nodes []uint32) {
 	for _, f := range g.others {
-		if f.voter && (f.peer.Backs(f.epoch) == 0 || f.match < f.joined) {
+		if f.voter && (f.peer.Backs(f.epoch()) == 0 || f.match < f.joined) {
 			nodes = append(nodes, f.peer.Node)
 		}
 	}

@@ -211,7 +211,7 @@ func (g *Group) tickRecall() (awake bool) {
 	if g.recalling() {
 		g.decide()
 	}
-	if !g.recalling() || g.now() < r.next {
+	if !g.recalling() || !g.overdue(r.next) {
 		return g.recalling()
 	}
 	r.next, r.rounds = g.now()+askEvery, r.rounds+1

@@ -15,6 +15,7 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	if g.raw == nil {
 		return
 	}
+	g.NoticePeers()
 	if len(m.Descriptors) > 0 && Excludes(m.Descriptors[0], g.id) {
 		g.owner.Removed(m.Descriptors[0])
 		return
@@ -137,8 +138,8 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		g.standDown("a follower came back with an old disk")
 		return
 	}
-	if m.Support > f.epoch {
-		f.epoch = m.Support
+	if m.Support > f.epoch() {
+		f.backed, f.backedAt = m.Support, g.env.peerChanges
 		f.joined, _ = g.log.LastIndex()
 		g.owner.Republish()
 	}
@@ -161,26 +162,4 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		f.match = max(f.match, m.Index)
 	}
 	g.step(toRaft(m))
-}
-
-// PeerChanged must be called when a promise to or from a peer starts or ends.
-//
-// What an earlier life of the peer acknowledged or voted for goes on counting. If its disk has gone
-// back, it learns as much from this node before it is admitted again.
-func (g *Group) PeerChanged(peer *lease.Peer) {
-	f := g.otherOn(peer.Node)
-	if g.raw == nil || f == nil && g.election.support.peer != peer {
-		return
-	}
-	g.owner.Wake()
-	g.recall.next, g.tenure.nextBeat = 0, 0
-	switch {
-	case g.state == raft.StateLeader:
-		g.owner.Republish()
-		if f != nil && !peer.Holds() {
-			f.epoch = 0
-		}
-	case g.election.support.peer == peer && !g.supporting():
-		g.withdraw()
-	}
 }

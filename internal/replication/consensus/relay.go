@@ -37,7 +37,7 @@ func (g *Group) tickRelay() {
 		r.next = 0
 	case r.next == 0:
 		r.next = g.now() + fetchAfter
-	case g.now() >= r.next:
+	case g.overdue(r.next) && !g.awaitsTurn():
 		r.next = g.now() + fetchAfter
 		for _, f := range g.others {
 			g.fetch(NodeOf(f.id), lastOf(g.log))

@@ -244,7 +244,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 	p.heard = t.now
 	p.pace.bound(h, t.now)
 	p.Room, p.Overloaded, p.Swamped = h.Room, h.Overloaded, h.Swamped
-	p.Reluctant = h.Reluctant
+	p.Reluctant, p.Lag = h.Reluctant, time.Duration(h.Lag)
 
 	began := t.give(p, h)
 	renewed := t.take(p, h)

@@ -11,11 +11,15 @@ type Peer struct {
 	Node uint32
 	// Shared counts the ranges that the two nodes share. Their replicas keep it.
 	Shared int
+	// Changed numbers the last change of a promise to or from the peer, and Broken the last that left none in force. They keep these too.
+	Changed, Broken uint64
 	// Room, Overloaded and Swamped are the peer's last word on whether it can take users' writes.
 	Room                pb.Room
 	Overloaded, Swamped bool
 	// Reluctant is its last word on whether it would rather lead nothing.
 	Reluctant bool
+	// Lag is its last word on how long its replicas' work waits.
+	Lag time.Duration
 
 	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
 	boot, previous uint64

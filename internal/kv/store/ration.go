@@ -1,0 +1,145 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// Every lease of a node rests on heartbeats, which pass only between turns. One event can give each of thousands of replicas
+// something to do. If a turn did it all, the leases would run out, and that gives each replica more to do. So each part of
+// a turn that goes from replica to replica has a ration of time, and leaves the rest for the next turn.
+// Heartbeats tell the neighbours how long such work waits, and the groups' timers allow for that.
+// The meta range goes ahead of the others, since without it every node has more to do.
+
+const (
+	// A promise must be renewed within about four turns. fullRation keeps a turn near lease.Interval, and leaves the batches of a busy node
+	// whole. But a node that shares its cores overruns each ration by whole time slices. So while it lags, the parts take turns at shortRation.
+	fullRation, shortRation = 20 * time.Millisecond, 8 * time.Millisecond
+	// leastSteps is about a millisecond of work. A node with few ranges that is kept from its cores gains nothing by shorter turns.
+	leastSteps = 256
+	// longestLag is the most that timers allow for.
+	longestLag = 5 * time.Second
+)
+
+// part is a part of a turn that has a ration.
+type part int
+
+const (
+	hearing part = iota
+	reporting
+	telling
+	ticking
+	advancing
+	parts
+)
+
+// ration is what one part of a turn may still do.
+type ration struct {
+	rt sched.Runtime
+	// until is length after its first step.
+	length, until time.Duration
+	// least steps are taken however slow the node is.
+	least, steps int
+	spent        bool
+}
+
+func (s *Store) newRation(p part) ration {
+	r := ration{rt: s.rt, least: leastSteps}
+	switch {
+	case s.cfg.Simulated: // where work takes no time
+		r.least = max(6, len(s.replicas.byID)/8)
+	case s.env.Lag <= lease.Interval:
+		r.length = fullRation
+	case s.env.Leases.Turn()%uint64(parts) == uint64(p):
+		r.length = shortRation
+	}
+	return r
+}
+
+// take reports whether another step may be taken, and counts it if so.
+func (r *ration) take() bool {
+	if r.spent {
+		return false
+	}
+	if r.steps++; r.steps == 1 {
+		r.until = r.rt.Mono() + r.length
+	}
+	r.spent = r.steps >= r.least && (r.steps-r.least)%32 == 0 && r.rt.Mono() >= r.until
+	return true
+}
+
+// inRations calls step in one turn after another, until it reports that it has finished. It fails if the store stops first.
+func (s *Store) inRations(step func(*ration) (finished bool)) (err error) {
+	for finished := false; !finished && err == nil; {
+		err = s.onLoop(func() {
+			share := s.newRation(reporting)
+			finished = step(&share)
+		})
+	}
+	return err
+}
+
+// visitAll visits, on the loop, each replica that the node has from the call's first turn until it is reached.
+func (s *Store) visitAll(visit func(*replica.Replica)) error {
+	var left []*replica.Replica
+	return s.inRations(func(share *ration) bool {
+		if left == nil {
+			left = slices.Collect(s.replicas.all())
+		}
+		for ; len(left) > 0 && share.take(); left = left[1:] {
+			if s.replicas.has(left[0]) {
+				visit(left[0])
+			}
+		}
+		return len(left) == 0
+	})
+}
+
+// drain visits the replicas that are on a list in the call's first turn, or leaves them to another caller that gets there first.
+func (s *Store) drain(list *worklist, visit func(*replica.Replica)) error {
+	left := -1
+	return s.inRations(func(share *ration) bool {
+		if left < 0 {
+			left = len(list.replicas)
+		}
+		list.eachWhile(func() bool { return share.steps < left && share.take() }, func(r *replica.Replica) bool {
+			visit(r)
+			return false
+		})
+		left -= share.steps
+		return left == 0 || len(list.replicas) == 0
+	})
+}
+
+// queueTimer follows the last item of a queue to its front, again and again.
+type queueTimer struct {
+	ahead         int
+	since, waited time.Duration
+}
+
+// note takes how many items a turn has served, and how many it leaves.
+func (q *queueTimer) note(now time.Duration, served, left int) {
+	if q.waited = 0; q.ahead > 0 {
+		q.waited = now - q.since
+	}
+	if q.ahead -= served; q.ahead <= 0 || left == 0 {
+		q.ahead, q.since = left, now
+	}
+}
+
+// lag measures how long the replicas' work waits on this node.
+type lag struct {
+	messages, untold, ticks, ready queueTimer
+	noted                          time.Duration
+}
+
+// noteLag ends a turn. The figure falls slowly, since each timer shows a whole wait only now and then.
+func (s *Store) noteLag(turn time.Duration) {
+	l := &s.lag
+	waited := l.messages.waited + l.untold.waited + l.ticks.waited + l.ready.waited + min(turn, lease.Interval)
+	s.env.Lag, l.noted = min(max(waited, s.env.Lag-(s.now()-l.noted)/4), longestLag), s.now()
+}
