@@ -81,6 +81,11 @@ func (v volume) restorePower() error {
 	if err := v.unmount(); err != nil {
 		return err
 	}
+	// A process that has begun a mount namespace meanwhile has a copy of the mount, which ends only with the folder.
+	// While it lasts, mounting the image would bring the same dead file system back.
+	if err := errors.Join(os.Remove(string(v)), os.Mkdir(string(v), 0o755)); err != nil {
+		return err
+	}
 	return v.mount()
 }
 
