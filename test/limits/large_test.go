@@ -147,3 +147,30 @@ func TestDrillInTheLeastMemory(t *testing.T) {
 	r.must(err)
 	r.checkMemory(memory)
 }
+
+// A lock lists each key three times, so a transaction of nothing but long keys, across two ranges, makes the largest entry.
+func TestLargestEntryCostsNoElection(t *testing.T) {
+	r := newRig(t, devcluster.Options{
+		NodeArgs: withMemory(1024 * mib), SplitKeys: [][]byte{[]byte("b"), []byte("t")}, Settings: &pb.Settings{RangeBytes: 1 << 40},
+	})
+	l := r.newLedger()
+	l.must(l.write(100, "a", "b", "t"))
+	time.Sleep(2 * time.Second)
+	patient, err := client.Open(client.Options{Endpoints: r.Endpoints(), Timeout: time.Minute})
+	r.must(err)
+	defer patient.Close()
+	before, stopSmall := r.elections(), l.traffic(false)
+	for round := range 6 {
+		bulk, other := "ab"[round%2], "ba"[round%2] // either range may be the one that takes no lock
+		writes := []client.Write{client.Put([]byte{other, '/'}, nil)}
+		for i := range keys.MaxTxnBytes/keys.MaxKey - 8 {
+			writes = append(writes, client.Put(fmt.Appendf(nil, "%c/%d/%0*d", bulk, round, keys.MaxKey-8, i), nil))
+		}
+		_, err := patient.Txn(t.Context(), client.Txn{Then: writes})
+		r.must(err)
+	}
+	t.Logf("small writes: %s", describe(stopSmall()))
+	if n := r.elections() - before; n > 0 {
+		t.Errorf("there were %d elections", n)
+	}
+}

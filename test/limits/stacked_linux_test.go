@@ -10,8 +10,13 @@ import (
 	"github.com/ebbkv/ebb/client"
 )
 
-// Settling these rewinds would take more room than the disk has, and until they are settled nothing is collected.
+// Settling these rewinds in order would take more room than the disk has, and until they are settled nothing is collected.
 func TestDeletingMakesRoomBeneathUnsettledRewinds(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { deleteBeneathRewinds(t, 0) })
+	t.Run("once settling has taken all that it may", func(t *testing.T) { deleteBeneathRewinds(t, 10*time.Second) })
+}
+
+func deleteBeneathRewinds(t *testing.T, after time.Duration) {
 	l := onSmallDisks(t, 900*mib)
 	ctx, all := t.Context(), client.Prefix([]byte("a"))
 	erase := func() {
@@ -33,11 +38,13 @@ func TestDeletingMakesRoomBeneathUnsettledRewinds(t *testing.T) {
 			l.must(err)
 		}
 	}
+	l.audit()
+	l.must(atLeast(l.node(0).Markers, 1, "markers"))
 	_, err = l.Configure(ctx, client.Settings{Retention: 2 * time.Second})
 	l.must(err)
-	time.Sleep(10 * time.Second) // settling takes all that it may
-	l.must(atLeast(l.node(0).Markers, 1, "markers"))
-	l.audit()
+	if time.Sleep(after); after > 0 {
+		l.audit()
+	}
 
 	erase()
 	for key := range l.allowed {
