@@ -1,4 +1,4 @@
-# Elections among 13,000 ranges never end on nodes short of CPU (open)
+# Elections among 13,000 ranges never end on nodes short of CPU
 
 **Found by** an independent model's test under stress, once, after a kill. I reproduced it with five nodes on one core, where even `ebb init` failed. With two cores it did not show: every range had a leader within 5 s of a kill, also during a rewind.
 
@@ -20,9 +20,11 @@ and asks for their logs. A leader that loses its lease stands again at once, pas
 | All but the narrowing queue | All after 20 and 33 s, but two later runs had not ended after two minutes |
 
 The last passed the simulator and the black-box test. But it only moves the edge, and no test could rely on it, so I left it out. I also blamed the heap, but 2 GiB changed nothing.
-What is left to try is to let a replica in the queue sleep, so that a turn's cost does not grow with the queue.
 
-**Test.** `TestElectionsNeverEndOnLittleCPU`, behind the `long` tag, is expected to fail.
+**Fix.** Those all made the work smaller, and left the heartbeats waiting behind it. Now [each part of a turn has a ration](../rations.md), the timers allow for the queues, and a replica that waits to stand sleeps.
+On one core the five nodes found 20,001 ranges in about 30 s. After a pause that ends every lease they recover in about 5 s, nearly without elections.
+
+**Tests.** `TestElectionsEndOnLittleCPU`, behind the `long` tag. `TestTimersAllowForTheMembersQueues`, `TestReplicaInTheQueueCostsNothing` and `TestSupportEndsBeforeTheGroupHasNoticed` hold the parts.
 
 **Overload.** `TestOverload` ran once, with a load of 100 on 32 cores. It failed since it had taken 21,000 a second for the peak, and then served 54,000. No answer was wrong, and memory held. Recovery afterwards is still not measured.
 
