@@ -134,7 +134,11 @@ func TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority(t *testing.T) {
 
 		l.network.Divert = nil
 		l.start(machines[two[1-won]-1])
-		l.trust(c, two[1-won])
+		l.driver.Sleep(2 * time.Second)
+		status, err := c.NodeStatus(ctx, two[1-won])
+		if l.must(err); status.Waiting != nil { // unless its clean stop chose the range's third node to vouch for it
+			l.trust(c, two[1-won])
+		}
 		l.within(30*time.Second, func() error {
 			_, err := c.Put(ctx, []byte("k"), nil)
 			return err
