@@ -49,6 +49,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## Transactions and routing
 
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
+- [rations](rations.md): Keeping heartbeats on time when every replica has work.
 - [commit-protocol](commit-protocol.md): Two-phase commit in which the anchor goes last. **Partly superseded:** the choice of anchor and the queue by [hot-accounts](hot-accounts.md) and [waiting](waiting.md).
 - [adds](adds.md): Adds, and what a version records.
 - [groups](groups.md): Small transactions share one attempt, decided at their hottest key.

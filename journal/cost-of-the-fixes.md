@@ -40,6 +40,7 @@ etcd's calls; copying large answers in the client; and a pin without a time, whi
 
 ## Availability
 
+- On nodes whose work waits, elections start and repeat [later by twice that wait](rations.md).
 - A range's only voter waits at its start for the nodes that it knows of.
 - A node with logins that is cut off for 5 s serves only root, and one cut off for 8 s sends etcd's clients away.
 - After a full stop, with nodes still off, clocks over 5 s apart keep the rest from serving.

@@ -24,6 +24,8 @@ The last passed the simulator and the black-box test. But it only moves the edge
 **Fix.** Those all made the work smaller, and left the heartbeats waiting behind it. Now [each part of a turn has a ration](../rations.md), the timers allow for the queues, and a replica that waits to stand sleeps.
 On one core the five nodes found 20,001 ranges in about 30 s. After a pause that ends every lease they recover in about 5 s, nearly without elections.
 
+It was no regression: the second release collapses in the same way.
+
 **Tests.** `TestElectionsEndOnLittleCPU`, behind the `long` tag. `TestTimersAllowForTheMembersQueues`, `TestReplicaInTheQueueCostsNothing` and `TestSupportEndsBeforeTheGroupHasNoticed` hold the parts.
 
 **Overload.** `TestOverload` ran once, with a load of 100 on 32 cores. It failed since it had taken 21,000 a second for the peak, and then served 54,000. No answer was wrong, and memory held. Recovery afterwards is still not measured.

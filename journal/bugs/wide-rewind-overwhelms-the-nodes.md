@@ -1,4 +1,4 @@
-# A plain rewind of very many ranges can leave the cluster without a leader for minutes (open)
+# A plain rewind of very many ranges can leave the cluster without a leader for minutes
 
 **Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
 
@@ -9,6 +9,10 @@ and the meta range has no leader until the call ends two minutes later. That hap
 
 **What passes.** In that fourth run, and with 8,000 ranges on five nodes, every rewind's rows are right, also with a kill and splits. The rows at 80,000 ranges are still unchecked.
 
-**Cause.** Not traced, and not bisected. It looks like [elections that never end](elections-never-end-on-little-cpu.md), set off by fencing every range at once.
+**Cause.** It is that of [elections that never end](elections-never-end-on-little-cpu.md): fencing every range made turns longer than leases. We infer that, and did not trace such a run.
+It is no regression. On one core the second release collapses in the same way, with 135,000 elections in a minute and no leader. Whether a run collapses follows the machine's load:
+the unfixed build passed the benchmark once, and minutes later could not even found its cluster.
 
-**Test.** None but that benchmark.
+**Fix.** [Rations](../rations.md). With them the meta range kept its leader in the one failed run whose logs we saw.
+
+**Test.** `TestElectionsEndOnLittleCPU`, and that benchmark.
