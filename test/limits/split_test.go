@@ -3,6 +3,7 @@
 package limits
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -129,5 +130,42 @@ func TestSplitDuringCollection(t *testing.T) {
 		l.eventually(time.Minute, func() error { return atLeast(int(l.node(0).CollectedBytes-collected), count*40, "bytes collected") })
 		stop()
 		l.audit()
+	}
+}
+
+// A queue has been trimmed so often that moving the records at once would stop every node for over a second.
+func TestSplitOfManySpanDeletesHoldsUpNobody(t *testing.T) {
+	const txns, each = 200, 5000
+	l := newRig(t, devcluster.Options{SplitKeys: [][]byte{[]byte("u")}}).newLedger()
+	ctx := t.Context()
+	before, err := l.Put(ctx, []byte("queue/erased"), nil)
+	l.must(err)
+	for n := range txns + 2 {
+		txn := client.Txn{Tag: "good", Then: []client.Write{client.DeleteSpan(client.Prefix([]byte("queue/")))}}
+		if n == 0 {
+			txn = client.Txn{Tag: "bad", Then: []client.Write{client.Delete([]byte("queue/erased"))}}
+		} else if n <= txns {
+			txn.Then = nil
+			for i := range each {
+				txn.Then = append(txn.Then, client.DeleteSpan(client.Prefix(fmt.Appendf(nil, "queue/%05d/", 2*i))))
+			}
+		}
+		_, err := l.Txn(ctx, txn)
+		l.must(err)
+	}
+	stop := l.repeat(1, func(int, int) error { return l.write(100, "unrelated") })
+	for _, key := range []string{"m", "p"} {
+		l.eventually(time.Minute, func() error { return l.Split(ctx, []byte(key)) })
+	}
+	l.eventually(time.Minute, func() error {
+		_, err := l.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix([]byte("queue/e"))}, To: before, Filter: client.Filter{Tags: []string{"bad"}}})
+		return err
+	})
+	took := stop()
+	if t.Logf("the slowest of %d writes took %v", len(took), took[len(took)-1]); took[len(took)-1] > time.Second {
+		t.Error("that is too long")
+	}
+	if _, err := l.Get(ctx, []byte("queue/erased")); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("reading the erased key gives %v", err)
 	}
 }

@@ -5,6 +5,12 @@ func init() {
 		{name: "split: missing the batch that is being committed", scenario: "TestSplitJustAfterASpanDelete", takesPeers: true, edits: []edit{
 			{"kv/replica/split.go", "r.env.Host.AwaitCommits()", ""},
 		}},
+		{name: "split: a restart forgets the span deletes that are left to divide", unit: "TestDivisionEndsWithEveryRecordInEveryHalf", takesPeers: true, edits: []edit{
+			{"kv/replica/replica.go", "if s.dividingWith != nil {", "if false {"},
+		}},
+		{name: "split: reading span deletes that have yet to arrive", scenario: "TestSplitOfManySpanDeletes", takesPeers: true, edits: []edit{
+			{"storage/mvcc/span_delete.go", "if r.view.Dividing {", "if false {"},
+		}},
 		{name: "split: removing a replica that owes a half", unit: "TestRemovalWaitsForASplitToBeAppliedAgain", takesPeers: true, edits: []edit{
 			{"kv/replica/replica.go", "if !r.MayOweAHalf(by) {", "if true {"},
 		}},

@@ -115,7 +115,7 @@ func (r *Replica) noteDeletion(key []byte) {
 
 // NeedsMaintenance reports whether the replica has markers that it may settle, history to collect, a gap in its index, or deletions to survey.
 func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.mayCollect() || r.maySurvey())
+	return !r.stopped && (r.maySettle() || r.mayRebuild() || r.mayCollect() || r.maySurvey()) && !r.env.Dividing(r.desc.Id)
 }
 
 // Markers returns the number of unsettled markers.

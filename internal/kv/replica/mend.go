@@ -16,6 +16,7 @@ func (r *Replica) mend(q *Request, m *pb.Mend) (answered bool) {
 
 func (r *Replica) applyMend(m *pb.Mend) {
 	r.env.Host.AwaitCommits() // the replica's own records are read from the engine
+	r.env.FinishDivision(r.desc.Id)
 	view := mvcc.View{Range: r.desc.Id, Markers: r.markers, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound}
 	for _, d := range m.Records {
 		r.env.Batch.MendSpanDelete(view, m.Span, d)

@@ -66,6 +66,8 @@ type Env struct {
 	deletions int
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
+	// divisions are oldest first.
+	divisions []*division
 }
 
 // Host is the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
@@ -173,6 +175,9 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.dividingWith != nil {
+		env.divisions = append(env.divisions, &division{left: s.desc, right: s.dividingWith})
+	}
 	return start(env, s, index)
 }
 
@@ -264,6 +269,7 @@ func (r *Replica) Reader() (*mvcc.Reader, error) {
 	return r.env.Host.Reader(mvcc.View{
 		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
 		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
+		Dividing: r.env.Dividing(r.desc.Id),
 	})
 }
 

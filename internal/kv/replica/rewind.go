@@ -132,7 +132,7 @@ func (r *Replica) divideRewinds(right *state) {
 			}
 		}
 	}
-	b.SplitSpanDeletes(r.desc, right.desc)
+	r.env.beginDivision(r.desc, right.desc)
 }
 
 func keyOfMarker(m *pb.Marker) string { return keyOf(markerKey, uint64(m.At), m.Job) }

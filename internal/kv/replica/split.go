@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 func (r *Replica) split(q *Request, key []byte) (answered bool) {
@@ -14,6 +15,9 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 	}
 	if r.lead.changing || r.desc.Swap != nil {
 		return q.wait("a split or a change of members")
+	}
+	if r.env.Dividing(r.desc.Id) {
+		return q.fail(mvcc.Dividing(r.desc.Id))
 	}
 	half := func(id uint64, span *pb.Span) *pb.Range {
 		return &pb.Range{Id: id, Span: span, Generation: r.desc.Generation + 1, Members: r.desc.Members}
@@ -32,6 +36,7 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 // applySplit moves no versions: both halves read the same engine. It divides the records.
 func (r *Replica) applySplit(c *pb.Command) {
 	r.env.Host.AwaitCommits() // the records of span deletes are read from the engine
+	r.env.FinishDivision(r.desc.Id)
 	// Whatever the right half logs follows this, so a restart knows to apply the split again: see MayOweAHalf.
 	r.group.Log().SaveCommit()
 	b, whole := r.env.Batch, r.applied
@@ -53,6 +58,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 
 	// The half can have come and gone by a snapshot of its own, while one from before the split was on its way.
 	if by := r.env.Host.Tombstone(right.desc.Id); by != nil {
+		r.env.FinishDivision(right.desc.Id)
 		WriteTombstone(b, right.desc, by)
 		return
 	}

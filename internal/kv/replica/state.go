@@ -38,6 +38,8 @@ type state struct {
 	freezes  []*pb.Freeze
 	// pinned has the spans whose thresholds are below the one in applied. Readers share it too.
 	pinned []*pb.Pinned_Part
+	// dividingWith is the right half of a division that was under way when the state was read.
+	dividingWith *pb.Range
 }
 
 type lockID struct{ high, low uint64 }
@@ -141,6 +143,9 @@ func decodeState(records []mvcc.Record) (state, error) {
 			piece := &pb.Stage{}
 			err = pb.DecodeStored(piece, rec.Value)
 			s.staged = append(s.staged, piece)
+		case divisionKey:
+			s.dividingWith = &pb.Range{}
+			err = pb.DecodeStored(s.dividingWith, rec.Value)
 		case mvcc.SpanDeleteRecord:
 		case tombstoneKey: // a build of format 2 could start a half beside it, which its range will remove again
 		default:

@@ -47,6 +47,7 @@ func (h host) Offload(lane replica.Lane, read func()) bool {
 
 func (h host) Born(r *replica.Replica) {
 	h.replicas.add(r)
+	h.keepDividing(r)
 	h.cfg.Router.Directory().Learn(r.Route())
 }
 
@@ -57,6 +58,7 @@ func (h host) Discard(r *replica.Replica) {
 	h.cfg.Logger.Warn("the range has gained voters that this copy of the folder never knew, so its replica is thrown away and rebuilt", "range", desc.Id)
 	r.Stop()
 	h.log.Remove(desc.Id, r.Group().ID())
+	h.env.FinishDivision(desc.Id)
 	h.env.Batch.Clear(desc.Id, replica.Space(desc.Id), desc.Span)
 	h.replicas.remove(r)
 }
@@ -64,6 +66,7 @@ func (h host) Discard(r *replica.Replica) {
 func (h host) Remove(r *replica.Replica, by *pb.Range) {
 	h.cfg.Logger.Debug("replica removed", "range", by.Id, "generation", by.Generation)
 	r.Stop()
+	h.env.FinishDivision(by.Id)
 	replica.WriteTombstone(h.env.Batch, r.Range(), by)
 	h.replicas.remove(r)
 	h.replicas.tombstones[by.Id] = by

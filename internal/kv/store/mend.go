@@ -54,7 +54,7 @@ func (s *Store) findMislaid() (batches [][]*pb.SpanDelete) {
 	var err error
 	if s.onLoop(func() {
 		for r := range s.replicas.all() {
-			ranges = append(ranges, r.Range())
+			ranges = append(ranges, r.Reach())
 		}
 		reader, err = host{s}.Reader(mvcc.View{})
 	}) != nil || err != nil {

@@ -126,6 +126,9 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	if by := s.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
 		return refuse("it is not a member")
 	}
+	if s.env.Dividing(desc.Id) {
+		return mvcc.Dividing(desc.Id)
+	}
 	// This also finds the halves that a copy of the folder split off while it ran alone, and that no other node knows of.
 	for _, r := range s.replicas.startingIn(desc) {
 		if !r.Stopped() && r.Group().OutgrownBy(desc) {

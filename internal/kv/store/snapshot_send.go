@@ -124,6 +124,8 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 		r := t.replica
 		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
 			err = r.NotLeader()
+		} else if s.env.Dividing(desc.Id) {
+			err = mvcc.Dividing(desc.Id)
 		} else {
 			s.commit()
 			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}

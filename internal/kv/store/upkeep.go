@@ -27,6 +27,7 @@ const (
 
 type upkeep struct {
 	splitting, doubting int
+	dividing            bool
 	looks               uint64
 	// position is where the present look goes on, at nextSlice, or 0 between looks. sampled is the same for State.
 	position, sampled int
@@ -88,6 +89,7 @@ func (s *Store) lookAt(r *replica.Replica) {
 	r.RaiseThreshold()
 	r.HandOverIfUnfit()
 	s.offerSmaller(r)
+	s.keepDividing(r)
 	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
 		host{s}.QueueMaintenance(r)
 	}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -71,7 +72,7 @@ func TestASplitKeepsWhatIsMislaid(t *testing.T) {
 	f.storeRecord(2, recordOf("c", "p"))
 	f.commit(func(b *Batch) { b.NoteSpanDelete(2, &pb.Span{Start: []byte("d"), End: []byte("m")}, 11, Stored{}) })
 	left, right := &pb.Range{Id: 2, Span: &pb.Span{End: []byte("f")}}, &pb.Range{Id: 3, Span: &pb.Span{Start: []byte("f"), End: []byte("m")}}
-	f.commit(func(b *Batch) { b.SplitSpanDeletes(left, right) })
+	f.commit(func(b *Batch) { b.SplitSpanDeletes(left, right, nil, math.MaxInt) })
 	f.read(func(r *Reader) {
 		none, err := r.Mislaid(left)
 		f.must(err)

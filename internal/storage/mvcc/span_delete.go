@@ -69,10 +69,23 @@ func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Store
 	}))
 }
 
-// SplitSpanDeletes divides a range's records of span deletes between its halves. The store's loop waits for it, so it
-// rewrites only those that reach into both.
-func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
-	b.check(b.eachPending(spanDeletesFrom(left.Id, 0), spanDeletesFrom(left.Id, math.MaxInt64), func(key, value []byte) error {
+// Dividing is the refusal of what must wait for SplitSpanDeletes to finish.
+func Dividing(rangeID uint64) error {
+	return pb.Errorf(pb.Code_OVERLOADED, "range %d has just been split, and is still dividing its records of span deletes", rangeID)
+}
+
+// SplitSpanDeletes takes a step of dividing a range's records of span deletes between its halves. A pass starts with from nil
+// and goes on from resume until that is nil. A step reads about budget small records. Repeating a step or a pass is harmless.
+func (b *Batch) SplitSpanDeletes(left, right *pb.Range, from []byte, budget int) (resume []byte) {
+	if from == nil {
+		from = spanDeletesFrom(left.Id, 0)
+	}
+	err := b.eachPending(from, spanDeletesFrom(left.Id, math.MaxInt64), func(key, value []byte) error {
+		if budget <= 0 {
+			resume = bytes.Clone(key)
+			return errEditsFull
+		}
+		budget -= 1 + len(value)/bytesPerStep
 		_, name, _ := splitRecordKey(key)
 		if name[spanDeleteHead:] >= string(right.Span.Start) {
 			b.SetRecord(right.Id, name, value)
@@ -87,11 +100,13 @@ func (b *Batch) SplitSpanDeletes(left, right *pb.Range) {
 		onwards := &pb.Span{Start: right.Span.Start} // what lies past the range has yet to be mended: see mislaid.go
 		return errors.Join(b.batch.Delete(key, nil),
 			setSpanDelete(b.batch, left.Id, changed, clipped(d, left.Span)), setSpanDelete(b.batch, right.Id, changed, clipped(d, onwards)))
-	}))
+	})
+	b.check(err)
+	return resume
 }
 
-// eachPending visits what would lie between two keys if the batch were committed. It cannot be yet: it holds part
-// of a log entry. visit may add to the batch.
+// eachPending visits in order what would lie between two keys if the batch were committed. It cannot be yet: it holds part
+// of a log entry. visit may add to the batch, or stop with errEditsFull.
 func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) error) error {
 	within := func(key, lower, upper []byte) bool { return compare(lower, key) <= 0 && compare(key, upper) < 0 }
 	// changed has the batch's value for each key that it names, or nil for a deletion. cleared has the bounds of its range deletions.
@@ -114,16 +129,23 @@ func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) e
 	if err != nil {
 		return err
 	}
-	for it.First(); it.Valid() && err == nil; it.Next() {
+	own := slices.SortedFunc(maps.Keys(changed), func(a, b string) int { return compare([]byte(a), []byte(b)) })
+	for it.First(); err == nil && it.Error() == nil && (it.Valid() || len(own) > 0); {
+		if len(own) > 0 && (!it.Valid() || compare([]byte(own[0]), it.Key()) < 0) {
+			if value := changed[own[0]]; value != nil {
+				err = visit([]byte(own[0]), value)
+			}
+			own = own[1:]
+			continue
+		}
 		_, replaced := changed[string(it.Key())]
 		if !replaced && !slices.ContainsFunc(cleared, func(bounds [2][]byte) bool { return within(it.Key(), bounds[0], bounds[1]) }) {
 			err = visit(it.Key(), it.Value())
 		}
+		it.Next()
 	}
-	for _, key := range slices.Sorted(maps.Keys(changed)) {
-		if value := changed[key]; value != nil && err == nil {
-			err = visit([]byte(key), value)
-		}
+	if errors.Is(err, errEditsFull) {
+		err = nil
 	}
 	return errors.Join(err, it.Close())
 }
@@ -134,6 +156,9 @@ func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, chan
 }
 
 func (r *Reader) eachRecord(lower, upper []byte, setsToo bool, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
+	if r.view.Dividing {
+		return Dividing(r.view.Range)
+	}
 	it, err := r.clone(lower, upper)
 	if err != nil {
 		return err

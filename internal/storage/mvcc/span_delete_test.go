@@ -2,13 +2,11 @@ package mvcc
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Rewinds of different keys reach a range in any order, so one may be settled before an earlier one has its marker.
@@ -173,21 +171,41 @@ func TestASnapshotsSpanDeletesAreNotHeldInMemory(t *testing.T) {
 	}
 }
 
-// The store's loop waits for a split, and nothing but the retention bounds these records.
-func TestSplitRewritesEverySpanDeleteAtOnce(t *testing.T) {
-	const records = 100_000
+// The store's loop waits for each step, and nothing but the retention bounds these records.
+func TestSplitDividesSpanDeletesInSteps(t *testing.T) {
+	const records, budget = 30_000, 1000
 	f := newFixture(t)
-	f.commit(func(b *Batch) {
-		for n := range records {
-			b.NoteSpanDelete(0, keys.Prefix([]byte("queue/")), int64(10+n), Stored{})
+	left, right := &pb.Range{Span: &pb.Span{End: []byte("m")}}, &pb.Range{Id: 1, Span: &pb.Span{Start: []byte("m")}}
+	spans := []*pb.Span{keys.Prefix([]byte("jobs/")), keys.Prefix([]byte("queue/")), keys.All()}
+	note := func(b *Batch, parity int) {
+		for n := parity; n < records; n += 2 {
+			b.NoteSpanDelete(0, spans[n%len(spans)], int64(10+n), Stored{})
 		}
-	})
-	var verdict error
-	f.commit(func(b *Batch) {
-		b.SplitSpanDeletes(&pb.Range{Span: &pb.Span{End: []byte("m")}}, &pb.Range{Id: 1, Span: &pb.Span{Start: []byte("m")}})
-		if n := b.batch.Count(); n > records/10 {
-			verdict = fmt.Errorf("one step changes %d entries", n)
+	}
+	step := func(b *Batch, from []byte) []byte {
+		before := b.batch.Count()
+		resume := b.SplitSpanDeletes(left, right, from, budget)
+		if n := b.batch.Count() - before; n > 3*budget {
+			t.Fatalf("one step changes %d entries", n)
 		}
+		return resume
+	}
+	var from []byte
+	f.commit(func(b *Batch) { note(b, 0) })
+	f.commit(func(b *Batch) {
+		note(b, 1)
+		step(b, step(b, nil)) // and a restart forgets how far that got
 	})
-	knownbug.Shows(t, "^one step changes", verdict)
+	for first := true; first || from != nil; first = false {
+		f.commit(func(b *Batch) { from = step(b, from) })
+	}
+	for _, half := range []*pb.Range{left, right} {
+		f.view.Range = half.Id
+		f.read(func(r *Reader) {
+			found, err := r.SpanDeletes(everything, 0, latest)
+			if len(found) != 2*records/3 || slices.ContainsFunc(found, func(d SpanDelete) bool { return !keys.Encloses(half.Span, d.Hull) }) {
+				t.Errorf("range %d has %d span deletes, or some of other keys: %v", half.Id, len(found), err)
+			}
+		})
+	}
 }

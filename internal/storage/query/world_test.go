@@ -286,7 +286,10 @@ func (w *world) split() {
 				r.pending(b)
 				left, right = r.reshaped(left.id, left.span), r.reshaped(right.id, right.span)
 			}
-			b.SplitSpanDeletes(&pb.Range{Id: left.id, Span: left.span}, &pb.Range{Id: right.id, Span: right.span})
+			halves := []*pb.Range{{Id: left.id, Span: left.span}, {Id: right.id, Span: right.span}}
+			for from := b.SplitSpanDeletes(halves[0], halves[1], nil, 1); from != nil; {
+				from = b.SplitSpanDeletes(halves[0], halves[1], from, 2)
+			}
 		})
 		left.index, right.index = r.index, w.openIndex(n, right.id)
 		n.replicas = slices.Replace(n.replicas, i, i+1, left, right)
