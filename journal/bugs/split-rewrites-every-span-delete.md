@@ -1,11 +1,24 @@
-# A split rewrites every record of a span delete on the loop (open)
+# A split rewrote every record of a span delete on the loop
 
 **Found by** reading the journal.
 
-**How it shows.** With 300,000 records in one range, a split stopped the node's loop for 0.55 s, which is about a lease. It costs time, and no answer is wrong.
+**How it showed.** With a million records in one range, two splits stopped writes to another range for 4.6 s. All replicas apply a split at about the same moment.
 
 **Cause.** The records are named by range and time, so a split must read them all and move those of the right half. They do not count towards a range's size.
 
-**What a fix needs.** Records that are named by key, or a half that reads its parent's until they expire. Either is a new stored form that snapshots and collection must know. It has not been tried.
+**Fix.** A split moves about 2,000. If there are more, the left half stores that it owes them, and the node moves the rest in steps while both halves serve (`replica/division.go`). The slowest write then took 58 ms.
+Whatever reads or changes the records waits meanwhile. That needs cluster version 3.
 
-**Test.** `TestSplitRewritesEverySpanDeleteAtOnce` is expected to fail.
+| Option | Why not |
+|---|---|
+| Name the records by key | A rewind reads a suffix by time, and collection drops a prefix. |
+| Let the half read its parent's until they expire | Snapshots, collection and every later split would need to know, for a whole window. |
+| Copy them before the split applies | The left half must still delete them one by one, and a crash leaves copies that belong to no range. |
+| Read through to the left half meanwhile | It spares repairs a few seconds, and gives every reader a second path. |
+
+**Tests.** `TestSplitOfManySpanDeletesHoldsUpNobody` has real processes, and the tag `long`. `TestDivisionEndsWithEveryRecordInEveryHalf` and the simulator's `TestSplitOfManySpanDeletes` add restarts and further splits.
+The simulator's step is two records, so its random runs reach every guard. No test fails without the guards for taking a snapshot in and for removing a replica.
+
+**Cost.** For about 10 s for each million records, the halves' repairs, previews, snapshots, collection and splits wait.
+
+**What is left.** A replica that is removed, or applies another split, before it has finished moves the rest at once. The leader starts neither a split nor a snapshot until it has finished itself, so that takes a replica that lags.

@@ -11,6 +11,9 @@ func init() {
 		{name: "split: reading span deletes that have yet to arrive", scenario: "TestSplitOfManySpanDeletes", takesPeers: true, edits: []edit{
 			{"storage/mvcc/span_delete.go", "if r.view.Dividing {", "if false {"},
 		}},
+		{name: "split: a snapshot without the span deletes that have yet to arrive", scenario: "TestSnapshotJustAfterASplitOfManySpanDeletes", takesPeers: true, edits: []edit{
+			{"kv/store/snapshot_send.go", "s.env.Dividing(desc.Id)", "false"},
+		}},
 		{name: "split: removing a replica that owes a half", unit: "TestRemovalWaitsForASplitToBeAppliedAgain", takesPeers: true, edits: []edit{
 			{"kv/replica/replica.go", "if !r.MayOweAHalf(by) {", "if true {"},
 		}},

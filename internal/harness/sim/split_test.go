@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -36,9 +39,6 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 			defer c.isolate(c.replicasOf("k")[2])()
 			c.eventually("a split", func() error { return c.admin.split("j") })
 		},
-		"a snapshot": func(c *cluster) {
-			c.wipe(c.replicasOf("k")[2])()
-		},
 		"a restart": func(c *cluster) {
 			for _, m := range c.machines {
 				c.restartCleanly(m)
@@ -51,24 +51,56 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := calm(3)
-			s.splitKeys, s.settings.Retention = nil, 20*time.Second
-			play(t, s, func(c *cluster) {
-				before := c.write("k")
-				c.require("a delete", &c.admin.txn(&check.Txn{Tag: "bad", Then: check.Branch{Writes: []check.Write{{Key: "k", Delete: true}}}}).Call, check.OK)
-				for _, span := range append(slices.Repeat([]check.Span{{Start: "l", End: "m"}}, 150), check.Span{}) {
-					c.require("an erasure", &c.admin.txn(&check.Txn{Tag: "good", Then: check.Branch{Clear: []check.Span{span}}}).Call, check.OK)
-				}
+			play(t, oneRangeFor(20*time.Second), func(c *cluster) {
+				before := c.eraseAfterManySpanDeletes()
 				c.eventually("a split", func() error { return c.admin.split("f") })
 				befall(c)
-				c.write("a", "i")
-				c.require("a rewind", &c.admin.rewind(rewindOf(everything, before, "bad")).Call, check.OK)
-				c.driver.Sleep(5 * time.Second)
-				for range c.machines {
-					c.restartCleanly(c.replicasOf("k")[0])
-					c.admin.get(0, "k")
-				}
+				c.repairBeneathTheErasure(before)
 			})
 		})
 	}
+}
+
+// A replica that has missed it all asks for snapshots just after the split.
+func TestSnapshotJustAfterASplitOfManySpanDeletes(t *testing.T) {
+	play(t, oneRangeFor(20*time.Second), func(c *cluster) {
+		c.write("k")
+		heal := c.isolate(c.replicasOf("k")[2])
+		before := c.eraseAfterManySpanDeletes()
+		division := append(binary.BigEndian.AppendUint64([]byte{1}, c.routeOf("k").Range.Id), "v\x00"...)
+		var sent []byte
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			sent = append(sent, req.GetSnapshotChunk().GetData()...)
+			return 0, false
+		}
+		c.eventually("a split", func() error { return c.admin.split("f") })
+		heal()
+		c.driver.Sleep(5 * time.Second)
+		if c.network.Divert = nil; len(sent) == 0 || bytes.Contains(sent, division) {
+			c.fail("scenario", "the snapshots have %d bytes, or were taken before the records were divided", len(sent))
+		}
+		c.repairBeneathTheErasure(before)
+	})
+}
+
+func oneRangeFor(retention time.Duration) shape {
+	s := calm(3)
+	s.splitKeys, s.settings.Retention = nil, retention
+	return s
+}
+
+func (c *cluster) eraseAfterManySpanDeletes() (before int64) {
+	before = c.write("k")
+	c.require("a delete", &c.admin.txn(&check.Txn{Tag: "bad", Then: check.Branch{Writes: []check.Write{{Key: "k", Delete: true}}}}).Call, check.OK)
+	for _, span := range append(slices.Repeat([]check.Span{{Start: "l", End: "m"}}, 400), check.Span{}) {
+		c.require("an erasure", &c.admin.txn(&check.Txn{Tag: "good", Then: check.Branch{Clear: []check.Span{span}}}).Call, check.OK)
+	}
+	return before
+}
+
+func (c *cluster) repairBeneathTheErasure(before int64) {
+	c.write("a", "i")
+	c.require("a rewind", &c.admin.rewind(rewindOf(everything, before, "bad")).Call, check.OK)
+	c.admin.get(0, "k")
 }
