@@ -21,6 +21,10 @@ import (
 
 // onSmallDisks starts three nodes, each on a file system of its own.
 func onSmallDisks(t *testing.T, size int) *ledger {
+	return onSmallDisksSplitAt(t, size, [][]byte{[]byte("b"), []byte("t")})
+}
+
+func onSmallDisksSplitAt(t *testing.T, size int, splits [][]byte) *ledger {
 	dir := t.TempDir()
 	for i := range 3 {
 		disk := filepath.Join(dir, fmt.Sprint("n", i))
@@ -29,7 +33,7 @@ func onSmallDisks(t *testing.T, size int) *ledger {
 		}
 		t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
 	}
-	return newRig(t, devcluster.Options{Dir: dir, SplitKeys: [][]byte{[]byte("b"), []byte("t")}}).newLedger()
+	return newRig(t, devcluster.Options{Dir: dir, SplitKeys: splits}).newLedger()
 }
 
 // crowd is another program, which takes every free byte of some nodes' disks until the result is called.
@@ -290,4 +294,48 @@ func TestDeletingMakesRoomOnDisksThatAnotherProgramHasFilled(t *testing.T) {
 			l.audit()
 		})
 	}
+}
+
+// The deletions of these keys take more room than the disks have left, and so does collecting them.
+func TestDeletingMakesRoomWhenTheDataIsMostlyKeys(t *testing.T) {
+	const parts, keyBytes = 32, 1000
+	var splits [][]byte
+	for i := range parts {
+		splits = append(splits, fmt.Appendf(nil, "k/%02d/", i))
+	}
+	l := onSmallDisksSplitAt(t, 1500*mib, append(splits, []byte("l")))
+	ctx := t.Context()
+	retain := func(d time.Duration) {
+		_, err := l.Configure(ctx, client.Settings{Retention: d})
+		l.must(err)
+	}
+	retain(5 * time.Second)
+	l.must(l.write(100, "other"))
+	for n, accepted := 0, time.Now(); time.Since(accepted) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		writes := many(2000, func(i int) client.Write {
+			name := fmt.Sprintf("k/%02d/%05d/%04d", n%parts, n, i)
+			return client.Put(append([]byte(name), valueOf(name, 0, keyBytes)...), nil)
+		})
+		if _, err := l.Txn(ctx, client.Txn{Then: writes}); !errors.Is(err, client.ErrDiskFull) {
+			l.must(err)
+			n, accepted = n+1, time.Now()
+		}
+	}
+	retain(time.Hour)
+	_, err := l.Txn(ctx, client.Txn{Then: []client.Write{client.DeleteSpan(client.Prefix([]byte("k/")))}})
+	l.must(err)
+	stop := l.repeat(1, func(int, int) error {
+		time.Sleep(100 * time.Millisecond)
+		return l.read("other")
+	})
+	time.Sleep(15 * time.Second)
+	retain(5 * time.Second)
+	t.Logf("the room was back after %v", l.eventually(3*time.Minute, func() error {
+		if free := l.leastFree(); free < 900*mib {
+			return fmt.Errorf("only %d MiB are free", free/mib)
+		}
+		return l.healthy()
+	}))
+	stop()
+	l.audit()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -122,10 +123,44 @@ func (r *Replica) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, 
 	if len(d.left) == 0 {
 		return true, false
 	}
-	if !d.busy && r.env.deletions < maxDeletions && r.mayLog() && !r.storingBulk() && !r.startDeletion(q, l, outcome) {
+	if !d.busy && r.env.deletions < maxDeletions && r.mayLog() && !r.storingBulk() && r.hasRoomToDelete(l) && !r.startDeletion(q, l, outcome) {
 		return false, true
 	}
 	return false, q.wait("a transaction's keys to be deleted")
+}
+
+type deleter struct {
+	r *Replica
+	l *lock
+}
+
+// hasRoomToDelete reports whether a lock may take a step. A deletion takes room until it is collected, which its range's lock
+// holds up. So a disk that is short finishes one range at a time, and one that is spent waits for those to be collected.
+func (r *Replica) hasRoomToDelete(l *lock) bool {
+	if r.group.Room() == pb.Room_SPENT {
+		return false
+	}
+	if d := r.env.deleter; r.env.Settling.short() && d.l != nil && d.l != l && d.goesOn() {
+		return false
+	}
+	r.env.deleter = deleter{r, l}
+	return true
+}
+
+func (d deleter) goesOn() bool {
+	r, progress := d.r, &d.l.deleting
+	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() && r.group.Room() != pb.Room_SPENT
+}
+
+// checkRoomToDelete refuses a deletion that could spend the disk before it has finished with this range.
+func (r *Replica) checkRoomToDelete(branches ...effect) error {
+	for _, f := range branches {
+		if most := r.env.MostDeleted; most > 0 && f.unlistedBytes > most {
+			return pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is too full to delete %s of keys in one range: delete at most %s at a time, and shorten the retention",
+				r.env.Node, text.Bytes(f.unlistedBytes), text.Bytes(most))
+		}
+	}
+	return nil
 }
 
 // startDeletion finds a lock's next keys off the loop, and logs their deletion. If not ok, it has refused the request.

@@ -37,9 +37,9 @@ type verdict struct {
 // effect is one branch as it is logged, or why it cannot be carried out.
 type effect struct {
 	writes []*pb.Write
-	// unlisted counts the keys in its deleted spans if writes has none of them.
-	unlisted uint64
-	err      *pb.Error
+	// unlisted counts the keys in its deleted spans if writes has none of them, and unlistedBytes is their size.
+	unlisted, unlistedBytes uint64
+	err                     *pb.Error
 }
 
 // listed reports whether both branches have all their keys. If not, only a lock can carry them out.
@@ -216,7 +216,7 @@ func (e *evaluator) expand(writes []*pb.Write) (f effect, _ error) {
 		}
 	}
 	if size > e.listable {
-		expanded, f.unlisted = slices.Clone(expanded[:named]), uint64(found)
+		expanded, f.unlisted, f.unlistedBytes = slices.Clone(expanded[:named]), uint64(found), uint64(size)
 	}
 	for _, span := range doomed {
 		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})

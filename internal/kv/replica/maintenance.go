@@ -162,9 +162,6 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 		if step.settles, step.ahead = true, r.nextToSettle(); t.marker != r.markers[step.ahead] {
 			t.marker, t.settleFrom = r.markers[step.ahead], nil
 		}
-		if r.env.Settling.short() { // End must see that there is room for each
-			step.strides = 1
-		}
 	case r.maySurvey():
 		if !r.surveyDue() { // a crash or a split has lost the surveyor
 			t.surveyor.Everything()
@@ -177,6 +174,9 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 		step.rebuild = t.rebuild
 	case t.collectFrom == nil:
 		t.since, t.upTo, t.reached = r.applied.Collected, r.applied.Threshold, r.applied.Threshold
+	}
+	if r.env.Settling.short() { // the loop must see that there is room for each
+		step.strides = 1
 	}
 	step.at = *t
 	if step.reader, err = r.Reader(); err == nil && r.env.Window.Policy.ClusterVersion() >= pb.Version3 {

@@ -54,6 +54,8 @@ type Env struct {
 	Overloaded bool
 	// Settling says which markers the disk has room to settle.
 	Settling Settling
+	// MostDeleted is the most bytes of keys that the disk has room for one range to delete, or 0 for any.
+	MostDeleted uint64
 	// Stamped is the size of the commands that leaders have made since the store last advanced them.
 	Stamped int64
 	// Reads, Writes, Refused, Collected (bytes) and Settled (bytes) are counters.
@@ -64,6 +66,8 @@ type Env struct {
 	rewinds recentRewinds
 	// deletions counts the steps under way of locks that do not list their keys.
 	deletions int
+	// deleter is the one of those locks that goes on while the disk is short.
+	deleter deleter
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 	// divisions are oldest first.

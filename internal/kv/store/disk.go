@@ -42,6 +42,8 @@ type disk struct {
 	room  room
 	// settled is how much settling had stored at each of the last few measurements of room, oldest first.
 	settled [8]uint64
+	// reclaimed is how much had been collected when the disk last had room, or all that it could get back.
+	reclaimed uint64
 	// ballast is nil in a simulation. filled belongs to the task that measures the room.
 	ballast *ballast.FS
 	filled  bool

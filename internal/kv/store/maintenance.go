@@ -28,18 +28,20 @@ func (s *Store) maintain() {
 	for s.maintainer.work.Wait(s.ctx, sched.Forever) {
 		began, work := s.rt.Mono(), s.budget.Begin(budget.Maintenance)
 		var step *replica.MaintenanceStep
-		var ingesting bool
+		var waiting bool
 		next := func() {
-			if ingesting = s.snapshots.ingesting > 0; ingesting {
+			if waiting = s.snapshots.ingesting > 0; waiting {
 				return
 			}
 			if step != nil {
 				step.End()
 			}
-			step = s.nextStep(s.now() - began)
+			if step, waiting = nil, s.awaitsReclaiming(); !waiting {
+				step = s.nextStep(s.now() - began)
+			}
 		}
-		for s.onLoop(next) == nil && (step != nil || ingesting) {
-			if ingesting {
+		for s.onLoop(next) == nil && (step != nil || waiting) {
+			if waiting {
 				sched.Sleep(s.ctx, s.rt, tickEvery)
 				work.Resume()
 				continue

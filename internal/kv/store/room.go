@@ -87,6 +87,15 @@ func (r room) settling(reclaiming bool) replica.Settling {
 	return replica.SettleOverdue
 }
 
+// mostDeleted returns the bytes of keys that one range may delete. The leaders of a range's three nodes
+// may each be at one, and the log has them too for a while.
+func (r room) mostDeleted() uint64 {
+	if r == (room{}) {
+		return 0
+	}
+	return max((r.free-min(r.free, r.reserve/4))/4, 1)
+}
+
 // fits reports whether a snapshot may replace a replica, which is of 0 bytes if there is none, beside
 // others that are on their way. A smaller one is how a node that was left behind gets its room back.
 func (r room) fits(snapshot, replica, others uint64) bool {
@@ -163,6 +172,7 @@ func (s *Store) MakeRoom(err error) bool { return s.disk.ballast != nil && s.dis
 func (s *Store) setRoom(measured room) {
 	d, was := &s.disk, s.env.Room
 	d.room, s.env.Room = measured, measured.level(was)
+	s.env.MostDeleted = measured.mostDeleted()
 	if s.env.Room != was {
 		if was == pb.Room_AMPLE {
 			s.cfg.Logger.Warn(measured.whyFull()+", so the node takes no more data", "free", measured.free)
@@ -182,6 +192,16 @@ func (s *Store) roomToSettle() replica.Settling {
 	r := s.disk.room
 	r.free -= min(r.free, s.env.Settled-s.disk.settled[0])
 	return r.settling(s.engine.Reclaiming())
+}
+
+// awaitsReclaiming reports whether maintenance must wait for compactions. Collection writes a deletion for each version, with
+// its key, so on a cramped disk it goes only a little ahead of them.
+func (s *Store) awaitsReclaiming() bool {
+	d := &s.disk
+	if !d.room.cramped() || !s.engine.Reclaiming() {
+		d.reclaimed = s.env.Collected
+	}
+	return s.env.Collected-d.reclaimed > d.room.reserve/32
 }
 
 func (s *Store) diskFull() bool { return s.env.Room != pb.Room_AMPLE }

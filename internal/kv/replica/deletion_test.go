@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// deletions are in two ranges of 100 keys each, which are deleted one to a step.
+type deletions struct{ *testHost }
+
+func newDeletions(t *testing.T) deletions {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	for i := range 200 {
+		h.env.Batch.Write(mvcc.User, fmt.Appendf(nil, "%c%03d", 'a'+i%2, i), 1, mvcc.Stored{Exists: true, Count: 1})
+	}
+	h.splitAt("b")
+	h.elect()
+	return deletions{h}
+}
+
+// submit returns where the answer will be.
+func (h deletions) submit(r *Replica, req *pb.Request) **pb.Response {
+	answer := new(*pb.Response)
+	r.Submit(&Request{Request: req, Deadline: 100 * h.mono, Done: func(resp *pb.Response) { *answer = resp }})
+	return answer
+}
+
+func (h deletions) run(turns int) {
+	for range turns {
+		for _, r := range h.replicas {
+			r.Tick()
+		}
+		h.turn()
+		h.syncOnce()
+	}
+}
+
+func (h deletions) prepare(r *Replica) error {
+	span := r.desc.Span
+	answer := h.submit(r, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{
+		Id: &pb.LockID{Low: 1}, Spans: []*pb.Span{span}, Anchor: []byte("z"), Deadline: h.env.Clock.Now() + 60e6,
+		Txn: &pb.Txn{Start: h.env.Clock.Stamp(), Sent: h.env.Clock.Stamp(), Then: []*pb.Write{{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End}}},
+	}}}})
+	if h.run(5); (*answer).Error != nil {
+		return (*answer).Error
+	}
+	return nil
+}
+
+func (h deletions) commitBoth() {
+	for _, r := range h.replicas {
+		h.Fatal(h.prepare(r))
+	}
+	outcome := &pb.Outcome{At: h.env.Clock.Stamp(), Succeeded: true, Count: 200}
+	for _, r := range h.replicas {
+		h.submit(r, &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: &pb.LockID{Low: 1}, Spans: []*pb.Span{r.desc.Span}, Outcome: outcome}}})
+	}
+}
+
+// left returns how many keys each range has yet to delete.
+func (h deletions) left() (counts [2]int) {
+	for i, r := range h.replicas {
+		reader, err := r.Reader()
+		h.Fatal(err)
+		h.Fatal(reader.EachLive(r.desc.Span, 1000, func([]byte) { counts[i]++ }))
+		h.Fatal(reader.Close())
+	}
+	return counts
+}
+
+func TestShortDiskDeletesOneRangeAtATimeAndASpentOneWaits(t *testing.T) {
+	h := newDeletions(t)
+	h.env.Settling = SettleOverdue
+	h.commitBoth()
+	if h.run(20); h.left()[0] == 100 || h.left()[1] != 100 {
+		t.Fatalf("on a short disk, %v are left", h.left())
+	}
+	h.env.Room = pb.Room_SPENT
+	h.run(5)
+	before := h.left()
+	if h.run(20); h.left() != before || before[0] == 0 {
+		t.Fatalf("on a spent disk, %v became %v", before, h.left())
+	}
+	h.env.Room = pb.Room_FULL
+	if h.run(1000); h.left() != [2]int{} || len(h.replicas[0].locks)+len(h.replicas[1].locks) > 0 {
+		t.Errorf("with room again, %v are left, or locks", h.left())
+	}
+}
+
+func TestDeletionThatCouldSpendTheDiskInOneRangeIsRefused(t *testing.T) {
+	h := newDeletions(t)
+	h.env.MostDeleted = 399
+	if err := h.prepare(h.replicas[0]); !pb.Is(err, pb.Code_DISK_FULL) {
+		t.Errorf("400 bytes of keys: %v", err)
+	}
+	h.env.MostDeleted = 400
+	h.Fatal(h.prepare(h.replicas[1]))
+}
