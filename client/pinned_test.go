@@ -146,6 +146,23 @@ func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
 	s.same(s.rows(client.Current), "[0=due 1=due 2=7]")
 }
 
+func TestPinningEachListedKeyAtTheCommitKeepsTheUndo(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
+	for i := range client.MaxRewindSpans + 1 {
+		plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+	}
+	s.txn("app", s.putOf(0, "paid"))
+	done := s.rewind(plan)
+	for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
+		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, done.At, time.Hour)
+		s.ok(err)
+	}
+	s.outliveWindow(s.key(1), done.At)
+	s.rewind(client.RewindPlan{Undo: done.ID})
+	s.same(s.rows(client.Current), "[0=paid]")
+}
+
 func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {
 	s, _ := ownCluster(t, nil)
 	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Token: "once"}

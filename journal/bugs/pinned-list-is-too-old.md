@@ -11,3 +11,7 @@ Cutting them on the node would have needed it to check each piece against the pi
 **Test.** `TestPinningEachListedKeyIsEnoughToRewindThem`.
 
 **Cost.** One more request for each rewind of a list.
+
+**The undo had the same gap.** An independent model's test of this fix pinned each key at the commit, as the manual says, and lost the undo for good: it reads the job's spans, and those had been cut only to pins that
+were there at the start. A pin at a listed rewind's commit now also holds each of the job's spans that it touches. It holds more keys than were named, as the pin of any long list does.
+The test is `TestPinningEachListedKeyAtTheCommitKeepsTheUndo`.

@@ -53,18 +53,18 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	return stored, m.publish(ctx, err)
 }
 
-// putLastingPin holds a rewind's commit from as far back as its undo needs, if that history is still there.
+// putLastingPin holds at a rewind's commit all that its undo needs, if that history is still there.
 func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
 	if pin.At == 0 {
 		return records.PutPin(ctx, pin, ttl, rights)
 	}
-	earlier, err := m.jobs.UndoNeeds(ctx, pin.At)
+	needs, err := m.jobs.UndoNeeds(ctx, pin.Spans, pin.At)
 	if err != nil {
 		return nil, err
 	}
-	for _, at := range earlier {
-		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: at, Owner: pin.Owner}, ttl, rights)
-		if !pb.Is(err, pb.Code_TOO_OLD) {
+	for _, need := range needs {
+		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: need.Spans, At: need.At, Owner: pin.Owner}, ttl, rights)
+		if !pb.Is(err, pb.Code_TOO_OLD) && !pb.Is(err, pb.Code_CONFLICT) { // either says that history has gone
 			return stored, err
 		}
 	}

@@ -4,14 +4,15 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// UndoNeeds returns the times from which to hold history so that the rewind that committed at a timestamp can be undone, the
-// best first, or none if there is no such rewind. An undo goes back to just before the commit. If other rewinds have left the
-// window, it must also read its transactions' writes, to see that those rewinds had none of them.
-func (j *Jobs) UndoNeeds(ctx context.Context, at int64) ([]int64, error) {
+// UndoNeeds returns what to pin in place of some spans at a timestamp, so that the rewind that committed then can be undone. The best
+// comes first, and there is nothing if there is no such rewind. An undo goes back to just before the commit. If other rewinds have left the
+// window, it must also read its transactions' writes, to see that those rewinds had none of them. That of a list reads all of its outline.
+func (j *Jobs) UndoNeeds(ctx context.Context, spans []*pb.Span, at int64) (needs []*pb.Pin, _ error) {
 	job, err := j.committedAt(ctx, at)
 	for err == nil && job.GetUndoes() != 0 {
 		job, err = j.read(ctx, job.Undoes)
@@ -19,7 +20,16 @@ func (j *Jobs) UndoNeeds(ctx context.Context, at int64) ([]int64, error) {
 	if err != nil || job == nil {
 		return nil, err
 	}
-	return []int64{job.To, at - 1}, nil
+	if job.List != nil {
+		outline, err := j.allSpans(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		met := slices.DeleteFunc(outline, func(s *pb.Span) bool { return len(keys.Overlapping(spans, s)) == 0 })
+		wide := keys.Normalize(slices.Concat(spans, keys.Subtract(met, job.Leave)))
+		needs = []*pb.Pin{{Spans: wide, At: job.To}, {Spans: wide, At: at - 1}}
+	}
+	return append(needs, &pb.Pin{Spans: spans, At: job.To}, &pb.Pin{Spans: spans, At: at - 1}), nil
 }
 
 // committedAt reads the records, the newest first. It returns nil if it finds none.
