@@ -121,6 +121,8 @@ func TestPauseBesideDeadNodesSlowsNoLaterWrite(t *testing.T) {
 func TestStallBeforeTwoNodesDieSlowsNoLaterWrite(t *testing.T) {
 	playSkewedOn(t, 5, func(k *skew) {
 		a, _ := k.writers()
+		k.driver.Sleep(6 * time.Second) // until the relays of the start are given up
+		k.mustPut(a, k.fastKey)
 		pair := []*machine{k.slow, k.at(k.deaf[1])}
 		k.delay = func(message any) time.Duration { // as if it lay in the socket of a stalled process
 			if req, _ := message.(*pb.Request); req.GetAnnounce() != nil && (req.Node == pair[0].id || req.Node == pair[1].id) {
