@@ -33,7 +33,22 @@ These two fixes are on every write's path: [announcing timestamps](order-of-writ
 | The filtered drill above | Preview, ms | 311, 247, 236 | 260, 296, 286 |
 
 On three nodes a busy cluster spends about a fifth more CPU, and on nine about half as much again. A quiet cluster of nine spends twice as much, and its p99 doubles.
-Most of the mix is reads, so the p99 is roughly that of writes. The peak rate was not measured, nor was either fix alone.
+Most of the mix is reads, so the p99 is roughly that of writes. Neither fix was measured alone.
+
+### The peak rate, and the loop's rations
+
+`2fcc9bf` adds [rations of the store's turn](rations.md), and a reading of the wall clock for each acknowledgement. The peak is that of the plain drill above with `--ladder --step 2s --rate 100000`. The first run of each build waited for its processors.
+
+| | `07d86dc` | `2fcc9bf` |
+|---|---|---|
+| Peak on three nodes at a p99 of 20 ms, thousand operations a second | 64, 95, 123 | 122, 95, 136 |
+| Nine nodes at 60,000: p99, ms | 14, 9.3, 8.3 | 14, 10, 10 |
+| Thousand operations a CPU-second | 8.0, 10.4, 10.2 | 5.6, 6.3, 6.3 |
+| The filtered drill: preview, ms | 341, 235, 228 | 299, 260, 273 |
+| Repair, ms | 313, 189, 166 | 203, 198, 196 |
+| Longest stall, ms | 98, 35, 36 | 41, 51, 42 |
+
+The ladder's spread is too wide to show a change in the peak. Nine nodes cost what they did at `e526428`, so these two fixes add nothing that shows.
 
 Not measured: a cluster of one, which syncs twice for each write; an undo that asks other ranges; a confirmed plain rewind's extra round trip in its fence;
 etcd's calls; copying large answers in the client; and a pin without a time, which reads all pins. One test that added 2,000 of those went from 0.4 s to 16.

@@ -40,7 +40,7 @@ func TestStrayMarksWidenNoRange(t *testing.T) {
 	s, _ := startCluster(t)
 	s.write("rows", "key,value\n[a,1\n[b]c,2\nk\u200b,3\n")
 	rewind := s.run("ebb import rows").suggested("ebb rewind")
-	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602"} {
+	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "\ty..zz", "a..\vb", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602"} {
 		s.exits(2, "ebb scan --range '%s'", typed).says("remove it")
 		s.write("spans", "range "+typed+"\n")
 		s.exits(2, "ebb scan --spans-from spans").says("line 1", "remove it")

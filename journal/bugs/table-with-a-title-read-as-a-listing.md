@@ -23,3 +23,4 @@ Now each line is checked as it is read, by the rule that listings are written by
 `[a..b)`, as an interval is often written, or a pasted zero-width space still widened the range. A bound is now also refused if it starts with a space or with a bracket that it never closes,
 or has an invisible character anywhere. Refusing every bracket would have broken keys such as `{tenant}/1`.
 The tests are `TestAHeaderIsNoticedHoweverFarDown` and `TestStrayMarksWidenNoRange`.
+A test of that fix in turn put a tab before a bound, as a cell cut from a table has. I had taken only spaces proper for spaces; now any white space counts.

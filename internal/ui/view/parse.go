@@ -86,7 +86,7 @@ func strayMark(bound string) string {
 		return "starts with a quotation mark"
 	case opens && !strings.ContainsRune(bound, closing):
 		return "starts with a bracket that it does not close"
-	case unicode.Is(unicode.Zs, first):
+	case unicode.IsSpace(first):
 		return "starts with a space"
 	case strings.ContainsFunc(bound, func(r rune) bool { return unicode.Is(unicode.Cf, r) }):
 		return "has an invisible character"
