@@ -29,5 +29,7 @@ It was no regression: the second release collapses in the same way.
 **Tests.** `TestElectionsEndOnLittleCPU`, behind the `long` tag. `TestTimersAllowForTheMembersQueues`, `TestReplicaInTheQueueCostsNothing` and `TestSupportEndsBeforeTheGroupHasNoticed` hold the parts.
 
 **Overload.** `TestOverload` ran once, with a load of 100 on 32 cores. It failed since it had taken 21,000 a second for the peak, and then served 54,000. No answer was wrong, and memory held. Recovery afterwards is still not measured.
+A second run, while the load rose from 0 to 100, failed the other way: 51,000 of a peak of 105,000. Its last short bursts had fallen as far, and again nothing was wrong and memory held.
+The test divides figures that are a minute apart, so it shows nothing where the spare CPU changes that much. We had no quiet machine, so a real loss is not ruled out.
 
 **A related suspicion.** `ebb init` once left 1,014 nodes half founded. It founded 80 processes on two cores in 6.4 s. I could not try a thousand.
