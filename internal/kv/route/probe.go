@@ -25,6 +25,7 @@ const (
 // probe is a search for a segment's leader. It ends when anyone hears of one, or when nobody waits any more.
 // The segment's lock guards it until then.
 type probe struct {
+	began   time.Duration
 	cancel  context.CancelFunc
 	waiters list.List // of sched.Signal
 	// causes say why no replica has served so far. refusal, if set, is the answer to every call.
@@ -32,12 +33,16 @@ type probe struct {
 	refusal *pb.Error
 }
 
-// Leaderless reports whether calls are waiting for the leader of any range of a set of spans.
+// Leaderless reports whether calls are waiting for the leader of any range of a set of spans. A probe that has only just
+// begun shows nothing: one also follows each call whose time has run out at a sound leader, as behind a stuck lock.
 func (r *Router) Leaderless(spans []*pb.Span) bool {
 	for c := (cutter{r: r, rest: spans}); r.probes.Load() > 0 && !c.done(); {
 		seg := r.dir.find(c.key())
-		if seg == nil || seg.probe.Load() != nil {
-			return seg != nil
+		if seg == nil {
+			return false
+		}
+		if p := seg.probe.Load(); p != nil && (seg.failures.Load() > 0 || r.rt.Mono()-p.began >= probePause) {
+			return true
 		}
 		c.cut(seg, nil)
 	}
@@ -75,7 +80,7 @@ func (c *call) awaitLeader(seg *segment, key []byte, limit time.Duration) *pb.Er
 }
 
 func (c *call) startProbe(seg *segment, key []byte) *probe {
-	r, p := c.r, &probe{}
+	r, p := c.r, &probe{began: c.r.rt.Mono()}
 	var ctx context.Context
 	ctx, p.cancel = r.rt.WithCancel(context.Background())
 	req := &pb.Request{Meta: c.req.Meta, Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: slices.Clone(key)}}}
