@@ -13,6 +13,7 @@ and the meta range has no leader until the call ends two minutes later. That hap
 It is no regression. On one core the second release collapses in the same way, with 135,000 elections in a minute and no leader. Whether a run collapses follows the machine's load:
 the unfixed build passed the benchmark once, and minutes later could not even found its cluster.
 
-**Fix.** [Rations](../rations.md). With them the meta range kept its leader in the one failed run whose logs we saw.
+**Fix.** [Rations](../rations.md). The final design passed its one run, at a load of 77, where the plain rewind took 8.5 s and a second attempt.
+An earlier one passed one run, was stopped in another, and failed a third at a load of 160. The meta range kept its leader there, but no attempt fenced every range in time. So a rewind this wide can still fail to commit on starved nodes.
 
 **Test.** `TestElectionsEndOnLittleCPU`, and that benchmark.
