@@ -254,33 +254,47 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 	return changed
 }
 
+// writesPerSpanDelete is how many writes of a chain take the memory of one SpanDelete.
+const writesPerSpanDelete = 4
+
 // SpanDeletes returns, as of upTo, the span deletes within spans that were made or switched after a timestamp.
 func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanDelete, err error) {
-	within, held := map[*spanSet][]*pb.Span{nil: spans}, 0
-	err = r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {
+	held := 0
+	err = r.VisitSpanDeletes(spans, after, upTo, nil, func(d SpanDelete) error {
+		if found, held = append(found, d), held+writesPerSpanDelete+len(d.bounds)-1; r.longestChain > 0 && held > r.longestChain {
+			return pb.Errorf(pb.Code_LIMIT, "one range has had over %d span deletes since then, or earlier rewinds have cut them into more pieces than "+
+				"a node of this size can hold: go back less far, give the nodes more memory, or use a rewind without a filter", r.longestChain/writesPerSpanDelete)
+		}
+		return nil
+	})
+	return found, err
+}
+
+// VisitSpanDeletes is SpanDeletes for a caller that keeps none. It passes over those that a filter does not choose, unless that is nil.
+func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.Filter, visit func(SpanDelete) error) error {
+	within := map[*spanSet][]*pb.Span{nil: spans}
+	return r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {
+		if d.At > upTo || only != nil && !only.Matches(d.Tag, d.User, d.At) {
+			return nil
+		}
 		parts, err := r.partsOf(d, changed)
 		for _, m := range r.view.Markers {
 			r.applyMarker(d, &parts, m)
 		}
 		for _, p := range parts {
 			c := chainOfPart(d, p, upTo)
-			if d.At > upTo || max(d.At, c.LastSwitch(), d.UnsureUntil) <= after {
+			if max(d.At, c.LastSwitch(), d.UnsureUntil) <= after {
 				continue
 			}
 			if _, known := within[p.set]; !known {
 				within[p.set] = keys.Common(p.set.spans, spans)
 			}
-			if hull := commonHull(p.bounds, within[p.set]); hull != nil {
-				found, held = append(found, SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil}), held+len(p.bounds)-1
+			if hull := commonHull(p.bounds, within[p.set]); hull != nil && err == nil {
+				err = visit(SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil})
 			}
-		}
-		if r.longestChain > 0 && held > r.longestChain {
-			return pb.Errorf(pb.Code_LIMIT, "earlier rewinds have cut one range's span deletes into more than %d pieces, which is the most that "+
-				"a node of this size can hold: go back less far, or give the nodes more memory", r.longestChain)
 		}
 		return err
 	})
-	return found, err
 }
 
 var errEditsFull = errors.New("the step has enough edits")

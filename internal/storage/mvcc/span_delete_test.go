@@ -46,6 +46,22 @@ func trims(t *testing.T, length int) *fixture {
 	return f
 }
 
+func TestAQueryHoldsOnlySoManySpanDeletes(t *testing.T) {
+	f := trims(t, 100_000)
+	f.read(func(r *Reader) {
+		r.longestChain = 1000
+		if _, err := r.SpanDeletes(everything, 0, latest); !pb.Is(err, pb.Code_LIMIT) {
+			t.Errorf("holding 1,000 gave %v", err)
+		}
+		for want, only := range map[int]*pb.Filter{1000: nil, 0: {Tags: []string{"bad"}}} {
+			visited := 0
+			if f.must(r.VisitSpanDeletes(everything, 0, latest, only, func(SpanDelete) error { visited++; return nil })); visited != want {
+				t.Errorf("with the filter %v, %d were visited", only, visited)
+			}
+		}
+	})
+}
+
 // everyNth returns the set of every nth key of such a queue.
 func everyNth(n, length int) (set []*pb.Span) {
 	for i := 0; i < length; i += n {

@@ -62,13 +62,12 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	if err != nil || enough() {
 		return err
 	}
-	deletes, err := p.reader.SpanDeletes(p.request.Spans, q.From, p.request.At)
-	for _, d := range deletes {
+	return p.reader.VisitSpanDeletes(p.request.Spans, q.From, p.request.At, q.Filter, func(d mvcc.SpanDelete) error {
 		if w := d.Writes[0]; counts(&w) && chain.Chooses(q.Filter, w.By, w.At) {
 			p.result.FirstWrite = rows.Earlier(p.result.FirstWrite, w.At)
 		}
-	}
-	return err
+		return nil
+	})
 }
 
 // covered reports whether the page, once its pass has ended, answers for a key of its spans.
