@@ -60,7 +60,7 @@ etcd's calls; copying large answers in the client; and a pin without a time, whi
 - A node with logins that is cut off for 5 s serves only root, and one cut off for 8 s sends etcd's clients away.
 - After a full stop, with nodes still off, clocks over 5 s apart keep the rest from serving.
 - No range takes a second stand-in, so after two disks are replaced, some wait for `ebb nodes lost`.
-- No node can be declared lost while some keys are unreported.
+- No node can be declared lost while some keys are unreported, or [a range lacks two of three nodes](bugs/loss-judged-by-stale-routes.md).
 - The meta range's members call the first node's address about 20 times a second, unless it votes there.
 
 ## Formats

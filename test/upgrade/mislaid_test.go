@@ -1,8 +1,10 @@
 package upgrade
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +55,83 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 	revived, err := c.Scan(ctx, all, client.ScanOptions{}).Collect()
 	if check(t, err); len(revived) > 0 {
 		t.Errorf("%d erased keys are back, the first being %s", len(revived), revived[0].Key)
+	}
+}
+
+// The span deletes are mislaid in a range that then loses two of its three disks. The other ranges finish the upgrade.
+func TestMendingEndsBesideAnAbandonedRange(t *testing.T) {
+	cluster, _ := startReleasedNodes(t, 5)
+	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	check(t, err)
+	defer c.Close()
+	ctx := t.Context()
+	for n := range 60 {
+		key := func(rest string) []byte { return fmt.Appendf(nil, "tenant%03d/%s", n, rest) }
+		var writes []client.Write
+		for i := range 3000 {
+			writes = append(writes, client.Put(key(fmt.Sprint("invoice/", i)), []byte("v")))
+		}
+		_, err = c.Batch(ctx, writes)
+		check(t, err)
+		_, err = c.Txn(ctx, client.Txn{Then: []client.Write{client.DeleteSpan(client.Prefix(key("")))}})
+		check(t, err)
+		check(t, c.Split(ctx, key("m")))
+	}
+	var ranges []client.Range
+	for r, err := range c.Ranges(ctx, client.All()) {
+		check(t, err)
+		ranges = append(ranges, r)
+	}
+	gone := ranges[len(ranges)-1].Voters[:2]
+	members, err := c.Nodes(ctx)
+	check(t, err)
+	for _, n := range members {
+		if slices.Contains(gone, n.ID) {
+			cluster.Kill(slices.Index(cluster.Endpoints(), n.Address))
+		}
+	}
+	for _, n := range members {
+		if i := slices.Index(cluster.Endpoints(), n.Address); !slices.Contains(gone, n.ID) {
+			cluster.Terminate(i)
+			check(t, cluster.Restart(i))
+		}
+	}
+
+	repair := func(key []byte) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		before, err := c.Put(ctx, key, []byte("good"))
+		if err == nil {
+			_, err = c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete(key)}})
+		}
+		if err == nil {
+			_, err = c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix(key)}, To: before, Filter: client.Filter{Tags: []string{"bad"}}})
+		}
+		return err
+	}
+	finish := func() error {
+		status, err := c.Status(ctx)
+		for _, n := range status.Nodes {
+			if n.Waiting != nil {
+				_ = c.Trust(ctx, *n.Waiting) // or the next time
+			}
+		}
+		if err = errors.Join(err, c.AbandonNode(ctx, gone[0]), c.AbandonNode(ctx, gone[1])); err != nil {
+			return err
+		}
+		for r, err := range c.Ranges(ctx, client.All()) {
+			if err != nil {
+				return err
+			} else if r.Leader != 0 {
+				return repair(append(slices.Clip(r.Span.Start), "-repaired"...))
+			}
+		}
+		return errors.New("no range serves")
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+		if err = finish(); err == nil || time.Now().After(deadline) {
+			check(t, err)
+			return
+		}
 	}
 }

@@ -22,6 +22,10 @@ const nodes = 3
 
 // startReleased starts a cluster of the last release, whose nodes restart as this build. It returns the old and the new commands.
 func startReleased(t *testing.T) (*devcluster.Cluster, []program) {
+	return startReleasedNodes(t, nodes)
+}
+
+func startReleasedNodes(t *testing.T, nodes int) (*devcluster.Cluster, []program) {
 	if testing.Short() {
 		t.Skip("it only watches other processes")
 	}

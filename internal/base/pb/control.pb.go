@@ -1102,10 +1102,12 @@ func (x *Control_Nudge) GetFull() bool {
 type Control_Meet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender, the nodes that have moved or gone and, in the answer, those above highest.
-	Nodes         []*Node       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Meta          *Route        `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
-	Highest       uint32        `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the sender knows every node up to this id
-	Turn          *Control_Turn `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	Nodes   []*Node         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Meta    *Route          `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	Highest uint32          `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"` // the sender knows every node up to this id
+	Notice  *Control_Notice `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	// In the answer to a notice, all that stand.
+	Notices       []*Control_Notice `protobuf:"bytes,5,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,37 +1163,44 @@ func (x *Control_Meet) GetHighest() uint32 {
 	return 0
 }
 
-func (x *Control_Meet) GetTurn() *Control_Turn {
+func (x *Control_Meet) GetNotice() *Control_Notice {
 	if x != nil {
-		return x.Turn
+		return x.Notice
 	}
 	return nil
 }
 
-// Turn asks a node to let no other be given up for a while. An answer repeats the turn that is in the way, if any.
-type Control_Turn struct {
+func (x *Control_Meet) GetNotices() []*Control_Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+// Notice says that a call may give a node up. It is answered once the disk has both it and the news.
+type Control_Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  uint64                 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
-	// The node to be given up. 0 ends the call's turn.
+	// The node to be given up. 0 withdraws the call's notice, if it has one.
 	Node          uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Control_Turn) Reset() {
-	*x = Control_Turn{}
+func (x *Control_Notice) Reset() {
+	*x = Control_Notice{}
 	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Control_Turn) String() string {
+func (x *Control_Notice) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Control_Turn) ProtoMessage() {}
+func (*Control_Notice) ProtoMessage() {}
 
-func (x *Control_Turn) ProtoReflect() protoreflect.Message {
+func (x *Control_Notice) ProtoReflect() protoreflect.Message {
 	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1203,19 +1212,19 @@ func (x *Control_Turn) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Control_Turn.ProtoReflect.Descriptor instead.
-func (*Control_Turn) Descriptor() ([]byte, []int) {
+// Deprecated: Use Control_Notice.ProtoReflect.Descriptor instead.
+func (*Control_Notice) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7, 2}
 }
 
-func (x *Control_Turn) GetCall() uint64 {
+func (x *Control_Notice) GetCall() uint64 {
 	if x != nil {
 		return x.Call
 	}
 	return 0
 }
 
-func (x *Control_Turn) GetNode() uint32 {
+func (x *Control_Notice) GetNode() uint32 {
 	if x != nil {
 		return x.Node
 	}
@@ -1506,7 +1515,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xff\x06\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xb9\a\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1518,13 +1527,14 @@ const file_control_proto_rawDesc = "" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x1a\x91\x01\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x1a\xc9\x01\n" +
 	"\x04Meet\x12\"\n" +
 	"\x05nodes\x18\x01 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x18\n" +
-	"\ahighest\x18\x03 \x01(\rR\ahighest\x12(\n" +
-	"\x04turn\x18\x04 \x01(\v2\x14.ebb.v1.Control.TurnR\x04turn\x1a.\n" +
-	"\x04Turn\x12\x12\n" +
+	"\ahighest\x18\x03 \x01(\rR\ahighest\x12.\n" +
+	"\x06notice\x18\x04 \x01(\v2\x16.ebb.v1.Control.NoticeR\x06notice\x120\n" +
+	"\anotices\x18\x05 \x03(\v2\x16.ebb.v1.Control.NoticeR\anotices\x1a0\n" +
+	"\x06Notice\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x1a\b\n" +
 	"\x06Survey\x1a#\n" +
@@ -1594,7 +1604,7 @@ var file_control_proto_goTypes = []any{
 	(*Known)(nil),                // 12: ebb.v1.Known
 	(*Control_Nudge)(nil),        // 13: ebb.v1.Control.Nudge
 	(*Control_Meet)(nil),         // 14: ebb.v1.Control.Meet
-	(*Control_Turn)(nil),         // 15: ebb.v1.Control.Turn
+	(*Control_Notice)(nil),       // 15: ebb.v1.Control.Notice
 	(*Control_Survey)(nil),       // 16: ebb.v1.Control.Survey
 	(*Control_Publish)(nil),      // 17: ebb.v1.Control.Publish
 	(*Control_CompareUsers)(nil), // 18: ebb.v1.Control.CompareUsers
@@ -1651,13 +1661,14 @@ var file_control_proto_depIdxs = []int32{
 	24, // 35: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
 	21, // 36: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
 	24, // 37: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 38: ebb.v1.Control.Meet.turn:type_name -> ebb.v1.Control.Turn
-	4,  // 39: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	15, // 38: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 39: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 40: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -225,13 +225,20 @@ func (m *Control_Meet) CloneVT() *Control_Meet {
 	r := new(Control_Meet)
 	r.Meta = m.Meta.CloneVT()
 	r.Highest = m.Highest
-	r.Turn = m.Turn.CloneVT()
+	r.Notice = m.Notice.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Nodes = tmpContainer
+	}
+	if rhs := m.Notices; rhs != nil {
+		tmpContainer := make([]*Control_Notice, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Notices = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -244,11 +251,11 @@ func (m *Control_Meet) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Control_Turn) CloneVT() *Control_Turn {
+func (m *Control_Notice) CloneVT() *Control_Notice {
 	if m == nil {
-		return (*Control_Turn)(nil)
+		return (*Control_Notice)(nil)
 	}
-	r := new(Control_Turn)
+	r := new(Control_Notice)
 	r.Call = m.Call
 	r.Node = m.Node
 	if len(m.unknownFields) > 0 {
@@ -258,7 +265,7 @@ func (m *Control_Turn) CloneVT() *Control_Turn {
 	return r
 }
 
-func (m *Control_Turn) CloneMessageVT() proto.Message {
+func (m *Control_Notice) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1140,8 +1147,20 @@ func (m *Control_Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Turn != nil {
-		size, err := m.Turn.MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Notices) > 0 {
+		for iNdEx := len(m.Notices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Notices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.Notice != nil {
+		size, err := m.Notice.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1180,7 +1199,7 @@ func (m *Control_Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Control_Turn) MarshalVT() (dAtA []byte, err error) {
+func (m *Control_Notice) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1193,12 +1212,12 @@ func (m *Control_Turn) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Control_Turn) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Control_Notice) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Control_Turn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Control_Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2131,15 +2150,21 @@ func (m *Control_Meet) SizeVT() (n int) {
 	if m.Highest != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Highest))
 	}
-	if m.Turn != nil {
-		l = m.Turn.SizeVT()
+	if m.Notice != nil {
+		l = m.Notice.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Notices) > 0 {
+		for _, e := range m.Notices {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Control_Turn) SizeVT() (n int) {
+func (m *Control_Notice) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3955,7 +3980,7 @@ func (m *Control_Meet) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3982,10 +4007,44 @@ func (m *Control_Meet) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Turn == nil {
-				m.Turn = &Control_Turn{}
+			if m.Notice == nil {
+				m.Notice = &Control_Notice{}
 			}
-			if err := m.Turn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Notice.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Notices = append(m.Notices, &Control_Notice{})
+			if err := m.Notices[len(m.Notices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4011,7 +4070,7 @@ func (m *Control_Meet) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Control_Turn) UnmarshalVT(dAtA []byte) error {
+func (m *Control_Notice) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4034,10 +4093,10 @@ func (m *Control_Turn) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Control_Turn: wiretype end group for non-group")
+			return fmt.Errorf("proto: Control_Notice: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Control_Turn: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Control_Notice: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7076,7 +7135,7 @@ func (m *Control_Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Notice", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7103,10 +7162,44 @@ func (m *Control_Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Turn == nil {
-				m.Turn = &Control_Turn{}
+			if m.Notice == nil {
+				m.Notice = &Control_Notice{}
 			}
-			if err := m.Turn.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Notice.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Notices = append(m.Notices, &Control_Notice{})
+			if err := m.Notices[len(m.Notices)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7132,7 +7225,7 @@ func (m *Control_Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Control_Turn) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Control_Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7155,10 +7248,10 @@ func (m *Control_Turn) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Control_Turn: wiretype end group for non-group")
+			return fmt.Errorf("proto: Control_Notice: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Control_Turn: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Control_Notice: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -50,16 +50,24 @@ func (c *Controller) surveyed(nodes []*pb.Node) *picture {
 	if rt.Mono() < c.survey.expires {
 		return c.survey.picture
 	}
-	answers := c.AskAll(c.ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}})
+	reports := c.reports(c.ctx, nodes)
 	p, began := newPicture(), rt.Mono()
-	for _, answer := range answers {
-		if report := answer.GetControl().GetSurvey(); report != nil {
-			p.take(0, report)
-		}
+	for _, report := range reports {
+		p.take(0, report)
 	}
 	goodFor := surveyGoodFor + time.Duration(len(nodes))*surveyGoodForNode + min(surveyRest*(rt.Mono()-began), longestSurveyRest)
 	c.survey.picture, c.survey.expires = p, rt.Mono()+goodFor
 	return p
+}
+
+// reports returns the full report of each of nodes that answers.
+func (c *Controller) reports(ctx context.Context, nodes []*pb.Node) (reports []*pb.Report) {
+	for _, answer := range c.AskAll(ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}}) {
+		if report := answer.GetControl().GetSurvey(); report != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports
 }
 
 // AskAll sends one request to each of nodes, once and with a short deadline. The response is nil for a node that has gone.

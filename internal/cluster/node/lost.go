@@ -2,27 +2,20 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
-	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-const abandonAdvice = "; if the disks are gone for good, and those keys with them, add --abandon-ranges"
-
-// declareLost gives a node up for good, unless it runs or a range cannot do without it. With abandon, only the meta range counts.
+// declareLost gives a node up for good, unless it runs or a range may need it. With abandon, only the meta range counts.
 func (m *member) declareLost(ctx context.Context, id uint32, abandon bool) error {
 	if meta.FindNode(m.known.Load().Nodes, id) == nil {
 		_ = m.awaitReport(ctx) // in case it has only just joined
 	}
 	n := meta.FindNode(m.known.Load().Nodes, id)
 	var held []*pb.Range
-	spare := func(nodes []*pb.Node) error { return checkSpare(id, held, nodes) }
 	switch {
 	case n == nil:
 		return pb.Errorf(pb.Code_NOT_FOUND, "there is no node %d", id)
@@ -31,20 +24,33 @@ func (m *member) declareLost(ctx context.Context, id uint32, abandon bool) error
 		return n.NotLost()
 	default:
 		var err error
-		if held, err = m.rangesOn(ctx, id, abandon); err != nil {
+		if held, err = m.proveSpare(ctx, id, abandon); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := m.rt.WithTimeout(ctx, turnLasts/2)
-	defer cancel()
-	if len(held) > 0 {
-		if err := m.takeTurn(ctx, id, spare); err != nil {
-			return err
-		}
+	if len(held) == 0 {
+		return m.recordLoss(ctx, n, nil)
 	}
+	notice := &pb.Control_Notice{Call: m.rt.Uint64(), Node: id}
+	doubtful, err := m.giveNotice(ctx, notice)
+	if err == nil {
+		err = checkSpare(id, held, m.known.Load().Nodes, doubtful)
+	}
+	if err == nil {
+		err = m.recordLoss(ctx, n, held)
+	}
+	if pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_UNAVAILABLE) { // nothing was declared
+		m.withdraw(notice)
+	}
+	return err
+}
+
+// recordLoss writes a loss to the registry or, while the meta range is down, only tells the nodes.
+func (m *member) recordLoss(ctx context.Context, n *pb.Node, held []*pb.Range) error {
+	id := n.Id
 	brief, cancel := m.patiently(ctx, metaPatience)
 	defer cancel()
-	err := m.records.SetNodeStateIf(brief, id, pb.Node_LOST, spare)
+	err := m.records.SetNodeStateIf(brief, id, pb.Node_LOST, func(nodes []*pb.Node) error { return checkSpare(id, held, nodes, nil) })
 	switch {
 	case err == nil && len(held) == 0:
 		return m.publish(ctx, nil)
@@ -79,52 +85,7 @@ func (m *member) isRunning(ctx context.Context, n *pb.Node) bool {
 	return m.router.Reaches(ctx, n.Id)
 }
 
-// checkSpare refuses to give up a node without which one of its ranges could never have a majority again.
-func checkSpare(id uint32, held []*pb.Range, nodes []*pb.Node) error {
-	for _, rg := range held {
-		if !consensus.QuorumOf(rg, func(node uint32) bool { return node != id && !meta.FindNode(nodes, node).Gone() }) {
-			advice := fmt.Sprintf("start node %d with its own folder, and decommission it if it is to go", id)
-			if rg.Id != pb.MetaRange {
-				advice += abandonAdvice
-			}
-			return pb.Errorf(pb.Code_CONFLICT, "range %d would be left without a majority of its replicas, and could never serve again; %s", rg.Id, advice)
-		}
-	}
-	return nil
-}
-
-// rangesOn returns the ranges in which a node votes, or only the meta range among them.
-func (m *member) rangesOn(ctx context.Context, id uint32, onlyMeta bool) (held []*pb.Range, _ error) {
-	note := func(rg *pb.Range) error {
-		if rg.GetId() == 0 {
-			return pb.Errorf(pb.Code_CONFLICT, "no running node has reported the keys %s, so node %d may have the last copy; "+
-				"start the nodes that are down, and try again%s", keys.Format(rg.GetSpan()), id, abandonAdvice)
-		}
-		if slices.Contains(rg.Voters(), id) || rg.Swap.GetOut() == id {
-			held = append(held, rg)
-		}
-		return nil
-	}
-	for span := keys.All(); !onlyMeta; {
-		resp, err := m.listRanges(ctx, &pb.ListRanges{Span: span})
-		if err != nil {
-			return nil, err
-		}
-		for _, state := range resp.GetRanges().Ranges {
-			if err := note(state.Route.Range); err != nil {
-				return nil, err
-			}
-			span = &pb.Span{Start: state.Route.Range.Span.GetEnd()}
-		}
-		if len(span.Start) == 0 {
-			break
-		}
-	}
-	err := note(m.router.Directory().Meta().GetRange())
-	return held, err
-}
-
-// spreadLoss tells the nodes directly, which ends the turn. If the meta range is down, they pass the word on when they can next report.
+// spreadLoss tells the nodes directly. If the meta range is down, they pass the word on when they can next report.
 func (m *member) spreadLoss(ctx context.Context, n *pb.Node) error {
 	lost := n.CloneVT()
 	lost.State = pb.Node_LOST

@@ -77,8 +77,8 @@ type member struct {
 	// soleAsks is notified while a sole voter waits for that.
 	soleAsks sched.Signal
 	// copied is set from the start on a folder with a broken seal until its replicas have rejoined.
-	copied atomic.Bool
-	turns  turns
+	copied  atomic.Bool
+	notices notices
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -93,7 +93,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
 		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), soleAsks: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
-		saving: sched.NewMutex(cfg.Runtime), turns: turns{lock: sched.NewMutex(cfg.Runtime)},
+		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)},
 	}
 	m.known.Store(known)
 	m.saved.Store(known)
@@ -101,6 +101,9 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return n.folder.damaged(knownFile, "belongs to another node")
 	}
 	if err := n.checkVersion(known.Policy); err != nil {
+		return err
+	}
+	if err := m.loadNotices(); err != nil {
 		return err
 	}
 	m.ctx, m.cancel = m.rt.WithCancel(n.ctx)
@@ -114,7 +117,6 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	}
 	m.copied.Store(m.sealBroken())
 	m.loadGuess()
-	m.loadTurn()
 	m.loadWallWatch()
 	m.records = meta.New(m.rt, m.router)
 	m.announcer = announce.New(announce.Config{
@@ -134,7 +136,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
-		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Coordinator: m.coordinator,
+		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: m.abandonedKeys, Coordinator: m.coordinator,
 	})
 	if err != nil {
 		m.jobs.Close()

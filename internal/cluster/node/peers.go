@@ -29,12 +29,12 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		return &pb.ControlResult{}, nil
 	case *pb.Control_Meet_:
 		m.hear(op.Meet)
-		rival, err := m.answerTurn(ctx, op.Meet.GetTurn())
+		standing, err := m.takeNotice(ctx, op.Meet.GetNotice())
 		if err != nil {
 			return nil, err
 		}
-		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other turns
-		news.Turn = rival
+		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other notices
+		news.Notices = standing
 		return &pb.ControlResult{Meet: news}, nil
 	case *pb.Control_CompareUsers_:
 		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Every machine runs `ebb init` against its own node, as a start-up script would.
@@ -128,16 +126,17 @@ func TestLossesAtOnceWithoutTheMetaRangeLeaveAMajority(t *testing.T) {
 			defer cancel()
 			outcomes[i] = l.client(running[i]).SetNodeState(patient, two[i], client.Lost)
 		})
-		won := slices.Index(outcomes, nil)
-		l.check(won >= 0, "both failed: %v", outcomes)
-		l.refused(outcomes[1-won], client.ErrConflict)
+		l.refused(outcomes[0], client.ErrConflict)
+		l.refused(outcomes[1], client.ErrConflict)
 
-		l.network.Divert = nil
-		l.start(machines[two[1-won]-1])
+		l.start(machines[two[1]-1])
 		l.driver.Sleep(2 * time.Second)
-		status, err := c.NodeStatus(ctx, two[1-won])
+		l.must(l.lose(running[0], two[0]))
+		l.network.Divert = nil
+		l.driver.Sleep(2 * time.Second)
+		status, err := c.NodeStatus(ctx, two[1])
 		if l.must(err); status.Waiting != nil { // unless its clean stop chose the range's third node to vouch for it
-			l.trust(c, two[1-won])
+			l.trust(c, two[1])
 		}
 		l.within(30*time.Second, func() error {
 			_, err := c.Put(ctx, []byte("k"), nil)
@@ -222,28 +221,93 @@ func (l *lab) cutShort(at *machine, id uint32) (call *sched.Group) {
 	return call
 }
 
-func TestTurnToLoseANodeOutlastsARestart(t *testing.T) {
+// Only a node that stays cut off knows of the first loss. The voter that it gave up returns, and another stops.
+func TestLossThatWasCutShortStillCounts(t *testing.T) {
+	for _, then := range []string{"a minute", "a restart", "leaders"} {
+		t.Run(then, func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				voters, running := l.oneOffAndNoLeaders()
+				l.cutShort(running[0], voters[0]).Wait()
+				l.start(l.machines[voters[0]-1])
+				switch then {
+				case "a restart":
+					l.restartWithoutLeaders(running[1:])
+				case "leaders":
+					l.network.Divert = func(from, to string, _ any) (time.Duration, bool) {
+						return 0, from == running[0].address || to == running[0].address
+					}
+				}
+				l.driver.Sleep(time.Minute)
+				l.stop(l.machines[voters[1]-1])
+				err := l.lose(l.machines[voters[2]-1], voters[1])
+				l.check(strings.Contains(fmt.Sprint(err), "an unfinished `ebb nodes lost`"), "the second loss gave %v", err)
+			})
+		})
+	}
+}
+
+// The first call gives its notice to too few nodes.
+func TestLossThatFailedHoldsNoOtherBack(t *testing.T) {
 	inLab(t, func(l *lab) {
-		two, running := l.twoOffAndNoLeaders()
-		first := l.cutShort(running[0], two[0])
-		l.restartWithoutLeaders(running[1:])
-		err := l.lose(running[1], two[1])
-		l.check(strings.Contains(fmt.Sprint(err), "is being given up"), "the second loss gave %v", err)
-		first.Wait()
+		machines, c := l.cluster(3, client.Settings{}, "k")
+		l.stop(machines[2])
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetControl().GetMeet().GetNotice().GetNode() != 0
+		}
+		var resp *pb.Response
+		lose := &pb.Request{TimeoutMs: 30_000, Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: 3, State: pb.Node_LOST}}}
+		machines[0].node.Handle(lose, func(r *pb.Response) { resp = r })
+		l.asSoonAs(func() bool { return resp != nil })
+		l.check(resp.Error.GetCode() == pb.Code_UNAVAILABLE, "the first loss gave %v", resp)
+		l.network.Divert = nil
+		l.start(machines[2])
+		l.healthy(c, active(3)...)
+		l.stop(machines[1])
+		l.must(l.lose(machines[0], 2))
 	})
 }
 
-func TestLossThatWasCutShortIsForgottenAfterAMinute(t *testing.T) {
-	var verdict error
+// Three of seven nodes have the meta range's majority, and move what they can onto themselves. The other four hear nothing of it.
+func TestNoLossIsJudgedByStaleRoutes(t *testing.T) {
+	for _, far := range [][]uint32{{1, 2, 5}, {5, 1, 2}, {3, 4, 1}, {4, 2, 5}} {
+		t.Run(fmt.Sprint(far), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(7, client.Settings{RepairAfter: 3 * time.Second}, "a", "b", "c")
+				l.healthy(c, active(7)...)
+				beyond := addresses([]*machine{machines[far[0]-1], machines[far[1]-1], machines[far[2]-1]})
+				l.network.Divert = func(from, to string, _ any) (time.Duration, bool) {
+					return 0, slices.Contains(beyond, from) != slices.Contains(beyond, to)
+				}
+				l.driver.Sleep(30 * time.Second)
+				for _, id := range far {
+					_ = l.lose(machines[6], id) // whatever passes must leave every majority
+				}
+				l.network.Divert = nil
+				l.driver.Sleep(30 * time.Second)
+				for _, key := range []string{"a", "b", "c"} {
+					l.expect(c, key, key)
+				}
+				l.must(c.SetNodeState(ctx, 7, client.Draining))
+			})
+		})
+	}
+}
+
+// Two of the meta range's five stay off after a full stop, so no range has a leader until the rest are trusted.
+func TestLossesAfterAFullStopFollowTrust(t *testing.T) {
 	inLab(t, func(l *lab) {
-		two, running := l.twoOffAndNoLeaders()
-		l.cutShort(running[0], two[0]).Wait()
-		l.driver.Sleep(time.Minute)
-		if l.lose(running[1], two[1]) == nil {
-			verdict = errors.New("both nodes are lost")
-		}
+		machines, c := l.cluster(7, client.Settings{})
+		l.check(slices.Min(l.ranges(c)[0].Voters) > 2, "the range is on %v", l.ranges(c)[0].Voters)
+		l.stop(machines...)
+		l.start(machines[2:]...)
+		l.driver.Sleep(5 * time.Second)
+		err := l.lose(machines[6], 1)
+		l.check(strings.Contains(fmt.Sprint(err), "`ebb nodes trust`"), "the loss gave %v", err)
+		l.trust(c, 3, 4, 5)
+		l.must(l.lose(machines[6], 1))
+		l.must(l.lose(machines[6], 2))
 	})
-	knownbug.Shows(t, "^both", verdict)
 }
 
 // Four nodes are cut in half, with an operator on each side who takes the other for dead.
@@ -268,8 +332,8 @@ func TestHalvesGiveUpNoneOfEachOther(t *testing.T) {
 // The first loss is over, and the node that declared it is off.
 func TestLossWithoutTheMetaRangeOutlastsARestart(t *testing.T) {
 	inLab(t, func(l *lab) {
-		two, running := l.twoOffAndNoLeaders()
-		l.must(l.lose(running[0], two[0]))
+		voters, running := l.oneOffAndNoLeaders()
+		l.must(l.lose(running[0], voters[0]))
 		var disks []*vfs.MemFS
 		for _, m := range running { // as a crash would leave them
 			disks = append(disks, vfs.NewMem())
@@ -281,7 +345,10 @@ func TestLossWithoutTheMetaRangeOutlastsARestart(t *testing.T) {
 			m.disk = disks[i]
 		}
 		l.restartWithoutLeaders(running[1:])
-		l.refused(l.lose(running[1], two[1]), client.ErrConflict)
+		l.stop(l.machines[voters[1]-1])
+		err := l.lose(l.machines[voters[2]-1], voters[1])
+		l.refused(err, client.ErrConflict)
+		l.check(strings.Contains(err.Error(), "could never serve again"), "the second loss gave %v", err)
 	})
 }
 
@@ -290,15 +357,16 @@ func dropPackets(_, _ string, message any) (time.Duration, bool) {
 	return 0, packet
 }
 
-// twoOffAndNoLeaders makes a cluster of seven, stops two voters of a range, and cuts Raft's links between the rest.
-func (l *lab) twoOffAndNoLeaders() (two []uint32, running []*machine) {
+// oneOffAndNoLeaders makes a cluster of seven, stops a range's first voter, and cuts Raft's links between the rest. The first of those has no replica.
+func (l *lab) oneOffAndNoLeaders() (voters []uint32, running []*machine) {
 	machines, c := l.cluster(7, client.Settings{})
-	voters := l.ranges(c)[0].Voters
-	l.stop(machines[voters[0]-1], machines[voters[1]-1])
+	voters = l.ranges(c)[0].Voters
+	l.stop(machines[voters[0]-1])
 	l.network.Divert = dropPackets
 	l.driver.Sleep(5 * time.Second)
-	last := machines[voters[2]-1]
-	return voters[:2], append(slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil || m == last }), last)
+	spare := machines[5]
+	l.check(!slices.Contains(voters, 6), "the range is on %v", voters)
+	return voters, append([]*machine{spare}, slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil || m == spare })...)
 }
 
 func (l *lab) restartWithoutLeaders(machines []*machine) {

@@ -117,7 +117,9 @@ func TestOldDiskWhileALostNodeIsStillBeingRebuilt(t *testing.T) {
 		was := c.replicasOf("a")
 		old, replaced, lost, id := was[0], was[1], was[2], c.routeOf("a").Range.Id
 		restore, start := c.rollBackLater(old), c.powerOff(replaced)
-		c.awaitRebuilt("a", replaced.id)
+		for _, key := range append([]string{"a"}, s.splitKeys...) { // no node is given up while a range lacks two
+			c.awaitRebuilt(key, replaced.id)
+		}
 
 		lostID := lost.id
 		i := slices.IndexFunc(s.splitKeys, func(key string) bool { return c.routeOf(key).Range.Member(lostID) != nil })

@@ -25,10 +25,10 @@ func TestLossesAtOnceLeaveAMajority(t *testing.T) {
 				refused = append(refused, i)
 			}
 		})
-		if len(refused) != 1 {
+		if len(refused) != 2 {
 			c.fail("lost range", "%d of the two losses were refused", len(refused))
 		}
-		starts[refused[0]]()
-		c.wipe(two[1-refused[0]])()
+		starts[0]()
+		c.wipe(two[1])()
 	})
 }

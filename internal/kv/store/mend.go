@@ -38,7 +38,9 @@ func (s *Store) mendSpanDeletes() {
 		}
 	}
 	for len(batches) > 0 {
-		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
+		abandoned := s.cfg.Abandoned(s.ctx, hullsOf(slices.Concat(batches...)))
+		sent := func(records []*pb.SpanDelete) bool { return s.sendMislaid(records, abandoned) }
+		if batches = slices.DeleteFunc(batches, sent); len(batches) == 0 {
 			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
 		} else if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 			return
@@ -79,16 +81,21 @@ func (s *Store) doubt(records []*pb.SpanDelete) (done bool) {
 	return err == nil
 }
 
-// sendMislaid reports whether every range with keys of some records has logged them.
-func (s *Store) sendMislaid(records []*pb.SpanDelete) (sent bool) {
+// hullsOf returns a set of spans that has all the keys of some records.
+func hullsOf(records []*pb.SpanDelete) []*pb.Span {
 	var hulls []*pb.Span
 	for _, d := range records {
 		for _, p := range d.Parts {
 			hulls = append(hulls, keys.Hull(p.Spans))
 		}
 	}
+	return keys.Normalize(hulls)
+}
+
+// sendMislaid reports whether every range with keys of some records has logged them, but for those that are abandoned.
+func (s *Store) sendMislaid(records []*pb.SpanDelete, abandoned []*pb.Span) (sent bool) {
 	router := s.cfg.Router
-	err := router.Each(s.ctx, keys.Normalize(hulls), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err := router.Each(s.ctx, keys.Subtract(hullsOf(records), abandoned), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		ctx, cancel := s.rt.WithTimeout(ctx, errandLimit)
 		defer cancel()
 		_, err := router.Do(ctx, &pb.Request{Op: &pb.Request_Mend{Mend: &pb.Mend{Span: keys.Hull(part), Records: records}}})
