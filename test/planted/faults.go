@@ -77,7 +77,7 @@ var faults = []fault{
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
 		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
 		{"replication/consensus/leader.go", "case g.overdue(t.leaseless + leaselessLimit):", "case false:"}, // standing down is a second guard
-		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                    // and so is this
+		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                           // and so is this
 	}},
 	{name: "serving before applying an entry of one's own term", edits: []edit{
 		{"kv/replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
