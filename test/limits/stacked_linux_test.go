@@ -39,9 +39,9 @@ func deleteBeneathRewinds(t *testing.T, after time.Duration) {
 		}
 	}
 	l.audit()
-	l.must(atLeast(l.node(0).Markers, 1, "markers"))
 	_, err = l.Configure(ctx, client.Settings{Retention: 2 * time.Second})
 	l.must(err)
+	l.must(atLeast(l.node(0).Markers, 1, "markers"))
 	if time.Sleep(after); after > 0 {
 		l.audit()
 	}

@@ -56,6 +56,7 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 	if check(t, err); len(revived) > 0 {
 		t.Errorf("%d erased keys are back, the first being %s", len(revived), revived[0].Key)
 	}
+	programs[1].awaitHealth(true)
 }
 
 // The span deletes are mislaid in a range that then loses two of its three disks. The other ranges finish the upgrade.

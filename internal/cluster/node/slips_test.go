@@ -402,3 +402,41 @@ func TestReservedFounderOutlastsARestart(t *testing.T) {
 		l.healthy(l.client(all[:3]...), active(3)...)
 	})
 }
+
+// The loss is proven and announced, but the meta range is down, and the news of it reaches nobody.
+func TestProvenLossIsNotAcknowledgedUntilMostHaveHeard(t *testing.T) {
+	inLab(t, func(l *lab) {
+		voters, running := l.oneOffAndNoLeaders()
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); slices.ContainsFunc(req.GetControl().GetMeet().GetNodes(), (*pb.Node).Gone) {
+				return 0, true
+			}
+			return dropPackets(from, to, message)
+		}
+		var resp *pb.Response
+		lose := &pb.Request{TimeoutMs: 30_000, Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: voters[0], State: pb.Node_LOST}}}
+		running[0].node.Handle(lose, func(r *pb.Response) { resp = r })
+		l.asSoonAs(func() bool { return resp != nil })
+		l.check(resp.Error.GetCode() == pb.Code_INTERRUPTED, "the loss gave %v", resp)
+	})
+}
+
+// Every range can spare the node, but the notice reaches only two nodes of four. Another call's could reach the other two.
+func TestNoticeToHalfOfTheNodesIsTooFew(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(4, client.Settings{})
+		id := l.ranges(c)[0].Voters[0]
+		l.stop(machines[id-1])
+		running := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil })
+		l.driver.Sleep(5 * time.Second)
+		l.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, to == running[2].address && req.GetControl().GetMeet().GetNotice().GetNode() != 0
+		}
+		var resp *pb.Response
+		lose := &pb.Request{TimeoutMs: 30_000, Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: id, State: pb.Node_LOST}}}
+		running[0].node.Handle(lose, func(r *pb.Response) { resp = r })
+		l.asSoonAs(func() bool { return resp != nil })
+		l.check(resp.Error.GetCode() == pb.Code_UNAVAILABLE, "the loss gave %v", resp)
+	})
+}
