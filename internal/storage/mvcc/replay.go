@@ -108,6 +108,19 @@ func (h *History) Chain(after, upTo int64) *chain.Chain {
 			h.tooLong()
 		}
 	}
+	return h.trimmed(after)
+}
+
+// ShortChain is like Chain, but returns nil if that would have more than so many writes.
+func (h *History) ShortChain(after, upTo int64, longest int) *chain.Chain {
+	if !h.replay(after, upTo, longest) {
+		return nil
+	}
+	return h.trimmed(after)
+}
+
+// trimmed hands over the chain that replay has built.
+func (h *History) trimmed(after int64) *chain.Chain {
 	p := h.replayer
 	p.serial = 0
 	p.Trim(after)

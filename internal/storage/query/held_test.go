@@ -2,6 +2,8 @@ package query_test
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -17,6 +19,7 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		return mvcc.Stored{Exists: true, Value: []byte("1"), Added: true, Tag: tag, Count: 1}
 	}
 	rewind := mvcc.Stored{Exists: true, Value: []byte("1"), Tag: pb.RewindTag(1), RewoundTo: 15}
+	busyDay := slices.Repeat([]mvcc.Stored{add("good")}, 100_000)
 	for _, c := range []struct {
 		name           string
 		versions       []mvcc.Stored
@@ -32,6 +35,11 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		{"restored", []mvcc.Stored{put("bad"), put("good"), rewind}, 25, 1, 0},
 		{"restored long ago", []mvcc.Stored{put("bad"), put("good"), rewind}, 35, 0, 1},
 		{"taken back", []mvcc.Stored{put("good"), add("bad"), rewind}, 25, 0, 0},
+		{"restored, and added to", []mvcc.Stored{put("bad"), put("good"), rewind, add("good")}, 25, 1, 0},
+		{"added to all day", slices.Concat([]mvcc.Stored{put("bad")}, busyDay), 15, 1, 0},
+		{"restored, and added to all day", slices.Concat([]mvcc.Stored{put("bad"), put("good"), rewind}, busyDay), 25, 1, 0},
+		{"added to all day, and restored", slices.Concat([]mvcc.Stored{put("good")}, busyDay, []mvcc.Stored{rewind}), 15, 0, 1},
+		{"new, added to all day, and restored", slices.Concat(busyDay, []mvcc.Stored{rewind}), 5, 0, 1},
 	} {
 		engine, err := mvcc.Open(mvcc.Options{Dir: t.TempDir(), Memory: 64 << 20})
 		if err != nil {
@@ -41,19 +49,24 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		for i, v := range c.versions {
 			b.Write(mvcc.User, []byte("k"), int64(10*i+10), v)
 		}
-		committed := b.Commit()
-		r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: c.threshold, Rewound: 30})
+		committed, end := b.Commit(), int64(10*len(c.versions)+20)
+		r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: c.threshold, Rewound: end})
 		if err := errors.Join(committed, err); err != nil {
 			t.Fatal(err)
 		}
 		var found, doubted uint64
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
 		for _, step := range [][2]int64{{15, 40}, {1, 15}} {
-			q := &pb.ChosenQuery{From: 50, Filter: &pb.Filter{Tags: []string{"bad"}, Until: step[1]}, HeldAfter: step[0]}
-			page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: 60, Query: &pb.Page_Chosen{Chosen: q}}, query.NodeLimits)
+			q := &pb.ChosenQuery{From: end, Filter: &pb.Filter{Tags: []string{"bad"}, Until: step[1]}, HeldAfter: step[0]}
+			page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: end + 10, Query: &pb.Page_Chosen{Chosen: q}}, query.NodeLimits)
 			if err != nil {
 				t.Fatal(err)
 			}
 			found, doubted = found+page.Count, doubted+page.Unattributed
+		}
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 20<<20 {
+			t.Errorf("%s: it took %d MiB", c.name, (after.TotalAlloc-before.TotalAlloc)>>20)
 		}
 		if err := errors.Join(r.Close(), engine.Close()); err != nil || found != c.found || doubted != c.doubted {
 			t.Errorf("%s: %d found and %d doubted, %v", c.name, found, doubted, err)
