@@ -29,6 +29,8 @@ type Preview struct {
 	Account Account
 	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
 	Refusal error
+	// AwaitsUpgrade says that this refusal ends with the cluster's upgrade, and that cutting transactions does not lift it.
+	AwaitsUpgrade bool
 	// Earlier counts the writes in the retention window that a filter of tags chooses, but that lie at or before
 	// To and so would stay. FirstEarlier is the time of the first.
 	Earlier      uint64
@@ -211,7 +213,7 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 	}
 	p.lastChosen = Timestamp(result.GetAccount().GetLastChosen())
 	if p.Account = accountOf(result.GetAccount()); result.GetRefusal() != nil {
-		p.Refusal = refusal(result.Refusal.Message, p.Account)
+		p.Refusal, p.AwaitsUpgrade = refusal(result.Refusal.Message, p.Account), result.AwaitsUpgrade
 	}
 	if result.GetPage() != nil {
 		p.format1Revivals = result.Page.Format1Revivals

@@ -422,7 +422,9 @@ type PreviewResult struct {
 	// More transactions follow these.
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// With working: the node has given up waiting for a range, and the next question starts again.
-	Setback       *Error `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
+	Setback *Error `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
+	// The refusal lasts only until an upgrade has ended, whatever becomes of the dependents.
+	AwaitsUpgrade bool `protobuf:"varint,40,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *PreviewResult) GetSetback() *Error {
 		return x.Setback
 	}
 	return nil
+}
+
+func (x *PreviewResult) GetAwaitsUpgrade() bool {
+	if x != nil {
+		return x.AwaitsUpgrade
+	}
+	return false
 }
 
 type Transaction struct {
@@ -921,7 +930,7 @@ const file_repair_proto_rawDesc = "" +
 	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x9b\x02\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xc2\x02\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -929,7 +938,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\v2\x12.ebb.v1.PageResultR\x04page\x127\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x13.ebb.v1.TransactionR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
-	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\"\xbf\x01\n" +
+	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x12%\n" +
+	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\"\xbf\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +

@@ -157,6 +157,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		result.Account = plan.Account().CloneVT()
 		result.Transactions, result.More, err = plan.Transactions(ctx, req.GetTransactions())
 	default:
+		result.AwaitsUpgrade = plan.AwaitsMending()
 		if result.Account, result.Refusal = plan.Account().CloneVT(), plan.Refusal(req.MaxDiscards); spec.Rule.Selective() {
 			result.Page, err = plan.Summary(ctx)
 		}

@@ -219,6 +219,9 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	if p != nil && p.Refusal != nil && o.Plan.Dependents == client.UndoDependents && o.Plan.Filter.Until == p.To+1 && !o.Plan.Filter.Transaction.Given() {
 		return all // the refusal says how to name one transaction, or all
 	}
+	if p != nil && p.AwaitsUpgrade {
+		return all
+	}
 	// Any other refusal but for its discards says that history is too scant to keep transactions whole.
 	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
 		offer("Decide each key by itself, which may cut transactions", func(plan *client.RewindPlan) { plan.Dependents = client.CutTransactions })

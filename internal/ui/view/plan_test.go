@@ -56,3 +56,10 @@ func TestARefusalForScantHistoryOffersOnlyToCut(t *testing.T) {
 		t.Errorf("it offers %+v", all)
 	}
 }
+
+func TestARefusalThatEndsWithTheUpgradeOffersNoCut(t *testing.T) {
+	o := view.Outcome{Account: client.Account{Kept: 1}}
+	if all := o.Alternatives(&client.Preview{Refusal: client.ErrRefused, AwaitsUpgrade: true}); len(all) != 0 {
+		t.Errorf("it offers %+v", all)
+	}
+}
