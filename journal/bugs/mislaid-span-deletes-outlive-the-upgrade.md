@@ -24,7 +24,7 @@ and `TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched` are determin
 
 **What is left.** The second release destroyed the trace if it split the left half again within the record, or replaced every replica that had it from one that did not.
 What remains equals a deletion of a shorter span, so no fix can find it. `TestSpanDeleteThatTwoSplitsLostHoldsNothing` is expected to fail.
-A [repair before the mending](repair-before-the-mending.md) is refused, unless a node of the second release plans it.
+A [repair before the mending](repair-before-the-mending.md) is refused, unless a node of the second release plans it. So is one for which [the record may have been collected](mislaid-span-delete-is-collected.md).
 
 **Cost.** Each start reads the node's records of span deletes in the background, and logs the mislaid ones again until they are collected.
 Applying one reads the names of its range's later records on the loop. There is a new request, command and stored field, from cluster version 3.

@@ -313,7 +313,9 @@ type Settings struct {
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// From this timestamp on, every range has the span deletes that the second release's splits mislaid. It is 0 in a cluster
 	// that can have none, and the highest there is until they have been mended. It came with cluster version 3.
-	MendedAt      int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
+	MendedAt int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
+	// The horizon at mended_at. A span delete that was mislaid before it may have been collected first.
+	MendedHorizon int64 `protobuf:"varint,41,opt,name=mended_horizon,json=mendedHorizon,proto3" json:"mended_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Settings) GetVersion() uint32 {
 func (x *Settings) GetMendedAt() int64 {
 	if x != nil {
 		return x.MendedAt
+	}
+	return 0
+}
+
+func (x *Settings) GetMendedHorizon() int64 {
+	if x != nil {
+		return x.MendedHorizon
 	}
 	return 0
 }
@@ -2447,14 +2456,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xa3\x01\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xca\x01\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
 	"rangeBytes\x12!\n" +
 	"\frepair_after\x18\x03 \x01(\x03R\vrepairAfter\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
-	"\tmended_at\x18( \x01(\x03R\bmendedAt\":\n" +
+	"\tmended_at\x18( \x01(\x03R\bmendedAt\x12%\n" +
+	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\"\x97\x01\n" +

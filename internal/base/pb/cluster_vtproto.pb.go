@@ -54,6 +54,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepairAfter = m.RepairAfter
 	r.Version = m.Version
 	r.MendedAt = m.MendedAt
+	r.MendedHorizon = m.MendedHorizon
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -828,6 +829,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MendedHorizon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MendedHorizon))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.MendedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MendedAt))
@@ -2792,6 +2800,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.MendedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MendedAt))
 	}
+	if m.MendedHorizon != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MendedHorizon))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3827,6 +3838,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MendedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MendedHorizon", wireType)
+			}
+			m.MendedHorizon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MendedHorizon |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8670,6 +8700,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MendedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MendedHorizon", wireType)
+			}
+			m.MendedHorizon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MendedHorizon |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,7 @@ func (db *DB) NoteMended(ctx context.Context, at int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
 		w, err := tx.window()
 		if err == nil && w.settings.MendedAt == pb.Unmended {
-			w.settings.MendedAt = at
+			w.settings.MendedAt, w.settings.MendedHorizon = at, w.horizon
 			tx.PutMessage(settingsKey, w.settings)
 		}
 		return err

@@ -111,17 +111,18 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
-		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(),
+		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 	})
 }
 
 func overlay(top, base *pb.Settings) *pb.Settings {
 	return &pb.Settings{
-		Retention:   cmp.Or(top.GetRetention(), base.Retention),
-		RangeBytes:  cmp.Or(top.GetRangeBytes(), base.RangeBytes),
-		RepairAfter: cmp.Or(top.GetRepairAfter(), base.RepairAfter),
-		Version:     base.Version,
-		MendedAt:    base.MendedAt,
+		Retention:     cmp.Or(top.GetRetention(), base.Retention),
+		RangeBytes:    cmp.Or(top.GetRangeBytes(), base.RangeBytes),
+		RepairAfter:   cmp.Or(top.GetRepairAfter(), base.RepairAfter),
+		Version:       base.Version,
+		MendedAt:      base.MendedAt,
+		MendedHorizon: base.MendedHorizon,
 	}
 }
 

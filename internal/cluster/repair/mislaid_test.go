@@ -100,6 +100,43 @@ func TestNoRepairRevivesAKeyBeforeTheMending(t *testing.T) {
 	check("an undo that brings a key back", undoOf(s.now), true)
 }
 
+// No record is left of the span delete, as when the left half has collected it.
+func TestNoRepairRevivesAKeyThatTheMendingCameTooLateFor(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "d"))
+	s.commit("wrong", put("z", "wrong"), put("new", "wrong"))
+	s.now++
+	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version3, MendedAt: s.now, MendedHorizon: s.now}}
+	s.now++
+	s.write("new", mvcc.Stored{Tag: "recent", Client: 1, Sequence: 3, Count: 1})
+	check := func(name string, spec Spec, refused bool) {
+		spec.Spans = everything
+		p := s.planOf(spec)
+		p.env.Policy = func() *pb.Policy { return policy }
+		p.env.HasSplit = func(context.Context) (bool, error) { return true, nil }
+		if s.round(p, 9); refused && p.Refusal(nil) != errUnmendable || !refused && p.Refusal(nil) != nil || p.AwaitsMending() {
+			t.Errorf("%s: the refusal is %v", name, p.Refusal(nil))
+		}
+	}
+	repair := func(tag string, dependents pb.Rule_Dependents) Spec {
+		return Spec{To: before, Rule: byTag(tag, dependents)}
+	}
+	check("a repair of the old deletion", repair("bad", pb.Rule_KEEP), true)
+	check("one that discards", repair("bad", pb.Rule_UNDO), true)
+	check("one that cuts", repair("bad", pb.Rule_CUT), false)
+	check("a repair of old puts", repair("wrong", pb.Rule_KEEP), false)
+	check("a repair of a recent deletion", repair("recent", pb.Rule_KEEP), false)
+	policy.Pins = []*pb.Pin{{Name: "incident", Spans: []*pb.Span{spanOf("m", "")}, At: before}}
+	check("the right half is pinned", repair("bad", pb.Rule_KEEP), true)
+	policy.Pins[0].Spans = everything
+	check("all is pinned", repair("bad", pb.Rule_KEEP), false)
+
+	policy.Pins = nil
+	s.apply(1, Spec{Spans: everything, To: before, Rule: byTag("wrong", pb.Rule_UNDO)})
+	check("an undo of a recent rewind", undoOf(s.now), false)
+	policy.Settings.MendedHorizon = s.now + 1
+	check("an undo of an old one, which brings a key back", undoOf(s.now), true)
+}
+
 func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T) {
 	s, before := mislay(t, spanOf("c", "p"))
 	s.commit("bad", op{key: "z", value: []byte("wrong")})

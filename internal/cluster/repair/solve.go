@@ -207,6 +207,8 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 	case a.Outside > 0:
 		return pb.Errorf(pb.Code_REFUSED, "%s to be taken back also wrote outside the spans, and the history that would show whether only in the keys to leave is gone: "+
 			"leave every key that is not pinned, or let the rewind cut them", text.Count(a.Outside, "transaction"))
+	case p.unmendable:
+		return errUnmendable
 	case p.doubt != nil:
 		return p.doubt
 	case maxDiscards != nil && a.Discarded > *maxDiscards:
