@@ -122,3 +122,20 @@ func TestLatePinLosesAnUndoToAnotherTenantsRewind(t *testing.T) {
 	}
 	knownbug.Shows(t, "a later rewind may have switched", verdict)
 }
+
+// A pin has one time for all its spans, so one without the history costs the others theirs.
+func TestWiderPinAtACommitLosesAnUndo(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before, commit := s.rewindBesideATenant()
+	s.run("ebb pin add incident --prefix a/ --at %s; ebb pin add other --prefix z/ --at $((%s - 1))", before, commit)
+	s.outliveOtherTenant(before)
+	s.run("ebb pin add narrow --prefix a/ --at %s; ebb pin add wide --prefix a/ --prefix z/ --at %[1]s", commit)
+	s.run("ebb pin release incident; ebb undo 1 --dry-run; ebb pin release narrow")
+	s.run("for i in $(seq 150); do ebb undo 1 --dry-run || break; sleep 0.2; done") // until the history has been collected
+	var verdict error
+	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
+		verdict = errors.New(said)
+	}
+	knownbug.Shows(t, "a later rewind may have switched", verdict)
+}
