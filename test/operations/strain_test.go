@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -165,4 +167,34 @@ func TestElectionsEndOnLittleCPU(t *testing.T) {
 	everyRangeServes("every lease had run out")
 	s.Kill(nodes - 1)
 	everyRangeServes("a node had died")
+}
+
+// The nodes take longer to fence every range than a fence may last, so each attempt is aborted.
+func TestWideRewindNeverCommitsOnLittleCPU(t *testing.T) {
+	const nodes, splits = 5, 30_000
+	if _, err := exec.LookPath("taskset"); err != nil {
+		t.Skip("it needs taskset")
+	}
+	options := devcluster.Options{Nodes: nodes, Wrap: func(int) []string { return []string{"env", "GOMAXPROCS=1"} }}
+	for i := range splits {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "k%05d", i))
+	}
+	s := newSite(t, options)
+	good, err := s.client.Now(s.ctx)
+	s.must(err)
+	for keys := range slices.Chunk(options.SplitKeys, 100) {
+		var writes []client.Write
+		for _, key := range keys {
+			writes = append(writes, client.Put(key, nil))
+		}
+		_, err := s.client.Txn(s.ctx, client.Txn{Then: writes})
+		s.must(err)
+	}
+	for i := range nodes {
+		s.must(exec.Command("taskset", "-apc", fmt.Sprint(runtime.NumCPU()-1), fmt.Sprint(s.Pid(i))).Run())
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 90*time.Second)
+	defer cancel()
+	_, err = s.client.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good})
+	knownbug.Shows(t, "was not seen to commit", err)
 }

@@ -76,7 +76,7 @@ func (s *Store) receiveAll(packets []*pb.Packet) {
 		s.traffic.noteEntries(p)
 		s.receive(p, false, &r, stored)
 	}
-	s.lag.messages.note(s.now(), r.steps, s.neighbours.unheard.messages)
+	s.lag.messages.note(r.steps, s.neighbours.unheard.messages)
 }
 
 // flooded reports whether large entries should wait for a flush. A full disk may never flush, so then none waits.

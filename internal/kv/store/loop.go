@@ -39,7 +39,7 @@ func (s *Store) run() {
 		s.turn(&m)
 		took := s.rt.Mono() - s.now()
 		s.noteDelay(late + took)
-		s.noteLag(took)
+		s.env.Lag = s.lag.endTurn(s.now(), took)
 		return s.untilDue()
 	})
 
@@ -164,7 +164,7 @@ func (s *Store) tick() {
 	if meta := s.replicas.meta; t.unticked > 0 && s.awake.has(meta) {
 		meta.Tick()
 	}
-	s.lag.ticks.note(s.now(), share.steps, t.unticked)
+	s.lag.ticks.note(share.steps, t.unticked)
 }
 
 // advance does the turn's Raft work. It leaves the rest for the next turn once its ration is spent or it has copied many bytes, or
@@ -179,6 +179,6 @@ func (s *Store) advance() {
 	if meta := s.replicas.meta; share.spent && s.ready.has(meta) {
 		s.advanceOne(meta)
 	}
-	s.lag.ready.note(s.now(), share.steps, len(s.ready.replicas))
+	s.lag.ready.note(share.steps, len(s.ready.replicas))
 	s.env.Stamped = 0
 }

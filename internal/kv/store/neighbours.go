@@ -80,7 +80,7 @@ func (s *Store) tellReplicas() {
 		r.Group().NoticePeers()
 		return false
 	})
-	s.lag.untold.note(s.now(), share.steps, len(n.untold.replicas))
+	s.lag.untold.note(share.steps, len(n.untold.replicas))
 }
 
 func (s *Store) neighbour(node uint32) *neighbour {

@@ -23,6 +23,8 @@ const (
 	leastSteps = 256
 	// longestLag is the most that timers allow for.
 	longestLag = 5 * time.Second
+	// longestTurn is the most that one turn adds to a wait. A node that has left no work over for caughtUpAfter has no lag.
+	longestTurn, caughtUpAfter = 2 * lease.Interval, 3 * lease.Interval
 )
 
 // part is a part of a turn that has a ration.
@@ -117,29 +119,46 @@ func (s *Store) drain(list *worklist, visit func(*replica.Replica)) error {
 
 // queueTimer follows the last item of a queue to its front, again and again.
 type queueTimer struct {
-	ahead         int
-	since, waited time.Duration
+	// served and left are the latest turn's.
+	served, left int
+	ahead        int
+	waited       time.Duration
 }
 
 // note takes how many items a turn has served, and how many it leaves.
-func (q *queueTimer) note(now time.Duration, served, left int) {
-	if q.waited = 0; q.ahead > 0 {
-		q.waited = now - q.since
+func (q *queueTimer) note(served, left int) { q.served, q.left = served, left }
+
+// pass takes the time since the turn before, and returns how long the item that is followed has waited.
+func (q *queueTimer) pass(d time.Duration) (waited time.Duration) {
+	if q.ahead > 0 {
+		q.waited += d
 	}
-	if q.ahead -= served; q.ahead <= 0 || left == 0 {
-		q.ahead, q.since = left, now
+	waited = q.waited
+	if q.ahead -= q.served; q.ahead <= 0 || q.left == 0 {
+		q.ahead, q.waited = q.left, 0
 	}
+	return waited
 }
 
 // lag measures how long the replicas' work waits on this node.
 type lag struct {
 	messages, untold, ticks, ready queueTimer
-	noted                          time.Duration
+	// noted is when the last turn began, and behind when the last did that found work left over.
+	figure, noted, behind time.Duration
 }
 
-// noteLag ends a turn. The figure falls slowly, since each timer shows a whole wait only now and then.
-func (s *Store) noteLag(turn time.Duration) {
-	l := &s.lag
-	waited := l.messages.waited + l.untold.waited + l.ticks.waited + l.ready.waited + min(turn, lease.Interval)
-	s.env.Lag, l.noted = min(max(waited, s.env.Lag-(s.now()-l.noted)/4), longestLag), s.now()
+// endTurn returns the figure after a turn that began at now. It falls slowly while work waits, since each timer
+// shows a whole wait only now and then. A stall says nothing of how long later work will wait, so counts for little.
+func (l *lag) endTurn(now, took time.Duration) time.Duration {
+	passed, waited := now-l.noted, time.Duration(0)
+	for _, q := range [...]*queueTimer{&l.messages, &l.untold, &l.ticks, &l.ready} {
+		waited += q.pass(min(passed, longestTurn))
+	}
+	if l.noted = now; waited > 0 {
+		l.behind = now
+	} else if now-l.behind >= caughtUpAfter {
+		l.figure = 0
+	}
+	l.figure = min(max(waited+min(took, lease.Interval), l.figure-passed/4), longestLag)
+	return l.figure
 }

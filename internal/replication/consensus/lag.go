@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -14,21 +15,32 @@ import (
 // slightLag is within what the timers themselves allow for.
 const slightLag = 25 * time.Millisecond
 
-// overdue reports whether a time has passed, and so has the time for a message and its answer to get through the members' queues.
+// overdue reports whether a time has passed, and so has the time for a message and its answer to get through a quorum's queues.
 func (g *Group) overdue(at time.Duration) bool {
 	now := g.now()
 	if now < at {
 		return false
 	}
-	var theirs time.Duration
-	for _, f := range g.others {
-		if !f.peer.Silent(now) {
-			theirs = max(theirs, f.peer.Lag)
-		}
-	}
-	oneTrip := g.env.Lag + theirs
+	oneTrip := g.env.Lag + g.quorumLag()
 	if g.desc.Id == pb.MetaRange { // it waits only for each node's turn
 		oneTrip = min(oneTrip, 2*lease.Interval)
 	}
 	return oneTrip < slightLag || now >= at+2*oneTrip
+}
+
+// quorumLag returns the lag within which enough other voters answer, or 0 if too many are silent. One that a quorum can do without holds nobody up.
+func (g *Group) quorumLag() time.Duration {
+	const never = math.MinInt64
+	negated := reached(g.desc, func(node uint32) int64 {
+		if node == g.env.Node {
+			return 0
+		} else if peer := g.otherOn(node).peer; !peer.Silent(g.now()) {
+			return -int64(peer.Lag)
+		}
+		return never
+	})
+	if negated == never {
+		return 0
+	}
+	return time.Duration(-negated)
 }

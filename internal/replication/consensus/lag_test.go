@@ -35,6 +35,17 @@ func TestTimersAllowForTheMembersQueues(t *testing.T) {
 	}
 }
 
+func TestMemberThatAQuorumCanDoWithoutDelaysNoTimer(t *testing.T) {
+	g := leaderless(t, 1, nil, 0, new([]*pb.RangeMessage))
+	g.pass(0)
+	if g.otherOn(2).peer.Lag = 5 * time.Second; !g.overdue(g.now()) {
+		t.Fatal("a timer waits for the one member that lags")
+	}
+	if g.otherOn(3).peer.Lag = time.Second; g.overdue(g.now()-time.Second) || !g.overdue(g.now()-2*time.Second) {
+		t.Fatal("a timer does not wait for a round trip to the quicker member")
+	}
+}
+
 func TestReplicaInTheQueueCostsNothing(t *testing.T) {
 	var wire []*pb.RangeMessage
 	g := leaderless(t, 1, nil, 0, &wire)
