@@ -10,9 +10,11 @@ The groups' timers added to it: each repeated its messages, or gave up its candi
 
 - **Rations.** Each part of a turn that goes from replica to replica stops after a time, and goes on in the next turn: hearing messages, noticing changed promises, ticking, advancing, and reports.
   A packet's heartbeat is taken at once. To the protocol the rest is only a slow network. The meta range goes first.
-- **Lag.** A node measures how long work waits in those queues, and its heartbeats say so. A group's timers wait for a round trip through its members' queues as well, so nothing is repeated while it is on its way.
+- **Lag.** A node measures how long work waits in those queues, and its heartbeats say so. A group's timers wait for a round trip through a quorum's queues as well, so nothing is repeated while it is on its way.
 - **Numbered changes.** A changed promise used to be told to every replica at once, which alone could outlast the next promise. Leases now follow from two counters. The closed timestamp waits until every replica has noticed.
 - **A queue that costs nothing.** A replica that waits for its turn to stand is not ticked and sends nothing. A leader that stands down joins the queue.
+
+A node that lags far more than its neighbours [gives up its leases](bugs/lag-slowed-failover.md).
 
 ## What each step gained
 

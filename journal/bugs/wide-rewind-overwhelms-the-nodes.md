@@ -1,4 +1,4 @@
-# A plain rewind of very many ranges can leave the cluster without a leader for minutes
+# A plain rewind of very many ranges overwhelms nodes that are short of CPU (open)
 
 **Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
 
@@ -16,4 +16,7 @@ the unfixed build passed the benchmark once, and minutes later could not even fo
 **Fix.** [Rations](../rations.md). The final design passed its one run, at a load of 77, where the plain rewind took 8.5 s and a second attempt.
 An earlier one passed one run, was stopped in another, and failed a third at a load of 160. The meta range kept its leader there, but no attempt fenced every range in time. So a rewind this wide can still fail to commit on starved nodes.
 
-**Test.** `TestElectionsEndOnLittleCPU`, and that benchmark.
+**What is left.** An independent model's test ran five nodes with 14,000 ranges on one core. In two runs of three the rewind had not committed after two minutes. Puts outside it took up to 10 s, and status called running nodes down. Cancelling it ended that.
+From reading: a fence's time grows to at most four times its first length, and does not allow for lag, so each attempt is aborted. Reports have 2 s, however many turns they take. We had no time to try a fix.
+
+**Tests.** `TestElectionsEndOnLittleCPU`. `TestWideRewindNeverCommitsOnLittleCPU` is expected to fail. Both need the `long` tag.

@@ -57,6 +57,7 @@ type health struct {
 	// The rest belongs to the loop. stopping makes the node reluctant too.
 	judge    slow.Judge
 	stopping bool
+	pace     outpacing
 }
 
 // ail records what a watch has found, or with nil that it has found nothing.
@@ -143,5 +144,5 @@ func (s *Store) checkHealth() {
 	}
 	s.ail(slowness, found)
 	s.env.SlowestSync = h.judge.SlowestSync()
-	s.env.Reluctant = h.stopping || s.ailment().retreat >= leadNothing
+	s.env.Reluctant = h.stopping || h.pace.outpaced || s.ailment().retreat >= leadNothing
 }

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+func TestOnlyANodeFarBehindMostNeighboursIsOutpaced(t *testing.T) {
+	const s = time.Second
+	for _, tc := range []struct {
+		own    time.Duration
+		theirs []time.Duration
+		want   bool
+	}{
+		{4 * s, []time.Duration{0, s / 4}, true},
+		{4 * s, []time.Duration{0, 0, 0, 4 * s}, true},
+		{4 * s, []time.Duration{0}, false},
+		{4 * s, []time.Duration{0, s}, false},
+		{4 * s, []time.Duration{0, 0, 4 * s, 4 * s}, false},
+		{s / 2, []time.Duration{0, 0}, false},
+	} {
+		var peers []*lease.Peer
+		for _, lag := range tc.theirs {
+			peers = append(peers, &lease.Peer{Shared: 1, Lag: lag})
+		}
+		o := outpacing{kept: -outpacedAfter / 2} // the peers were heard at 0
+		if o.judge(0, tc.own, peers); o.outpaced {
+			t.Errorf("%v beside %v: outpaced at once", tc.own, tc.theirs)
+		}
+		if o.judge(outpacedAfter/2, tc.own, peers); o.outpaced != tc.want {
+			t.Errorf("%v beside %v: outpaced is %t", tc.own, tc.theirs, o.outpaced)
+		}
+	}
+}
