@@ -8,10 +8,11 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // ErrClocksDisagree says that most of the nodes' wall clocks are more than five seconds from cluster time, or did not bear it
-// out at the time asked for, so that a date or a time of day may name the wrong moment. It is also ErrConflict.
+// out at the time asked for, or are out of reach, so that a date or a time of day may name the wrong moment. It is also ErrConflict.
 var ErrClocksDisagree = fmt.Errorf("%w: the clocks disagree", ErrConflict)
 
 // Clocks compares the nodes' wall clocks with cluster time, which is what timestamps count.
@@ -88,7 +89,7 @@ func (c *Client) CheckClocks(ctx context.Context) error { return c.CheckDate(ctx
 
 // CheckDate is CheckClocks, and also fails if cluster time may have been wrong at a timestamp. Call it on one that you have made from a date.
 func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
-	clocks, err := c.clocks(ctx, &pb.Request{Op: &pb.Request_GetClocks{GetClocks: &pb.GetClocks{UntilAgreed: true}}})
+	clocks, err := c.sharedClocks(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,6 +98,68 @@ func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
 	}
 	return clocks.Check()
 }
+
+// Ago returns the timestamp of an age before the call. It fails if cluster time has been put right since it was wrong there,
+// or while most nodes are out of reach, since they may have done so.
+func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
+	began := c.rt.Mono()
+	clocks, err := c.sharedClocks(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if 2*len(clocks.Nodes) < clocks.Asked {
+		return 0, errorf(ErrClocksDisagree, "only %d of %d nodes answer, and the others may have corrected cluster time", len(clocks.Nodes), clocks.Asked)
+	}
+	at := clocks.Now.Add(began - c.rt.Mono() - age)
+	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return d.To != 0 && d.Has(at) }); i >= 0 {
+		return 0, clocks.Doubts[i].Err()
+	}
+	return at, nil
+}
+
+const (
+	// secondOpinions is how many nodes are asked when the first hears only a minority, and opinionWait how long they have.
+	secondOpinions = 8
+	opinionWait    = 3 * time.Second
+)
+
+// sharedClocks asks a node that hears most of the others. It makes do with one that hears a few only if those that it misses do no better.
+func (c *Client) sharedClocks(ctx context.Context) (Clocks, error) {
+	question := func() *pb.Request {
+		return &pb.Request{Op: &pb.Request_GetClocks{GetClocks: &pb.GetClocks{UntilAgreed: true}}}
+	}
+	first, err := c.clocks(ctx, question())
+	if err != nil || first.ofMost() {
+		return first, err
+	}
+	answered := c.rt.Mono()
+	survey, _, err := c.router.Survey(ctx)
+	if err != nil {
+		return Clocks{}, failure(ctx, err)
+	}
+	missed := slices.DeleteFunc(slices.Clone(survey.GetNodes()), func(n *pb.Node) bool {
+		return n.Gone() || slices.ContainsFunc(first.Nodes, func(w WallClock) bool { return w.Node == n.Id })
+	})
+	asking, cancel := c.rt.WithTimeout(ctx, min(opinionWait, c.rt.Remaining(ctx)/2))
+	defer cancel()
+	answers, calls := make([]Clocks, min(len(missed), secondOpinions)), sched.NewGroup(c.rt)
+	for i := range answers {
+		calls.Go(func() {
+			resp, _ := c.router.Node(asking, missed[i*len(missed)/len(answers)].Id, question()) // most are down, as a rule
+			if answers[i] = clocksOf(resp.GetClocks()); answers[i].ofMost() {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	if i := slices.IndexFunc(answers, Clocks.ofMost); i >= 0 {
+		return answers[i], nil
+	}
+	first.Now = first.Now.Add(c.rt.Mono() - answered)
+	return first, failure(ctx, ctx.Err())
+}
+
+func (c Clocks) ofMost() bool { return 2*len(c.Nodes) > c.Asked }
 
 // StepClock moves cluster time forward to the time that most wall clocks have reached, which cannot be
 // undone. by is the step expected, from Clocks.Ahead; one that is seconds longer is refused with ErrConflict.
@@ -109,9 +172,12 @@ func (c *Client) clocks(ctx context.Context, req *pb.Request) (Clocks, error) {
 	if err != nil {
 		return Clocks{}, err
 	}
-	clocks := resp.GetClocks()
+	return clocksOf(resp.GetClocks()), nil
+}
+
+func clocksOf(clocks *pb.Clocks) Clocks {
 	return Clocks{
 		Now: Timestamp(clocks.GetNow()), Asked: int(clocks.GetAsked()), Doubts: each(clocks.GetDoubts(), doubtOf),
 		Nodes: each(clocks.GetNodes(), func(n *pb.Clocks_Node) WallClock { return WallClock{n.Id, micros(n.Ahead)} }),
-	}, nil
+	}
 }

@@ -92,9 +92,15 @@ func (c *Client) Now(ctx context.Context) (Timestamp, error) {
 	return Timestamp(resp.GetAt()), err
 }
 
-// Clock returns the time on one node's clock. Unlike Now it works while ranges are down, and may be
-// a little behind the latest write. Use it to turn "five minutes ago" into a timestamp.
+// Clock returns cluster time, from a node that is in touch with most others if there is one. Unlike Now it works while
+// ranges are down, and may be a little behind the latest write. Use Ago to turn "five minutes ago" into a timestamp.
 func (c *Client) Clock(ctx context.Context) (Timestamp, error) {
+	clocks, err := c.sharedClocks(ctx)
+	return clocks.Now, err
+}
+
+// NodeClock returns the time on any one node's clock, for display. That of a node which is starting or cut off can be far behind.
+func (c *Client) NodeClock(ctx context.Context) (Timestamp, error) {
 	_, now, err := c.router.Survey(ctx)
 	return Timestamp(now), failure(ctx, err)
 }

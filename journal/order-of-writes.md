@@ -16,6 +16,7 @@ A transaction across ranges hears a quorum as it prepares, and a rewind as it fe
 
 **Telling the others.** With three nodes the write's own quorum is all but one. With four or five, a node asks each of the others. If each of 300 did, a round would be 90,000 calls.
 So from six nodes on all ask the two with the lowest ids, which ask the rest in shared rounds, at most one for every 50 µs a node. The first answer is enough. A silent hub is passed over after 500 ms.
+While no hub answers, a node also tells [one neighbour](bugs/cause-of-a-leap-hears-no-hub.md), to learn of its side's leaps.
 An announcement carries the present time and not the write's, so a busy node's writes are often covered before they commit.
 
 ## What cannot be closed
@@ -41,6 +42,7 @@ It does not cover these:
 - Both machines are paused with their clocks, or one is and the other restarts and takes its time.
 - The sides' clocks differ in rate by more than the margin allows. At 4.8% that takes under a second.
 - A slew that was under way as the sides parted ends at different times on them. That is at most 300 ms.
+- From reading only: most of the nodes that a writer asks have caused its side's leap together, and so have made none.
 - One side leaps by over a second, or all of its nodes start by wall clocks that are wrong.
 
 The simulator's check allows for the time that two nodes have lost, for drift and for the slews that were ordered, and only for a write that one of those nodes stamped or across a partition.

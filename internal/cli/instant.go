@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -67,27 +68,28 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(string(t.typed)) {
 		return 0, usagef("%s: %s has no zone, and %w; correct it, or add --tz", t.name, t.typed, err)
 	}
-	parse := func() (client.Timestamp, error) {
-		at, err := when.Parse(string(t.typed), a.clock())
+	parse := func(now time.Time) (client.Timestamp, error) {
+		at, err := when.Parse(string(t.typed), now.In(a.location()))
 		if err != nil {
 			return 0, usagef("%s: %w", t.name, err)
 		}
 		return client.Timestamp(at), nil
 	}
-	if _, err := parse(); err != nil { // a typing mistake needs no cluster
+	if _, err := parse(a.clock()); err != nil { // a typing mistake needs no cluster
 		return 0, err
 	}
-	if _, err := a.syncClock(ctx); err != nil {
-		return 0, err
+	began := time.Now()
+	now, err := view.ClockFor(ctx, a.client, string(t.typed), a.location())
+	if errors.Is(err, client.ErrClocksDisagree) {
+		err = fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp, as from `ebb activity` or `ebb history`: %w", t.name, t.typed, err)
 	}
-	at, err := parse()
 	if err != nil {
 		return 0, err
 	}
-	if err := view.CheckTyped(ctx, a.client, string(t.typed), at); err != nil {
-		return 0, fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp, as from `ebb activity` or `ebb history`: %w", t.name, t.typed, err)
+	if a.setClock(now); when.IsAge(string(t.typed)) { // which counts from when it was typed
+		a.skew += time.Since(began)
 	}
-	return at, nil
+	return parse(now.Time())
 }
 
 // asOf is instant for a time whose keys are asked for. "None" is true of the time before the cluster,

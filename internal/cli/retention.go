@@ -111,10 +111,11 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	if err != nil {
 		return err
 	}
-	now, err := a.syncClock(ctx)
+	now, err := a.client.NodeClock(ctx) // a node that is cut off still shows what it last heard
 	if err != nil {
 		return err
 	}
+	a.setClock(now)
 	earliest := policy.Earliest(now)
 	if a.json {
 		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster)}, policy.Settings))

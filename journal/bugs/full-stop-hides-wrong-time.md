@@ -17,7 +17,18 @@
 
 **A first try** asked once. A running node was missed behind a relay that had died, which left no majority and no note. It now asks again for a second.
 
-**What is left.** A node that reaches no majority of the clocks notes nothing. Nor does one whose own wall clock is the last to be stepped, so a stop of all nodes within a second of the others' step can still hide it.
+**Three more ways** were found by an independent model's test of cluster time.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The clocks stepped while the meta leader waited for a stalled node. The doubt on record was 1 s long. | Its readings, from before the step, ended the doubt that the nodes had just recorded, and they had dropped their notes. | A confirmation ends only a doubt that was recorded before the clocks were asked. | `TestLateConfirmationEndsNoNewDoubt` |
+| Two nodes of four were dead, and there was no doubt after a restart. | Only a majority was noted. | So are two or more clocks that all disagree, if too few answer to tell. | `TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime` |
+| `ebb clock step` during an upgrade left no doubt. | Nodes watched their clocks only from cluster version 3. | They always do, and keep the note until it can be recorded. | `TestStepDuringAnUpgradeLeavesADoubt` |
+
+Such a note stays open until the upgrade has ended, so all dates from it until then are refused, for good. Two cut-off nodes whose clocks are both wrong now leave a doubt too.
+
+**What is left.** A write is held only by a node whose own wall clock disagrees. So a full stop within a second of the other clocks' step still hides it. So does a later one, if no majority is up and one of the clocks that are up agrees.
+Closing the first needs a reading of most clocks for every write. In the second, the clocks that would decide are switched off. `TestFullStopHidesAStepOfOtherNodesClocks` shows both.
 
 **Tests.** `TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind`, with two planted faults, and `TestOneWrongClockLeavesNoDoubtAfterAFullStop`.
 

@@ -7,7 +7,7 @@ var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.t
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
 
 // withoutNotes is likewise part of those that a node's own note of wrong time would make up for.
-var withoutNotes = edit{"cluster/node/walls.go", "if walls.Refute() {", "if false {"}
+var withoutNotes = edit{"cluster/node/walls.go", "if walls.Refute() || !decided(walls) &&", "if false &&"}
 
 func init() {
 	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
@@ -40,6 +40,9 @@ func init() {
 		}},
 		{name: "order: presuming that the silent have been lifted too", scenario: "TestLaterWriteIsStampedLaterBesideALift", edits: []edit{
 			{"cluster/announce/margin.go", "longestLeap = time.Second", "longestLeap = 0 * time.Second"},
+		}},
+		{name: "order: asking no neighbour beside silent hubs", unit: "TestCauseOfALeapWaitsItOut", edits: []edit{
+			{"cluster/announce/announce.go", "[]*peer{a.neighbour}", "nil"},
 		}},
 		{name: "order: going by one machine's leap", scenario: "TestPauseBesideDeadNodesSlowsNoLaterWrite", edits: []edit{
 			{"cluster/announce/margin.go", "all[len(all)/2]", "all[len(all)-1]"},
@@ -85,6 +88,18 @@ func init() {
 			{"cluster/node/doubts.go", "case walls.Refute():", "case false:"}, withoutNotes,
 		}},
 		{name: "dates: leaving the record to the meta leader", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{withoutNotes}},
+		{name: "dates: ending a doubt by older readings", scenario: "TestLateConfirmationEndsNoNewDoubt", edits: []edit{
+			{"cluster/meta/doubts.go", "recorded.At < asked", "recorded.At > 0"},
+		}},
+		{name: "dates: noting only a majority", scenario: "TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime", edits: []edit{
+			{"cluster/node/walls.go", "len(walls.Ahead) > 1", "false"},
+		}},
+		{name: "dates: vouching while cut off", scenario: "TestNodesThatAreCutOffVouchForNoDate", edits: []edit{
+			{"cluster/node/clock.go", "steered != 0 || r.guessed == 0", "false"},
+		}},
+		{name: "dates: steering a minority", scenario: "TestMinorityWithTheMetaRangeVouchesForNoDate", edits: []edit{
+			{"cluster/node/clock.go", "walls.Bounds(); !heard {", "walls.Bounds(); !heard && false {"},
+		}},
 		{name: "dates: acknowledging before the note", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{
 			{"cluster/node/order.go", "m.afterWalls(resp, reply)", "reply(resp)"},
 		}},

@@ -14,6 +14,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -49,6 +50,8 @@ type Announcer struct {
 	cfg     Config
 	wake    sched.Signal
 	started time.Duration
+	// heard is the last node to have sent a packet.
+	heard atomic.Uint32
 
 	mu      sync.Mutex
 	stopped bool
@@ -56,6 +59,8 @@ type Announcer struct {
 	own, delegated audience
 	// shared is the latest physical time that every node but one is known to have reached, or 0.
 	shared int64
+	// neighbour is told while no hub answers, since it knows whether this node has made its side leap.
+	neighbour *peer
 }
 
 // audience is the nodes that are told in one way, and the answers that wait for them.
@@ -98,6 +103,9 @@ func (a *Announcer) After(at int64, done func(passed int64, err error)) {
 		a.await(&a.delegated, waiter{at, done})
 	}
 }
+
+// Hear notes that a packet has come from a node.
+func (a *Announcer) Hear(node uint32) { a.heard.Store(node) }
 
 // place returns the size of the cluster, counted up to just past direct, and whether this node tells the others itself.
 func (a *Announcer) place() (size int, tells bool) {
@@ -279,8 +287,19 @@ func (a *Announcer) hearHubs(now time.Duration, physical int64) (peers []*peer, 
 			}
 		}
 	}
+	if !to.silent(now, nodePatience) {
+		a.neighbour = nil
+		return peers, passed
+	}
+	if heard := a.heard.Load(); a.neighbour == nil || a.neighbour.id != heard && a.neighbour.silent(now, nodePatience) {
+		a.neighbour = &peer{id: heard, neighbour: true}
+	}
+	if a.neighbour.id != 0 {
+		peers = append(peers, a.neighbour)
+	}
 	if to.silent(now, to.patience) {
-		passed = max(passed, physical-(a.leapt(now, nil)+longestMargin).Microseconds())
+		presumed := func(leapt time.Duration) int64 { return physical - (leapt + longestMargin).Microseconds() }
+		passed = max(passed, presumed(longestLeap), min(a.neighbour.passed, presumed(a.leapt(now, []*peer{a.neighbour}))))
 	}
 	return peers, passed
 }
@@ -298,7 +317,7 @@ func (a *Announcer) tell(ctx context.Context, to *audience, p *peer) {
 	ctx, cancel := rt.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	a.mu.Lock()
-	sent, news := rt.Mono(), &pb.Announce{At: clock.Now(), Physical: clock.Physical(), Onward: to.onward, Shared: a.shared}
+	sent, news := rt.Mono(), &pb.Announce{At: clock.Now(), Physical: clock.Physical(), Onward: to.onward && !p.neighbour, Shared: a.shared}
 	a.mu.Unlock()
 	resp, err := a.cfg.Call(ctx, p.id, &pb.Request{Op: &pb.Request_Announce{Announce: news}})
 
@@ -307,7 +326,9 @@ func (a *Announcer) tell(ctx context.Context, to *audience, p *peer) {
 	if p.busy = false; err != nil {
 		p.next = now + min(now-p.since, longestPause)/2 + lookEvery
 	} else {
-		p.passed, p.since, to.since = max(p.passed, resp.At), 0, 0
+		if p.passed, p.since = max(p.passed, resp.At), 0; !p.neighbour {
+			to.since = 0
+		}
 		p.told, p.leaps, a.shared = news.Physical, resp.GetLeaps(), max(a.shared, resp.GetLeaps().GetShared())
 		if !to.onward { // a hub's answer takes as long as its slowest nodes
 			p.roundTrip = min(now-sent, longestRoundTrip)

@@ -21,6 +21,8 @@ const (
 // peer is a node to which announcements go, one at a time.
 type peer struct {
 	id uint32
+	// neighbour says that it is told beside the hubs, and speaks only for itself.
+	neighbour bool
 	// passed is its highest answer.
 	passed int64
 	// told is the physical time in the last call that it answered, and leaps what it said then.

@@ -14,15 +14,20 @@ import (
 // maxDoubts bounds them. Past it the oldest two become one.
 const maxDoubts = 32
 
-// ConfirmTime records that the wall clocks bore cluster time out at a timestamp, which ends any doubt that was open by then.
-func (db *DB) ConfirmTime(ctx context.Context, at int64) error {
+// ConfirmTime records that the wall clocks bore cluster time out when they were read, between asked and at.
+// That ends an open doubt, unless it may have been recorded on later readings.
+func (db *DB) ConfirmTime(ctx context.Context, asked, at int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
 		confirmed, doubts, err := tx.doubts()
 		if err != nil {
 			return err
 		}
-		tx.putInt(confirmedKey, max(confirmed, at))
-		if n := len(doubts); n > 0 && doubts[n-1].To == 0 && doubts[n-1].From < at {
+		recorded, err := tx.Get(doubtsKey)
+		if err != nil {
+			return err
+		}
+		tx.putInt(confirmedKey, max(confirmed, asked))
+		if n := len(doubts); n > 0 && doubts[n-1].To == 0 && doubts[n-1].From < at && recorded.At < asked {
 			doubts[n-1].To = at
 			tx.PutMessage(doubtsKey, &pb.Doubts{Spans: doubts})
 		}

@@ -50,14 +50,18 @@ func (m *member) keepTime() {
 			now := m.clock.Read()
 			reference = min(max(reference+m.rt.Mono().Microseconds(), now-most.Microseconds()), now+most.Microseconds())
 		}
+		asked := m.clock.Read()
 		r := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
 		walls := r.Walls
 		reference, most = walls.At+walls.Correction().Microseconds()-m.rt.Mono().Microseconds(), m.mostSlew(r)
+		if _, _, heard := walls.Bounds(); !heard { // nodes that are steered take themselves to be in touch with the cluster
+			reference = 0
+		}
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
 		disagreed = walls.Disagree()
-		_ = m.judgeTime(walls) // likewise
+		_ = m.judgeTime(asked, walls) // likewise
 	}
 }
 
@@ -227,6 +231,7 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	if ask.GetReference() != 0 {
 		// Both of the sender's times are equally late, so their difference is not.
 		most := longestSlew.Microseconds()
+		m.walls.steered.Store(ask.Physical)
 		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
 	}
 	reading := &pb.ClockReading{
@@ -264,6 +269,12 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 	}
 	if r.Refute() && !slices.ContainsFunc(r.doubts, func(d *pb.Doubt) bool { return d.To == 0 }) {
 		r.doubts = []*pb.Doubt{{}} // since when is not on record yet
+	}
+	if _, _, most := r.Bounds(); get.GetUntilAgreed() && !most {
+		// The others may have recorded a doubt since the meta range's leader was last heard.
+		if steered := m.walls.steered.Load(); steered != 0 || r.guessed == 0 {
+			r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: max(0, steered-2*steerEvery.Microseconds())}})
+		}
 	}
 	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: r.doubts}
 	for i, id := range r.ids {

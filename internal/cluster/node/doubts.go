@@ -68,14 +68,14 @@ func (m *member) settleGuess(walls hlc.Walls) error {
 	return nil
 }
 
-// judgeTime records what the wall clocks of the whole cluster say of its time.
-func (m *member) judgeTime(walls hlc.Walls) error {
+// judgeTime records what the wall clocks of the whole cluster have said of its time since asked.
+func (m *member) judgeTime(asked int64, walls hlc.Walls) error {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, callTimeout)
 	defer cancel()
 	switch {
 	case m.policy().ClusterVersion() < pb.Version3:
 	case walls.Confirm():
-		return m.records.ConfirmTime(ctx, walls.At)
+		return m.records.ConfirmTime(ctx, asked, walls.At)
 	case walls.Refute():
 		return m.records.DoubtTime(ctx, 0, 0)
 	}

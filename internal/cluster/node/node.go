@@ -123,6 +123,7 @@ func Start(cfg Config) (*Node, error) {
 // Deliver takes a packet from a neighbour. It never blocks.
 func (n *Node) Deliver(p *pb.Packet) {
 	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.announcer.Hear(p.From)
 		m.store.Deliver(p)
 	}
 }

@@ -32,6 +32,8 @@ var errStopping = pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")
 type wallWatch struct {
 	// judged is how far the wall clock was ahead when the others were last asked, in microseconds.
 	judged atomic.Int64
+	// steered is when the meta range's leader last steered this node's clock, or 0.
+	steered atomic.Int64
 	// note is from when the wall clock last agreed to when most were seen not to, or nil.
 	note atomic.Pointer[pb.Doubt]
 	wake sched.Signal
@@ -96,7 +98,7 @@ func (m *member) watchWall() {
 		held, stopped := w.held, m.ctx.Err() != nil
 		w.held, w.stopped = nil, stopped
 		w.mu.Unlock()
-		if now := m.clock.Read(); m.clock.IsSet() && m.keepsOrder() {
+		if now := m.clock.Read(); m.clock.IsSet() {
 			since = cmp.Or(since, now-watchEvery.Microseconds())
 			ahead, news := m.wallAhead(now)
 			if undecided = (news || undecided && ahead != 0) && !m.judgeWalls(since); !undecided {
@@ -119,7 +121,8 @@ func (m *member) watchWall() {
 	}
 }
 
-// judgeWalls makes the note if most wall clocks disagree with the time. It reports whether enough have answered to tell.
+// judgeWalls makes the note if most wall clocks disagree with the time, or too few answer to tell and those all do.
+// It reports whether enough have answered.
 func (m *member) judgeWalls(since int64) bool {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, judgeLimit)
 	defer cancel()
@@ -130,7 +133,8 @@ func (m *member) judgeWalls(since int64) bool {
 	for again := true; again; again = !decided(walls) && sched.Sleep(ctx, m.rt, judgeLimit/4) {
 		walls = m.readClocks(ctx, m.activeNodes(), 0, decided).Walls
 	}
-	if walls.Refute() {
+	agrees := func(ahead time.Duration) bool { return ahead.Abs() <= hlc.DateError }
+	if walls.Refute() || !decided(walls) && len(walls.Ahead) > 1 && !slices.ContainsFunc(walls.Ahead, agrees) {
 		note := &pb.Doubt{From: cmp.Or(m.walls.note.Load().GetFrom(), since), To: walls.At}
 		m.walls.note.Store(note)
 		if err := m.write(doubtFile, note); err != nil {
@@ -154,7 +158,7 @@ func (m *member) unrecorded() *pb.Doubt {
 
 // recordNote hands the note over to the meta range, whose leader ends the doubt once the wall clocks bear the time out.
 func (m *member) recordNote() error {
-	if m.walls.note.Load() == nil || m.metaDown.Load() || !m.clock.IsSet() {
+	if m.walls.note.Load() == nil || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
 		return nil
 	}
 	if d := m.unrecorded(); d != nil {

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -245,12 +246,17 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 	case when.IsNow(typed):
 		return v.db.Now(v.ctx)
 	}
+	now, err := view.ClockFor(v.ctx, v.db, typed, v.zone)
+	if errors.Is(err, client.ErrClocksDisagree) {
+		err = fmt.Errorf("%s may name the wrong moment, so pick one on the timeline: %w", typed, err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	v.now = now
 	at, err := when.Parse(typed, v.clock())
 	if err != nil {
 		return 0, mistakef("%v", err)
-	}
-	if err := view.CheckTyped(v.ctx, v.db, typed, client.Timestamp(at)); err != nil {
-		return 0, fmt.Errorf("%s may name the wrong moment, so pick one on the timeline: %w", typed, err)
 	}
 	if ahead := client.Timestamp(at).Time().Sub(v.clock()); ahead > time.Second {
 		return 0, &client.Error{Kind: client.ErrFuture, Message: fmt.Sprintf(

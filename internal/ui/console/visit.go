@@ -94,7 +94,7 @@ func (v *visit) serve() error {
 			<-v.turns
 		}
 	}()
-	now, err := v.db.Clock(v.ctx)
+	now, err := v.db.NodeClock(v.ctx)
 	if err != nil {
 		return err
 	}

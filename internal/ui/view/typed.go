@@ -8,22 +8,26 @@ import (
 	"github.com/ebbkv/ebb/internal/base/when"
 )
 
-// CheckTyped returns an error if what someone has typed may not mean the timestamp at, because cluster time is or was wrong.
-// An age counts back in cluster time, so only a time that has been put right since can mislead it.
-func CheckTyped(ctx context.Context, db *client.Client, typed string, at client.Timestamp) error {
-	if when.IsDated(typed) {
-		return db.CheckDate(ctx, at)
-	}
-	if !when.IsAge(typed) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	policy, err := db.Policy(ctx)
-	for _, d := range policy.Doubts {
-		if d.To != 0 && d.Has(at) {
-			return d.Err()
+// ClockFor returns the present by which to read what someone has typed. The error is client.ErrClocksDisagree
+// if that may name the wrong moment, because cluster time is or was wrong.
+func ClockFor(ctx context.Context, db *client.Client, typed string, zone *time.Location) (client.Timestamp, error) {
+	switch {
+	case when.IsDated(typed):
+		now, err := db.Clock(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if at, err := when.Parse(typed, now.Time().In(zone)); err == nil { // a mistake is for the caller to report
+			return now, db.CheckDate(ctx, client.Timestamp(at))
+		}
+		return now, nil
+	case when.IsAge(typed):
+		local := time.Now().In(zone)
+		if at, err := when.Parse(typed, local); err == nil {
+			age := local.Sub(time.UnixMicro(at))
+			then, err := db.Ago(ctx, age)
+			return then.Add(age), err
 		}
 	}
-	return err
+	return db.NodeClock(ctx)
 }

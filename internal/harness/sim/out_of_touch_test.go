@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+// askingFirst returns a client that m has just answered, and so is asked first.
+func (c *cluster) askingFirst(m *machine) *actor {
+	a := c.newActor()
+	a.timeout = 20 * time.Second
+	a.client = client.Over(a.process, a, client.Options{Endpoints: []string{m.address}, Timeout: a.timeout})
+	ctx, cancel := a.context()
+	defer cancel()
+	if _, err := a.client.NodeClock(ctx); err != nil {
+		c.fail("scenario", "the node does not answer: %v", err)
+	}
+	return a
+}
+
+// requireClock fails unless a client's ages count from the true time and lead.
+func (c *cluster) requireClock(a *actor, lead time.Duration) {
+	ctx, cancel := a.context()
+	defer cancel()
+	began := c.dateNow()
+	now, err := a.client.Ago(ctx, 0)
+	if off := time.Duration(int64(now)-began)*time.Microsecond - lead; err != nil || off.Abs() > time.Second {
+		c.fail("wrong time", "ages are %v off: %v", off, err)
+	}
+}
+
+func TestAgesDoNotCountFromANodeThatIsStarting(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(time.Minute)
+		c.start(c.machines[0])
+		c.driver.Sleep(time.Second)
+		c.driver.After(3*time.Second, c.startAll)
+		c.requireClock(c.askingFirst(c.machines[0]), 0)
+	})
+}
+
+func TestAgesDoNotCountFromANodeThatMissedAStep(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		defer c.isolate(c.machines[0])()
+		c.driver.Sleep(5 * time.Second)
+		c.mislead()
+		c.stepEach(c.machines, time.Minute)
+		c.eventually("the operator's step", func() error { return c.stepClock(time.Minute) })
+		a := c.askingFirst(c.machines[0])
+		c.requireClock(a, time.Minute)
+
+		defer c.separate([]string{a.address}, c.others(c.machines[0]))()
+		ctx, cancel := a.context()
+		defer cancel()
+		if _, err := a.client.Ago(ctx, 0); !errors.Is(err, client.ErrClocksDisagree) {
+			c.fail("wrong time", "an age through that node alone gives %v", err)
+		}
+	})
+}
+
+func TestNodesThatAreCutOffVouchForNoDate(t *testing.T) {
+	for _, few := range []int{1, 2} {
+		t.Run(fmt.Sprint(few, " of 7"), func(t *testing.T) {
+			play(t, steady(7), func(c *cluster) {
+				before := c.dateBeforeTrouble()()
+				c.driver.Sleep(7 * time.Second)
+				rest := c.others(c.machines[:few]...)
+				defer c.separate(c.others(c.machines[few:]...), rest)()
+				c.driver.Sleep(5 * time.Second)
+				c.mislead()
+				defer c.stepEach(c.machines[few:], 30*time.Second)()
+				c.driver.Sleep(5 * time.Second)
+				date := c.dateNow()
+				for _, clientToo := range []bool{false, true} {
+					a := c.askingFirst(c.machines[0])
+					check := func(date int64) error {
+						ctx, cancel := a.context()
+						defer cancel()
+						return a.client.CheckDate(ctx, client.Timestamp(date))
+					}
+					if clientToo {
+						defer c.separate([]string{a.address}, rest)()
+					}
+					if check(date) == nil {
+						c.fail("wrong time", "a date is accepted that most nodes have in doubt")
+					}
+					if clientToo && check(before) != nil {
+						c.fail("scenario", "a date from before the cut is refused")
+					}
+				}
+			})
+		})
+	}
+}
+
+// Only those that it cannot hear know that the time is sound.
+func TestDateIsCheckedBeyondAPairThatIsCutOff(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		defer c.separate(c.others(c.machines[2:]...), c.others(c.machines[:2]...))()
+		c.driver.Sleep(10 * time.Second)
+		a := c.askingFirst(c.machines[0])
+		ctx, cancel := a.context()
+		defer cancel()
+		if err := a.client.CheckDate(ctx, client.Timestamp(c.dateNow())); err != nil {
+			c.fail("scenario", "a sound date is refused: %v", err)
+		}
+	})
+}
+
+// checkAmong cuts a few machines and a client off, has the other wall clocks go wrong, and returns an error if the few then accept a date.
+func (c *cluster) checkAmong(few []*machine, meanwhile func()) error {
+	c.dateBeforeTrouble()
+	most := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(few, m) })
+	a := c.askingFirst(few[0])
+	defer c.separate(append(c.others(most...), a.address), c.others(few...))()
+	c.mislead()
+	defer c.stepEach(most, 30*time.Second)()
+	c.driver.Sleep(5 * time.Second)
+	date := c.dateNow()
+	c.driver.Sleep(20 * time.Second)
+	meanwhile()
+	ctx, cancel := a.context()
+	defer cancel()
+	if a.client.CheckDate(ctx, client.Timestamp(date)) == nil {
+		return errors.New("a date is accepted that most nodes have in doubt")
+	}
+	return nil
+}
+
+func TestMinorityWithTheMetaRangeVouchesForNoDate(t *testing.T) {
+	play(t, steady(8), func(c *cluster) {
+		meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
+		few := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })[:3]
+		if err := c.checkAmong(few, func() {}); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
+	})
+}
+
+// They no longer know since when they have been cut off.
+func TestRestartedMinorityVouchesForADate(t *testing.T) {
+	play(t, steady(8), func(c *cluster) {
+		few := c.replicasOf("a")
+		knownbug.Shows(t, "is accepted", c.checkAmong(few, func() {
+			c.during(c.onAll(few, c.powerOff), time.Second)
+			c.driver.Sleep(10 * time.Second)
+		}))
+	})
+}
+
+// hideByAFullStop writes just after most wall clocks have gone 30 s ahead, restarts every node, and returns a date from between the stamp and those clocks.
+func (c *cluster) hideByAFullStop(key string) (date int64) {
+	date = c.write(key) + 15_000_000
+	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil }), c.powerOff)
+	c.driver.Sleep(time.Second)
+	c.startAll()
+	c.driver.Sleep(10 * time.Second)
+	return date
+}
+
+// leaveHalf powers off all but two replicas of a range, in a cluster of four.
+func (c *cluster) leaveHalf(key string) (left []*machine) {
+	c.dateBeforeTrouble()
+	left = c.replicasOf(key)[:2]
+	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(left, m) }), c.powerOff)
+	c.mislead()
+	return left
+}
+
+func TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		c.leaveHalf("a")
+		c.stepEach(c.machines, 30*time.Second)
+		c.requireRefused("after the restart", c.hideByAFullStop("a"))
+	})
+}
+
+// The wall clocks step while the meta range's leader waits for a dead node, with readings that bear the time out.
+func TestLateConfirmationEndsNoNewDoubt(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.dateBeforeTrouble()
+		leader := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Leader
+		slow := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.id != leader })]
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetReadClock().GetReference() != 0 && to == slow.address {
+				return 900 * time.Millisecond, false
+			}
+			return 0, false
+		}
+		c.await(10*time.Second, func(req *pb.Request) bool { return req.GetReadClock().GetReference() != 0 })
+		c.driver.Sleep(50 * time.Millisecond)
+		c.mislead()
+		c.stepEach(c.machines, 30*time.Second)
+		c.write(keySpace...)
+		c.driver.Sleep(2500 * time.Millisecond)
+		c.requireRefused("after the restart", c.hideByAFullStop("a"))
+	})
+}
+
+// No node that acknowledges the write sees anything wrong with its own wall clock.
+func TestFullStopHidesAStepOfOtherNodesClocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodes int
+		sound func(*cluster) []*machine
+	}{
+		"within a second":         {7, func(c *cluster) []*machine { return c.replicasOf("a") }},
+		"while half of them rest": {4, func(c *cluster) []*machine { return c.leaveHalf("a")[:1] }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(test.nodes), func(c *cluster) {
+				c.dateBeforeTrouble()
+				sound := test.sound(c)
+				c.mislead()
+				c.stepEach(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(sound, m) }), 30*time.Second)
+				var err error
+				if c.checkDate(c.hideByAFullStop("a")) == nil {
+					err = errors.New("a date from before the write is accepted")
+				}
+				knownbug.Shows(t, "is accepted", err)
+			})
+		})
+	}
+}
