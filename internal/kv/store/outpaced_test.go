@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -31,6 +33,16 @@ func TestOnlyANodeFarBehindMostNeighboursIsOutpaced(t *testing.T) {
 		}
 		if o.judge(outpacedAfter/2, tc.own, peers); o.outpaced != tc.want {
 			t.Errorf("%v beside %v: outpaced is %t", tc.own, tc.theirs, o.outpaced)
+		}
+	}
+}
+
+func TestLagIsComparedOnlyOnceEveryBuildTellsIt(t *testing.T) {
+	for version, want := range map[uint32]time.Duration{pb.Version2: 0, pb.Version3: time.Minute} {
+		s := &Store{env: new(replica.Env)}
+		s.env.Lag, s.env.Window.Policy = time.Minute, &pb.Policy{Settings: &pb.Settings{Version: version}}
+		if got := s.sharedLag(); got != want {
+			t.Errorf("at version %d the lag is told as %v", version, got)
 		}
 	}
 }
