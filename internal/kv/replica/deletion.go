@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -23,6 +24,8 @@ const (
 	writeOverhead = 128
 	// maxDeletions bounds the steps that a node's leaders have under way.
 	maxDeletions = 4
+	// stalledAfter is how long a lock's deletion may take no step and still keep other ranges from beginning.
+	stalledAfter = time.Minute
 )
 
 // listable returns the most bytes of keys that a branch may list for its deleted spans, and a refusal if it may have no more than those.
@@ -137,7 +140,7 @@ type deleter struct {
 // hasRoomToDelete reports whether a lock may take a step. A deletion takes room until it is collected, which its range's lock
 // holds up. So a disk that is short finishes one range at a time, and one that is spent waits for those to be collected.
 func (r *Replica) hasRoomToDelete(l *lock) bool {
-	if r.group.Room() == pb.Room_SPENT {
+	if r.group.Room() == pb.Room_SPENT || !r.uncollected() && !r.mayBeginDeleting() {
 		return false
 	}
 	if d := r.env.deleter; r.env.Settling.short() && d.l != nil && d.l != l && d.goesOn() {
@@ -147,19 +150,70 @@ func (r *Replica) hasRoomToDelete(l *lock) bool {
 	return true
 }
 
+// mayBeginDeleting keeps a deletion from taking the room that earlier ones need for their collection and compactions.
+// The meta range is spared, since making room takes its records.
+func (r *Replica) mayBeginDeleting() bool {
+	return !r.env.Cramped || r.desc.Id == pb.MetaRange || r.env.uncollectedBytes() < r.env.MostUncollected
+}
+
 func (d deleter) goesOn() bool {
 	r, progress := d.r, &d.l.deleting
 	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() && r.group.Room() != pb.Room_SPENT
 }
 
-// checkRoomToDelete refuses a deletion that could spend the disk before it has finished with this range.
-func (r *Replica) checkRoomToDelete(branches ...effect) error {
-	for _, f := range branches {
-		if most := r.env.MostDeleted; most > 0 && f.unlistedBytes > most {
-			return pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is too full to delete %s of keys in one range: delete at most %s at a time, and shorten the retention",
-				r.env.Node, text.Bytes(f.unlistedBytes), text.Bytes(most))
+// deleted is what the steps of deletions have written in a replica. A restart forgets it.
+type deleted struct {
+	bytes uint64
+	// at is their highest timestamp, and stepped is when the last was applied.
+	at      int64
+	stepped time.Duration
+}
+
+func (r *Replica) uncollected() bool { return !r.stopped && r.deleted.at > r.applied.Collected }
+
+func (r *Replica) noteDeleted(bytes uint64, at int64) {
+	if e := r.env; !r.uncollected() {
+		e.deletedIn = append(slices.DeleteFunc(e.deletedIn, func(r *Replica) bool { return !r.uncollected() }), r)
+		r.deleted = deleted{}
+	}
+	r.deleted = deleted{r.deleted.bytes + bytes, max(r.deleted.at, at), r.now()}
+}
+
+// uncollectedBytes returns what deletions have yet to give back. It leaves out the ranges where one has stalled,
+// or two leaders that each missed the beginning of their own would wait for each other.
+func (e *Env) uncollectedBytes() (sum uint64) {
+	for _, r := range e.deletedIn {
+		stalled := r.now()-r.deleted.stepped > stalledAfter && slices.ContainsFunc(r.locks, func(l *lock) bool { return l.unlisted })
+		if r.uncollected() && !stalled {
+			sum += r.deleted.bytes
 		}
 	}
+	return sum
+}
+
+// doomed is the size of the keys that a lock deletes without listing them.
+type doomed struct {
+	lock  *pb.LockID
+	bytes uint64
+}
+
+// claimRoomToDelete refuses a deletion that could spend the disk before it has finished with this range.
+// The range's other deletions count too, since none is collected until all have finished.
+func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error {
+	bytes, lead := max(then.unlistedBytes, otherwise.unlistedBytes), r.lead
+	if bytes == 0 {
+		return nil
+	}
+	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.lock(d.lock) == nil && !r.locking(d.lock) })
+	all := bytes
+	for _, d := range lead.doomed {
+		all += d.bytes
+	}
+	if most := r.env.MostDeleted; most > 0 && all > most {
+		return pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is too full to delete %s of keys in one range: delete at most %s at a time, and shorten the retention",
+			r.env.Node, text.Bytes(all), text.Bytes(most))
+	}
+	lead.doomed = append(lead.doomed, doomed{id, bytes})
 	return nil
 }
 
@@ -206,8 +260,10 @@ func (r *Replica) applyDeletion(d *pb.Deletion) {
 	}
 	s := writeSetOfPart(l.Txn, d.Outcome)
 	s.writes = make([]*pb.Write, len(d.Keys))
+	var bytes uint64
 	for i, key := range d.Keys {
-		s.writes[i] = &pb.Write{Kind: pb.Write_DELETE, Key: key}
+		s.writes[i], bytes = &pb.Write{Kind: pb.Write_DELETE, Key: key}, bytes+uint64(len(key))
 	}
+	r.noteDeleted(bytes, d.Outcome.At)
 	r.write(s)
 }

@@ -38,10 +38,11 @@ func (h deletions) run(turns int) {
 	}
 }
 
-func (h deletions) prepare(r *Replica) error {
-	span := r.desc.Span
+func (h deletions) prepare(r *Replica) error { return h.prepareSpan(r, 1, r.desc.Span) }
+
+func (h deletions) prepareSpan(r *Replica, id uint64, span *pb.Span) error {
 	answer := h.submit(r, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{
-		Id: &pb.LockID{Low: 1}, Spans: []*pb.Span{span}, Anchor: []byte("z"), Deadline: h.env.Clock.Now() + 60e6,
+		Id: &pb.LockID{Low: id}, Spans: []*pb.Span{span}, Anchor: []byte("z"), Deadline: h.env.Clock.Now() + 60e6,
 		Txn: &pb.Txn{Start: h.env.Clock.Stamp(), Sent: h.env.Clock.Stamp(), Then: []*pb.Write{{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End}}},
 	}}}})
 	if h.run(5); (*answer).Error != nil {
@@ -98,4 +99,39 @@ func TestDeletionThatCouldSpendTheDiskInOneRangeIsRefused(t *testing.T) {
 	}
 	h.env.MostDeleted = 400
 	h.Fatal(h.prepare(h.replicas[1]))
+}
+
+func TestCrampedDiskBeginsNoRangeUntilTheLastHasGivenItsRoomBack(t *testing.T) {
+	h := newDeletions(t)
+	h.env.Settling, h.env.Cramped, h.env.MostUncollected = SettleNone, true, 400
+	h.commitBoth()
+	if h.run(1000); h.left() != [2]int{0, 100} || len(h.replicas[0].locks) > 0 {
+		t.Fatalf("before the first range was collected, %v are left, or its lock", h.left())
+	}
+	h.replicas[0].applied.Collected, h.env.MostUncollected = h.env.Clock.Stamp(), 0
+	if h.run(100); h.left()[1] != 100 {
+		t.Fatalf("before it was compacted, %v are left", h.left())
+	}
+	h.env.MostUncollected = 400
+	if h.run(20); h.left()[1] == 100 {
+		t.Fatal("the second range has not begun")
+	}
+	h.env.MostUncollected = 0
+	if h.run(1000); h.left() != [2]int{} || len(h.replicas[1].locks) > 0 {
+		t.Errorf("of a range that had begun, %v are left, or its lock", h.left())
+	}
+}
+
+func TestDeletionsInOneRangeShareItsRoom(t *testing.T) {
+	h := newDeletions(t)
+	h.env.MostDeleted = 399
+	r, low, high := h.replicas[0], &pb.Span{Start: []byte("a"), End: []byte("a100")}, &pb.Span{Start: []byte("a100"), End: []byte("b")}
+	h.Fatal(h.prepareSpan(r, 1, low))
+	if err := h.prepareSpan(r, 2, high); !pb.Is(err, pb.Code_DISK_FULL) {
+		t.Fatalf("200 bytes of keys beside 200 more: %v", err)
+	}
+	outcome := &pb.Outcome{At: h.env.Clock.Stamp(), Succeeded: true, Count: 50}
+	h.submit(r, &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: &pb.LockID{Low: 1}, Spans: []*pb.Span{low}, Outcome: outcome}}})
+	h.run(500)
+	h.Fatal(h.prepareSpan(r, 3, high))
 }

@@ -47,7 +47,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if err := r.checkWrite(t, v.taken(succeeded).writes, v.otherwise.writes); err != nil {
 		return q.fail(err)
 	}
-	if err := r.checkRoomToDelete(v.taken(succeeded), v.otherwise); err != nil {
+	if err := r.claimRoomToDelete(l.Id, v.taken(succeeded), v.otherwise); err != nil {
 		return q.fail(err)
 	}
 	l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}

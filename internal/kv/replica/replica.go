@@ -56,6 +56,10 @@ type Env struct {
 	Settling Settling
 	// MostDeleted is the most bytes of keys that the disk has room for one range to delete, or 0 for any.
 	MostDeleted uint64
+	// Cramped says that a compaction may not fit. A deletion then begins in a range only while the keys of
+	// earlier ones that await collection are under MostUncollected bytes.
+	Cramped         bool
+	MostUncollected uint64
 	// Stamped is the size of the commands that leaders have made since the store last advanced them.
 	Stamped int64
 	// Reads, Writes, Refused, Collected (bytes) and Settled (bytes) are counters.
@@ -68,6 +72,8 @@ type Env struct {
 	deletions int
 	// deleter is the one of those locks that goes on while the disk is short.
 	deleter deleter
+	// deletedIn has every replica whose deletions await collection, and some whose no longer do.
+	deletedIn []*Replica
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 	// divisions are oldest first.
@@ -126,6 +132,7 @@ type Replica struct {
 	stopped bool
 	// unsaved says that applied has changed since it was last put in the batch.
 	unsaved bool
+	deleted deleted
 
 	tracker closedts.Tracker
 	// published is the highest time that this replica has closed as leader.
@@ -158,6 +165,8 @@ type leadership struct {
 	unconfirmed []*Request
 
 	holds []hold
+	// doomed has the deletions that this leader has accepted. Some may have ended.
+	doomed []doomed
 	// unwanted are the last attempts that ended before their lock or hold was granted.
 	unwanted []lockID
 	// withdrawn are the last updates that gave up claims which may still be on their way.

@@ -16,7 +16,8 @@ import (
 //	data / 4     settling that nothing waits for, which could take what a day of traffic needs
 //	2 reserves   settling, unless collection or a rewind is waiting for it
 //	1            users' puts, and new replicas: the disk is FULL
-//	1/2          all settling that stores anything, and snapshots, but for those that halve a replica
+//	1/2          all settling that stores anything, and snapshots, but for those that halve a replica;
+//	             large deletions in further ranges, until the earlier ones have given their room back
 //	1/4          users' deletes: the disk is SPENT, and the log gives up all that it can
 //	1/8          compactions
 //	0            flushes; the log and the manifest go on into the ballast
@@ -96,6 +97,14 @@ func (r room) mostDeleted() uint64 {
 	return max((r.free-min(r.free, r.reserve/4))/4, 1)
 }
 
+// mostUncollected returns how far deletions may go ahead of collection on a cramped disk. Room that is on its way back is not theirs.
+func (r room) mostUncollected(reclaiming bool) uint64 {
+	if reclaiming {
+		return 0
+	}
+	return r.reserve / 32
+}
+
 // fits reports whether a snapshot may replace a replica, which is of 0 bytes if there is none, beside
 // others that are on their way. A smaller one is how a node that was left behind gets its room back.
 func (r room) fits(snapshot, replica, others uint64) bool {
@@ -173,6 +182,7 @@ func (s *Store) setRoom(measured room) {
 	d, was := &s.disk, s.env.Room
 	d.room, s.env.Room = measured, measured.level(was)
 	s.env.MostDeleted = measured.mostDeleted()
+	s.env.Cramped, s.env.MostUncollected = measured.cramped(), measured.mostUncollected(s.engine.Reclaiming())
 	if s.env.Room != was {
 		if was == pb.Room_AMPLE {
 			s.cfg.Logger.Warn(measured.whyFull()+", so the node takes no more data", "free", measured.free)
