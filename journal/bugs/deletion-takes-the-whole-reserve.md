@@ -22,3 +22,5 @@
 The first case took writes again 24 s after the retention was lowered. It also recovered with the keys deleted in pieces, and with 2.3 million keys of 60 bytes.
 
 **Cost.** The keys of a deletion that is waiting can be neither read nor written until the retention is lowered or space is added.
+
+This was not enough for more keys: see [the sequel](waiting-deletion-starves-compactions.md).
