@@ -110,17 +110,22 @@ func TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites(t *testing.T) {
 	s.run("ebb undo 1 --yes; ebb get a/invoice | grep -x 30")
 }
 
+// undoOnceCollected returns the refusal of the first rewind's undo, if any. Until collection has come by, an undo still finds what it needs.
+func (s *shell) undoOnceCollected() error {
+	s.run("for i in $(seq 150); do ebb undo 1 --dry-run || break; sleep 0.2; done")
+	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
+		return errors.New(said)
+	}
+	return nil
+}
+
 func TestLatePinLosesAnUndoToAnotherTenantsRewind(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	before, commit := s.rewindBesideATenant()
 	s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
 	s.outliveOtherTenant(before)
-	var verdict error
-	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
-		verdict = errors.New(said)
-	}
-	knownbug.Shows(t, "a later rewind may have switched", verdict)
+	knownbug.Shows(t, "a later rewind may have switched", s.undoOnceCollected())
 }
 
 // A pin has one time for all its spans, so one without the history costs the others theirs.
@@ -132,10 +137,5 @@ func TestWiderPinAtACommitLosesAnUndo(t *testing.T) {
 	s.outliveOtherTenant(before)
 	s.run("ebb pin add narrow --prefix a/ --at %s; ebb pin add wide --prefix a/ --prefix z/ --at %[1]s", commit)
 	s.run("ebb pin release incident; ebb undo 1 --dry-run; ebb pin release narrow")
-	s.run("for i in $(seq 150); do ebb undo 1 --dry-run || break; sleep 0.2; done") // until the history has been collected
-	var verdict error
-	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
-		verdict = errors.New(said)
-	}
-	knownbug.Shows(t, "a later rewind may have switched", verdict)
+	knownbug.Shows(t, "a later rewind may have switched", s.undoOnceCollected())
 }
