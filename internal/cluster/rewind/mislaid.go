@@ -5,11 +5,21 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
+
+// versionLag is how long after the last node's upgrade the cluster version may take to move.
+const versionLag = 3 * time.Second
+
+// waitsForMending reports whether a job that needs the mending should wait for it, and not be refused. That follows the last node's
+// upgrade within seconds. Before that, a job waits only until it can tell, or if a restart has interrupted it.
+func (c *coordinator) waitsForMending() bool {
+	return c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.takeovers > 0 || c.cfg.Clock.Now()-c.job.Requested < versionLag.Microseconds()
+}
 
 // DoubtMislaid gives each span delete that a split of the second release mislaid, as its UnsureUntil, the last rewind that should
 // perhaps have switched it. Its range cannot tell, since a rewind that saw nothing to switch there has spared it.

@@ -129,8 +129,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 		c.dropPlan()
 		return err
 	}
-	// The mending follows the last node's upgrade within seconds. Before that, only a job that a restart has interrupted waits.
-	if c.plan.AwaitsMending() && (c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.takeovers > 0) {
+	if c.plan.AwaitsMending() && c.waitsForMending() {
 		return errMending
 	}
 	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
