@@ -82,6 +82,16 @@ func TestPartOfAListedRewindIsShownAsPart(t *testing.T) {
 	}
 }
 
+func TestAPinAtAnothersListedRewindTakesInNoOtherKeys(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history --prefix a/1")
+	before := s.now()
+	s.run("ebb put a/100002 bad; seq -f a/%%.0f 100000 2 300002 >keys")
+	at := s.run("ebb rewind --keys-from keys --to %s --yes --timeout 1m --json | tail -1", before).field("at")
+	s.run("ebb pin add mine --key a/100002 --at %s --token-file token", at).says("Pinned key a/100002")
+}
+
 func TestScanOfManySpansIsPinnedWithinTheRights(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)

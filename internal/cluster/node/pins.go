@@ -58,7 +58,7 @@ func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pi
 	if pin.At == 0 {
 		return records.PutPin(ctx, pin, ttl, rights)
 	}
-	needs, err := m.jobs.UndoNeeds(ctx, pin.Spans, pin.At)
+	needs, err := m.jobs.UndoNeeds(ctx, pin, rights)
 	if err != nil {
 		return nil, err
 	}

@@ -9,10 +9,12 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// UndoNeeds returns what to pin in place of some spans at a timestamp, so that the rewind that committed then can be undone. The best
+// UndoNeeds returns what to pin in place of a pin, so that the rewind that committed then can be undone. The best
 // comes first, and there is nothing if there is no such rewind. An undo goes back to just before the commit. If other rewinds have left the
-// window, it must also read its transactions' writes, to see that those rewinds had none of them. That of a list reads all of its outline.
-func (j *Jobs) UndoNeeds(ctx context.Context, spans []*pb.Span, at int64) (needs []*pb.Pin, _ error) {
+// window, it must also read its transactions' writes, to see that those rewinds had none of them. That of a list reads all of its outline,
+// which only its own user and administrators are given. Nil rights allow anything.
+func (j *Jobs) UndoNeeds(ctx context.Context, pin *pb.Pin, rights *pb.PinRights) (needs []*pb.Pin, _ error) {
+	spans, at := pin.Spans, pin.At
 	job, err := j.committedAt(ctx, at)
 	for err == nil && job.GetUndoes() != 0 {
 		job, err = j.read(ctx, job.Undoes)
@@ -27,7 +29,9 @@ func (j *Jobs) UndoNeeds(ctx context.Context, spans []*pb.Span, at int64) (needs
 		}
 		met := slices.DeleteFunc(outline, func(s *pb.Span) bool { return len(keys.Overlapping(spans, s)) == 0 })
 		wide := keys.Normalize(slices.Concat(spans, keys.Subtract(met, job.Leave)))
-		needs = []*pb.Pin{{Spans: wide, At: job.To}, {Spans: wide, At: at - 1}}
+		if rights == nil || rights.User == job.User || len(keys.Subtract(met, rights.Administers)) == 0 {
+			needs = []*pb.Pin{{Spans: wide, At: job.To}, {Spans: wide, At: at - 1}}
+		}
 	}
 	return append(needs, &pb.Pin{Spans: spans, At: job.To}, &pb.Pin{Spans: spans, At: at - 1}), nil
 }
