@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // outliveWindow returns once a time has left the window, and the ranges have given up a key's history at it.
@@ -147,6 +148,17 @@ func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
 }
 
 func TestPinningEachListedKeyAtTheCommitKeepsTheUndo(t *testing.T) {
+	if err := undoListUnderPins(t, func(done client.Rewind) client.Timestamp { return done.At }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEarlierPinOfEachListedKeyLosesTheUndo(t *testing.T) {
+	knownbug.Shows(t, "older than", undoListUnderPins(t, func(done client.Rewind) client.Timestamp { return done.To }))
+}
+
+// undoListUnderPins rewinds a long list, pins each of its keys from some time, and undoes the rewind once it has left the window.
+func undoListUnderPins(t *testing.T, from func(client.Rewind) client.Timestamp) error {
 	s, _ := ownCluster(t, nil)
 	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
 	for i := range client.MaxRewindSpans + 1 {
@@ -155,12 +167,15 @@ func TestPinningEachListedKeyAtTheCommitKeepsTheUndo(t *testing.T) {
 	s.txn("app", s.putOf(0, "paid"))
 	done := s.rewind(plan)
 	for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
-		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, done.At, time.Hour)
+		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, from(done), time.Hour)
 		s.ok(err)
 	}
 	s.outliveWindow(s.key(1), done.At)
-	s.rewind(client.RewindPlan{Undo: done.ID})
-	s.same(s.rows(client.Current), "[0=paid]")
+	_, err := s.Undo(ctx, done.ID, "")
+	if err == nil {
+		s.same(s.rows(client.Current), "[0=paid]")
+	}
+	return err
 }
 
 func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {
