@@ -99,7 +99,7 @@ func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
 	return clocks.Check()
 }
 
-// Ago returns the timestamp of an age before the call. It fails if cluster time has been put right since it was wrong there,
+// Ago returns the timestamp of an age before the call. It fails if cluster time may have been put right since it was wrong there,
 // or while most nodes are out of reach, since they may have done so.
 func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
 	began := c.rt.Mono()
@@ -111,7 +111,9 @@ func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) 
 		return 0, errorf(ErrClocksDisagree, "only %d of %d nodes answer, and the others may have corrected cluster time", len(clocks.Nodes), clocks.Asked)
 	}
 	at := clocks.Now.Add(began - c.rt.Mono() - age)
-	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return d.To != 0 && d.Has(at) }); i >= 0 {
+	// A doubt is ended some time after the correction, so it spares an age only while the time is seen to be wrong still.
+	uncorrected := func(d Doubt) bool { return d.To == 0 && clocks.walls().Refute() }
+	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && d.Has(at) && !uncorrected(d) }); i >= 0 {
 		return 0, clocks.Doubts[i].Err()
 	}
 	return at, nil

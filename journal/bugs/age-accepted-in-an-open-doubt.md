@@ -1,0 +1,15 @@
+# An age named the wrong moment while a doubt was open
+
+**Found by** an independent model's test of the fixes to ages.
+
+**How it showed.** For about 2 s after `ebb clock step`, and for the rest of an upgrade, `rewind --to -6s` landed in the span that the step had skipped, and left the bad write. So did an age with exactly half of the nodes down, long after the step.
+That second form was new with the fix before.
+
+**Cause.** An age was refused only in a doubt that had ended, since time that is wrong and uncorrected still measures ages rightly. But a doubt ends some time after the correction,
+and a node without a majority adds an open one, which swallows the ended ones that it reaches.
+
+**Fix.** An open doubt spares an age only while most wall clocks still contradict the time.
+
+**Cost.** With half of the nodes down, recent ages are refused, as dates are. So are those since a step during an upgrade, until it ends.
+
+**Tests.** `TestAgeIsRefusedJustAfterAStep` and `TestAgeStaysRefusedWhileHalfOfTheNodesAreDown`.
