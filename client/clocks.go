@@ -94,7 +94,7 @@ func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
 		return err
 	}
 	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return d.Has(at) }); i >= 0 && clocks.Check() == nil {
-		return clocks.Doubts[i].Err()
+		return clocks.refusal(clocks.Doubts[i])
 	}
 	return clocks.Check()
 }
@@ -114,7 +114,7 @@ func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) 
 	// A doubt is ended some time after the correction, so it spares an age only while the time is seen to be wrong still.
 	uncorrected := func(d Doubt) bool { return d.To == 0 && clocks.walls().Refute() }
 	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && d.Has(at) && !uncorrected(d) }); i >= 0 {
-		return 0, clocks.Doubts[i].Err()
+		return 0, clocks.refusal(clocks.Doubts[i])
 	}
 	return at, nil
 }
@@ -159,6 +159,14 @@ func (c *Client) sharedClocks(ctx context.Context) (Clocks, error) {
 	}
 	first.Now = first.Now.Add(c.rt.Mono() - answered)
 	return first, failure(ctx, ctx.Err())
+}
+
+// refusal also names the nodes that do not answer, where they may be why a doubt is open.
+func (c Clocks) refusal(d Doubt) error {
+	if d.To != 0 || c.ofMost() {
+		return d.Err()
+	}
+	return fmt.Errorf("%w; only %d of %d nodes answer", d.Err(), len(c.Nodes), c.Asked)
 }
 
 func (c Clocks) ofMost() bool { return 2*len(c.Nodes) > c.Asked }

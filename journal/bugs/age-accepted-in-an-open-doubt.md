@@ -13,3 +13,6 @@ and a node without a majority adds an open one, which swallows the ended ones th
 **Cost.** With half of the nodes down, recent ages are refused, as dates are. So are those since a step during an upgrade, until it ends.
 
 **Tests.** `TestAgeIsRefusedJustAfterAStep` and `TestAgeStaysRefusedWhileHalfOfTheNodesAreDown`.
+
+**Left as a cost.** The same test found that recent dates are refused while two nodes of four are down, which the manual had said only of a majority. Those two may be running, with the meta range, and have a doubt on record,
+so the refusal stays. It now says how many nodes answer.

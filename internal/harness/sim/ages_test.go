@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func TestAgeStaysRefusedWhileHalfOfTheNodesAreDown(t *testing.T) {
 		c.stepAfterAWhile()
 		c.driver.Sleep(4 * time.Second)
 		defer c.onAll(c.machines[2:], c.powerOff)()
-		if err := c.askingFirst(c.machines[0]).checkAge(20 * time.Second); !errors.Is(err, client.ErrClocksDisagree) {
+		if err := c.askingFirst(c.machines[0]).checkAge(20 * time.Second); !errors.Is(err, client.ErrClocksDisagree) || !strings.Contains(err.Error(), "2 of 4 nodes") {
 			c.fail("wrong time", "an age that the step has skipped gives %v", err)
 		}
 	})
