@@ -50,5 +50,4 @@ A node that lags by 2 s starts and repeats its elections 4 s later or more. Unde
 
 Requests, the news of the closed set and a new life are still done in one turn. A node that gets less CPU than its heartbeats need holds no lease, as before.
 
-**During an upgrade.** The lag in heartbeats was at first not gated by the cluster version. Nodes of the second release tell none, so a new node would have taken itself for outpaced beside old ones that were just as slow.
-I saw that in reading, and did not reproduce it. Below version 3 a node now neither tells its lag nor compares it (`TestLagIsComparedOnlyOnceEveryBuildTellsIt`).
+**During an upgrade.** Below version 3 a node [neither tells its lag nor compares it](bugs/lag-told-during-an-upgrade.md).

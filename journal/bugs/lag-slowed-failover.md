@@ -11,4 +11,4 @@
 
 **What it costs.** Among nodes that are all slow, the last to catch up may lose its ranges. One run on one core had 1,500 such elections after a pause, and they ended. We have not shown that they always do.
 
-**Tests.** `TestLagFollowsTheQueuesAndNotAStall`, `TestMemberThatAQuorumCanDoWithoutDelaysNoTimer` and `TestOnlyANodeFarBehindMostNeighboursIsOutpaced`. They hold the rules. The figures are from scripts on real processes.
+**Tests.** `TestLagFollowsTheQueuesAndNotAStall`, `TestMemberThatAQuorumCanDoWithoutDelaysNoTimer`, `TestOnlyANodeFarBehindMostNeighboursIsOutpaced` and `TestOutpacedNodeAsksForNoPromisesFromVersion3`. They hold the rules. The figures are from scripts on real processes.

@@ -10,7 +10,7 @@
 
 **Cost.** A filtered rewind is refused, where it used to pass `--memory`, if one range has had over 500,000 span deletes in its keys since its time. Larger nodes allow up to 5 million. The search still reads every record, in one page.
 
-**Test.** `TestAQueryHoldsOnlySoManySpanDeletes`.
+**Tests.** `TestAQueryHoldsOnlySoManySpanDeletes` and `TestTooManySpanDeletesForAPlanCanStillBeSearched`.
 
 **Still open.** The bound is too high for the smallest nodes. An independent model's test of this fix undid a plain rewind past 490,000 span deletes, and nodes of 256 MiB peaked at 435 to 614 MiB.
 I had guessed 400 bytes a record from the first find, and retries of a page that outlasts its try probably build further copies. A lower bound would refuse repairs that the second release completes. The fix to try is to page the records.

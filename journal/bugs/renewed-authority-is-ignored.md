@@ -9,4 +9,4 @@
 **Fix.** It reads them all together, and takes them only if they fit each other. Each new connection, in or out, uses the latest. Go's TLS has no hook for a dialler's authorities
 short of turning its checks off and doing them again, so the pool asks for them before each handshake.
 
-**Test.** `TestAnAuthorityIsReplacedWithoutARestart`.
+**Tests.** `TestAnAuthorityIsReplacedWithoutARestart`, and on real processes `TestRunningNodeDialsPeersOfARenewedAuthority`.

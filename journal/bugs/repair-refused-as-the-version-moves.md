@@ -10,4 +10,4 @@
 
 **Cost.** While an old node is really left, that refusal comes 3 s later.
 
-**Tests.** `TestAJobWaitsForAVersionThatMayBeAboutToMove` holds the rule. `TestFoldersOpenWhole` meets the moment only by chance.
+**Tests.** `TestAJobWaitsForAVersionThatMayBeAboutToMove` holds the rule, and `TestRepairWaitsForAnUpgradeThatIsAboutToEnd` plays it in a cluster. `TestFoldersOpenWhole` meets the moment only by chance.

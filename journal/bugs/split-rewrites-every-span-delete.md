@@ -17,7 +17,7 @@ Whatever reads or changes the records waits meanwhile. That needs cluster versio
 | Read through to the left half meanwhile | It spares repairs a few seconds, and gives every reader a second path. |
 
 **Tests.** `TestSplitOfManySpanDeletesHoldsUpNobody` has real processes, and the tag `long`. `TestDivisionEndsWithEveryRecordInEveryHalf` and the simulator's `TestSplitOfManySpanDeletes` add restarts and further splits.
-The simulator's step is two records, so its random runs reach every guard. No test fails without the guards for taking a snapshot in and for removing a replica.
+The simulator's step is two records, so its random runs reach every guard. `store/division_test.go` has those for taking a snapshot in, removing a replica, mending, and a batch that is being committed.
 
 **Cost.** For about 10 s for each million records, the halves' repairs, previews, snapshots, collection and splits wait.
 

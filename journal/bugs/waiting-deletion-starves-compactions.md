@@ -16,7 +16,7 @@
 
 **A fix that failed.** The first try counted only the ranges whose locks had gone, so that no two could wait for each other. The next range then began between the last step and the resolve. Now a locked range is left out only after a minute without a step.
 
-**Tests.** `TestCrampedDiskBeginsNoRangeUntilTheLastHasGivenItsRoomBack` and `TestDeletionsInOneRangeShareItsRoom`.
+**Tests.** `TestCrampedDiskBeginsNoRangeUntilTheLastHasGivenItsRoomBack`, `TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp`, `TestReplicasAreToldOfACrampedDisk` and `TestDeletionsInOneRangeShareItsRoom`.
 On real processes, one deletion over 52 ranges ended about half a minute after the retention was lowered. Of 40 or 44 pieces at once most were refused, and the rest ended. So did those accepted of 250 pieces in a row.
 
 **Cost.** A deletion waits, with its keys locked, from half a reserve down and not from a quarter. More deletions are refused on a full disk.

@@ -8,6 +8,6 @@
 
 **Fix.** The node marks this refusal, and the advice then offers no cut.
 
-**Test.** `TestARefusalThatEndsWithTheUpgradeOffersNoCut`.
+**Tests.** `TestARefusalThatEndsWithTheUpgradeOffersNoCut` for the advice, and `TestRepairWaitsForAnUpgradeThatIsAboutToEnd` for the mark.
 
 **Cost.** A new field in the answer, and `Preview.AwaitsUpgrade`.

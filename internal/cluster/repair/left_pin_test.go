@@ -18,3 +18,18 @@ func TestAJobsOwnPinStandsForAReleasedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestNoOtherPinOfAJobStandsForANamedOne(t *testing.T) {
+	spans, leave := []*pb.Span{keys.Prefix([]byte("a"))}, []*pb.Span{keys.Prefix([]byte("b"))}
+	for name, pin := range map[string]*pb.Pin{
+		"from a later time":    {Spans: spans, At: 11},
+		"of the left keys too": {Spans: everything, At: 10},
+		"of part of the spans": {Spans: []*pb.Span{keys.Prefix([]byte("a/"))}, At: 10},
+	} {
+		pin.Name = "rewind/4"
+		p := &Plan{Spec: Spec{Spans: spans, Leave: leave, To: 10}, env: &Env{Policy: func() *pb.Policy { return &pb.Policy{Pins: []*pb.Pin{pin}} }}}
+		if held := p.pinned(); len(held) > 0 {
+			t.Errorf("under one %s, %v count as pinned", name, held)
+		}
+	}
+}

@@ -135,3 +135,19 @@ func TestDeletionsInOneRangeShareItsRoom(t *testing.T) {
 	h.run(500)
 	h.Fatal(h.prepareSpan(r, 3, high))
 }
+
+func TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp(t *testing.T) {
+	h := newDeletions(t)
+	h.env.Cramped, h.env.MostUncollected = true, 400
+	stalled, next := h.replicas[0], h.replicas[1]
+	h.Fatal(h.prepare(stalled))
+	if stalled.noteDeleted(400, h.env.Clock.Stamp()); next.mayBeginDeleting() {
+		t.Error("a range may begin beside one that has just taken a step")
+	}
+	if meta := (&Replica{env: h.env, state: newState(&pb.Range{Id: pb.MetaRange})}); !meta.mayBeginDeleting() {
+		t.Error("the meta range waits")
+	}
+	if stalled.deleted.stepped -= stalledAfter + 1; !next.mayBeginDeleting() {
+		t.Error("a range waits for one whose deletion has stalled")
+	}
+}

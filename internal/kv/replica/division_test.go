@@ -92,3 +92,19 @@ func TestSplitStoresNoDivisionThatTheSecondReleaseCouldMeet(t *testing.T) {
 		t.Errorf("the new half has %d records", h.spanDeletes(3))
 	}
 }
+
+// Applying it would move all the records that are left at once, on every replica.
+func TestLeaderBeginsNoSplitOfADividingHalf(t *testing.T) {
+	h := withManySpanDeletes(t)
+	h.splitAt("m")
+	var answer *pb.Response
+	h.replicas[0].Submit(&Request{
+		Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("f")}}}, RightID: 4, Deadline: 2 * h.mono, Done: func(resp *pb.Response) { answer = resp },
+	})
+	for h.turn(); answer == nil; {
+		h.syncOnce()
+	}
+	if answer.Error.GetCode() != pb.Code_OVERLOADED || !h.env.Dividing(2) {
+		t.Errorf("the second split gave %v", answer)
+	}
+}

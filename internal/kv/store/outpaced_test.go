@@ -46,3 +46,25 @@ func TestLagIsComparedOnlyOnceEveryBuildTellsIt(t *testing.T) {
 		}
 	}
 }
+
+// Before version 3 the neighbours may be of a build that tells no lag.
+func TestOutpacedNodeAsksForNoPromisesFromVersion3(t *testing.T) {
+	for version, outpaced := range map[uint32]bool{pb.Version2: false, pb.Version3: true} {
+		alone(t, version, func(l *lone) {
+			l.do(func() {
+				for _, node := range []uint32{2, 3} {
+					p := l.neighbour(node).Peer
+					p.Shared = 1
+					l.env.Leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
+				}
+				l.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
+				l.heartbeat()
+				l.checkHealth()
+				h := l.neighbour(2).packet.GetHeartbeat()
+				if (h.GetLag() > 0) != outpaced || (h.GetBound() == 0) != outpaced || l.env.Reluctant != outpaced {
+					t.Errorf("at version %d the heartbeat is %v, and whether the node is reluctant is %t", version, h, l.env.Reluctant)
+				}
+			})
+		})
+	}
+}

@@ -97,3 +97,18 @@ func TestSettlingLeavesHeadroomForTraffic(t *testing.T) {
 		t.Error("a little data waits on a disk that others have nearly filled")
 	}
 }
+
+func TestReplicasAreToldOfACrampedDisk(t *testing.T) {
+	alone(t, pb.Version3, func(l *lone) {
+		l.do(func() {
+			for free, cramped := range map[uint64]bool{leastReserve: false, leastReserve / 3: true} {
+				if l.setRoom(room{free: free, reserve: leastReserve}); l.env.Cramped != cramped || l.env.MostUncollected != leastReserve/32 {
+					t.Errorf("with %d bytes free, cramped is %t, and %d bytes may await collection", free, l.env.Cramped, l.env.MostUncollected)
+				}
+			}
+		})
+	})
+	if most := (room{reserve: leastReserve}).mostUncollected(true); most > 0 {
+		t.Errorf("while compactions reclaim, %d bytes may await collection", most)
+	}
+}

@@ -122,3 +122,27 @@ func TestSecureCluster(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes restart under a new authority. They serve only once they have heard from the third, which started under the old one.
+func TestRunningNodeDialsPeersOfARenewedAuthority(t *testing.T) {
+	usesProcesses(t)
+	folder := t.TempDir()
+	issue := func(name string) transport.Config {
+		certs := filepath.Join(folder, name)
+		ebb(t, nil, 0, "certs", "--dir", certs)
+		trust, err := transport.ClientTLS(filepath.Join(certs, "ca.crt"))
+		check(t, err)
+		token, err := os.ReadFile(filepath.Join(certs, "root.token"))
+		check(t, err)
+		return transport.Config{TLS: trust, Token: strings.TrimSpace(string(token))}
+	}
+	old, next, live := issue("old"), issue("next"), filepath.Join(folder, "old", "node")
+	cluster := devtest.Start(t, devcluster.Options{NodeArgs: func(int) []string { return []string{"--certs", live} }, Admin: old})
+	check(t, os.RemoveAll(live))
+	check(t, os.Rename(filepath.Join(folder, "next", "node"), live))
+	check(t, cluster.Restart(1))
+	check(t, cluster.Restart(2))
+	c := open(t, client.Options{Endpoints: cluster.Endpoints(), TLS: next.TLS, Token: next.Token, Timeout: 30 * time.Second})
+	_, err := c.Put(t.Context(), []byte("k"), nil)
+	check(t, err)
+}

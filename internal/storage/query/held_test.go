@@ -73,3 +73,30 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		}
 	}
 }
+
+// The key is put at 10 and 20, and rewound to 15 after the search's own time.
+func TestOldWritesCountAsALaterRewindHasSwitchedThem(t *testing.T) {
+	engine, err := mvcc.Open(mvcc.Options{Dir: t.TempDir(), Memory: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := engine.NewBatch()
+	b.Write(mvcc.User, []byte("k"), 10, mvcc.Stored{Exists: true, Tag: "restored", Count: 1})
+	b.Write(mvcc.User, []byte("k"), 20, mvcc.Stored{Exists: true, Tag: "undone", Count: 1})
+	b.Write(mvcc.User, []byte("k"), 30, mvcc.Stored{Exists: true, Tag: pb.RewindTag(1), RewoundTo: 15})
+	committed := b.Commit()
+	r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: 5, Rewound: 30})
+	if err := errors.Join(committed, err); err != nil {
+		t.Fatal(err)
+	}
+	for tag, want := range map[string]uint64{"restored": 1, "undone": 0} {
+		q := &pb.ChosenQuery{From: 25, Filter: &pb.Filter{Tags: []string{tag}, Until: 25}, HeldAfter: 1}
+		page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: 40, Query: &pb.Page_Chosen{Chosen: q}}, query.NodeLimits)
+		if err != nil || page.Count != want {
+			t.Errorf("the search for %q gave %v, %v", tag, page, err)
+		}
+	}
+	if err := errors.Join(r.Close(), engine.Close()); err != nil {
+		t.Error(err)
+	}
+}

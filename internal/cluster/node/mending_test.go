@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// The repair revives a key in a cluster that has split, so it needs the mending. The last node is upgraded a second after it was sent.
+func TestRepairWaitsForAnUpgradeThatIsAboutToEnd(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		l.upgrade(machines[2], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
+		c := l.client(machines...)
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.atVersion(c, pb.Version2, 3)
+		l.must(c.Split(ctx, []byte("f")))
+		plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: l.put(c, "k", "good"), Filter: client.Filter{Tags: []string{"bad"}}}
+		_, err := c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete([]byte("k"))}})
+		l.must(err)
+
+		l.stop(machines[2])
+		l.driver.Sleep(5 * time.Second)
+		preview, err := c.Preview(ctx, plan)
+		l.must(err)
+		l.check(preview.Refusal != nil && preview.AwaitsUpgrade, "the preview's refusal is %v, and does not await the upgrade", preview.Refusal)
+		_, err = c.Rewind(ctx, plan)
+		l.refused(err, client.ErrRefused)
+
+		repair := sched.NewGroup(l.driver)
+		repair.Go(func() { _, err = c.Rewind(ctx, plan) })
+		l.driver.Sleep(time.Second)
+		l.upgrade(machines[2], nil)
+		repair.Wait()
+		l.must(err)
+		l.expect(c, "k", "good")
+	})
+}

@@ -1,0 +1,41 @@
+package query_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+)
+
+// The range has had one more than the smallest node may hold.
+func TestTooManySpanDeletesForAPlanCanStillBeSearched(t *testing.T) {
+	const last = 500_001
+	engine, err := mvcc.Open(mvcc.Options{Dir: t.TempDir(), Memory: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := engine.NewBatch()
+	for at := int64(1); at < last; at++ {
+		b.NoteSpanDelete(2, keys.All(), at, mvcc.Stored{Tag: "good"})
+	}
+	b.NoteSpanDelete(2, keys.All(), last, mvcc.Stored{Tag: "bad"})
+	committed := b.Commit()
+	r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All()})
+	if err := errors.Join(committed, err); err != nil {
+		t.Fatal(err)
+	}
+	search := &pb.ChosenQuery{Filter: &pb.Filter{Tags: []string{"bad"}, Until: last}}
+	page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: last, Query: &pb.Page_Chosen{Chosen: search}}, query.NodeLimits)
+	if err != nil || page.FirstWrite != last {
+		t.Errorf("the search gave %v, %v", page, err)
+	}
+	if _, err := r.SpanDeletes([]*pb.Span{keys.All()}, 0, last); !pb.Is(err, pb.Code_LIMIT) {
+		t.Errorf("holding them gave %v", err)
+	}
+	if err := errors.Join(r.Close(), engine.Close()); err != nil {
+		t.Error(err)
+	}
+}
