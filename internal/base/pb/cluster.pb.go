@@ -454,7 +454,9 @@ type Pin struct {
 	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Expires int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Not stored: it also covers keys whose history the user may not read, which spans leaves out.
-	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// If set, it is before at, and the keys also keep whatever they still have from then on. Only an undo uses that. Since cluster version 3.
+	KeepsFrom     int64 `protobuf:"varint,7,opt,name=keeps_from,json=keepsFrom,proto3" json:"keeps_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *Pin) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *Pin) GetKeepsFrom() int64 {
+	if x != nil {
+		return x.KeepsFrom
+	}
+	return 0
 }
 
 // Pinned has the spans of a range whose thresholds pins keep below the range's own. They are disjoint and in order.
@@ -2467,14 +2476,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
-	"\x06newest\x18\x02 \x01(\rR\x06newest\"\x97\x01\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\"\xb6\x01\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x03R\aexpires\x12\x18\n" +
-	"\apartial\x18\x06 \x01(\bR\apartial\"{\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12\x1d\n" +
+	"\n" +
+	"keeps_from\x18\a \x01(\x03R\tkeepsFrom\"{\n" +
 	"\x06Pinned\x12)\n" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +

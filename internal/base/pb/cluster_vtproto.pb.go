@@ -94,6 +94,7 @@ func (m *Pin) CloneVT() *Pin {
 	r.Owner = m.Owner
 	r.Expires = m.Expires
 	r.Partial = m.Partial
+	r.KeepsFrom = m.KeepsFrom
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -939,6 +940,11 @@ func (m *Pin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepsFrom))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Partial {
 		i--
@@ -2852,6 +2858,9 @@ func (m *Pin) SizeVT() (n int) {
 	if m.Partial {
 		n += 2
 	}
+	if m.KeepsFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepsFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4157,6 +4166,25 @@ func (m *Pin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFrom", wireType)
+			}
+			m.KeepsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9027,6 +9055,25 @@ func (m *Pin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFrom", wireType)
+			}
+			m.KeepsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
