@@ -9,20 +9,24 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
+const mislayingTenants = 60
+
+// mislaySpanDeletes has each tenant's keys erased after a bad deletion of one, and returns a time before that.
 // The last release mislays the record of about one in four span deletes that a split closely follows.
-func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
-	const tenants, invoices = 60, 3000
-	cluster, programs := startReleased(t)
+func mislaySpanDeletes(t *testing.T, cluster *devcluster.Cluster) (*client.Client, client.Timestamp) {
+	const invoices = 3000
 	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
 	check(t, err)
-	defer c.Close()
+	t.Cleanup(func() { c.Close() })
 	ctx := t.Context()
 	before, err := c.Now(ctx)
 	check(t, err)
 	key := func(tenant int, rest string) []byte { return fmt.Appendf(nil, "tenant%03d/%s", tenant, rest) }
-	for n := range tenants {
+	for n := range mislayingTenants {
 		writes := []client.Write{client.Put(key(n, "z"), []byte("data"))}
 		for i := range invoices {
 			writes = append(writes, client.Put(key(n, fmt.Sprint("invoice/", i)), []byte("v")))
@@ -35,6 +39,12 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 		check(t, err)
 		check(t, c.Split(ctx, key(n, "m")))
 	}
+	return c, before
+}
+
+func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
+	cluster, programs := startReleased(t)
+	c, before := mislaySpanDeletes(t, cluster)
 	for i := range nodes {
 		cluster.Terminate(i)
 		check(t, cluster.Restart(i))
@@ -44,10 +54,10 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 	}
 
 	// The repair is asked for as soon as no node of the last release is left. It is refused until the mending has ended.
-	all := []client.Span{client.Prefix([]byte("tenant"))}
+	ctx, all := t.Context(), []client.Span{client.Prefix([]byte("tenant"))}
 	plan := client.RewindPlan{Spans: all, To: before, Filter: client.Filter{Tags: []string{"bad"}}}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		if _, err = c.Rewind(ctx, plan); !errors.Is(err, client.ErrRefused) || time.Now().After(deadline) {
+		if _, err := c.Rewind(ctx, plan); !errors.Is(err, client.ErrRefused) || time.Now().After(deadline) {
 			check(t, err)
 			break
 		}
@@ -135,4 +145,30 @@ func TestMendingEndsBesideAnAbandonedRange(t *testing.T) {
 			return
 		}
 	}
+}
+
+// A node of the last release plans a repair without asking whether the mending has ended. The nodes of this build need take no part.
+func TestOldCoordinatorRevivesErasedKeysDuringTheUpgrade(t *testing.T) {
+	cluster, programs := startReleased(t)
+	c, before := mislaySpanDeletes(t, cluster)
+	cluster.Terminate(0)
+	check(t, cluster.Restart(0))
+	programs[1].awaitHealth(false)
+
+	// The node that is asked coordinates, and either build may be.
+	var revived error
+	for n := 0; n < mislayingTenants && revived == nil; n++ {
+		spans := []client.Span{client.Prefix(fmt.Appendf(nil, "tenant%03d/", n))}
+		asker, err := client.Open(client.Options{Endpoints: cluster.Endpoints()[1:]})
+		check(t, err)
+		_, err = asker.Rewind(t.Context(), client.RewindPlan{Spans: spans, To: before, Filter: client.Filter{Tags: []string{"bad"}}})
+		if asker.Close(); !errors.Is(err, client.ErrRefused) {
+			check(t, err)
+		}
+		rows, err := c.Scan(t.Context(), spans, client.ScanOptions{}).Collect()
+		if check(t, err); len(rows) > 0 {
+			revived = fmt.Errorf("the erased key %s is back", rows[0].Key)
+		}
+	}
+	knownbug.Shows(t, `^the erased key tenant\d+/z is back`, revived)
 }

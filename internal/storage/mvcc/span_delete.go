@@ -254,23 +254,8 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 	return changed
 }
 
-// writesPerSpanDelete is how many writes of a chain take the memory of one SpanDelete.
-const writesPerSpanDelete = 4
-
-// SpanDeletes returns, as of upTo, the span deletes within spans that were made or switched after a timestamp.
-func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) (found []SpanDelete, err error) {
-	held := 0
-	err = r.VisitSpanDeletes(spans, after, upTo, nil, func(d SpanDelete) error {
-		if found, held = append(found, d), held+writesPerSpanDelete+len(d.bounds)-1; r.longestChain > 0 && held > r.longestChain {
-			return pb.Errorf(pb.Code_LIMIT, "one range has had over %d span deletes since then, or earlier rewinds have cut them into more pieces than "+
-				"a node of this size can hold: go back less far, give the nodes more memory, or use a rewind without a filter", r.longestChain/writesPerSpanDelete)
-		}
-		return nil
-	})
-	return found, err
-}
-
-// VisitSpanDeletes is SpanDeletes for a caller that keeps none. It passes over those that a filter does not choose, unless that is nil.
+// VisitSpanDeletes visits, as of upTo, the span deletes within spans that were made or switched after a timestamp.
+// It passes over those that a filter does not choose, unless that is nil.
 func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.Filter, visit func(SpanDelete) error) error {
 	within := map[*spanSet][]*pb.Span{nil: spans}
 	return r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {

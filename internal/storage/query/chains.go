@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -134,18 +135,20 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 		return c.each(mvcc.Walk{After: max(q.To, q.Since), Only: only}, c.visit)
 	}
 	erased = keys.Normalize(erased)
+	spans := c.spans()
 	stretches := slices.Concat(erased, keys.Subtract([]*pb.Span{keys.Hull(c.request.Spans)}, erased))
 	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
+	var resume []byte
 	for _, stretch := range stretches {
-		w := mvcc.Walk{Spans: keys.Clip(c.request.Spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work}
+		w := mvcc.Walk{Spans: keys.Clip(spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work}
 		if keys.Has(erased, stretch.Start) {
 			w.After = q.To
 		}
-		c.result.Resume, err = c.reader.Each(w, c.visit)
-		if c.result.More = c.result.Resume != nil; c.result.More || err != nil {
+		if resume, err = c.reader.Each(w, c.visit); resume != nil || err != nil {
 			break
 		}
 	}
+	c.endAt(resume)
 	return err
 }
 
@@ -229,11 +232,13 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	return form, writes
 }
 
+var errFound = errors.New("there is one")
+
 // hasSpanDeletes reports whether the page's spans may have any that the rewind concerns, however old.
 func (c *chainsPage) hasSpanDeletes() bool {
 	if c.older == nil {
-		all, err := c.reader.SpanDeletes(c.request.Spans, c.query.To, c.request.At)
-		c.older = new(len(all) > 0 || err != nil) // the next plan meets the error
+		err := c.reader.VisitSpanDeletes(c.request.Spans, c.query.To, c.request.At, nil, func(mvcc.SpanDelete) error { return errFound })
+		c.older = new(err != nil) // the next plan meets any other error
 	}
 	return *c.older
 }

@@ -5,6 +5,7 @@
 package query
 
 import (
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -31,6 +32,8 @@ type page struct {
 	request *pb.Page
 	result  *pb.PageResult
 	size    int // of result, roughly
+	// end, if set, is the key that the page must end before, since it lacks the span deletes from there on.
+	end []byte
 }
 
 // Run answers a page whose timestamp is set.
@@ -76,10 +79,26 @@ func (p *page) full() bool {
 
 // each visits the keys of a pass over the page's spans, until visit declines one.
 func (p *page) each(w mvcc.Walk, visit func(*mvcc.Cursor) bool) (err error) {
-	w.Spans, w.UpTo, w.Budget = p.request.Spans, p.request.At, p.Work
-	p.result.Resume, err = p.reader.Each(w, visit)
-	p.result.More = p.result.Resume != nil
+	w.Spans, w.UpTo, w.Budget = p.spans(), p.request.At, p.Work
+	resume, err := p.reader.Each(w, visit)
+	p.endAt(resume)
 	return err
+}
+
+// spans returns those of the request that the page may cover.
+func (p *page) spans() []*pb.Span {
+	if p.end == nil {
+		return p.request.Spans
+	}
+	return keys.Clip(p.request.Spans, &pb.Span{End: p.end})
+}
+
+// endAt ends the page where a pass over spans has stopped, which is nil if it got through them.
+func (p *page) endAt(resume []byte) {
+	if resume == nil {
+		resume = p.end
+	}
+	p.result.Resume, p.result.More = resume, resume != nil
 }
 
 // eachWritten visits the keys that have a version after the given time, or at least those that only names.

@@ -36,9 +36,10 @@ type spanDeletes struct {
 	returning bool
 }
 
-// spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later.
+// spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later. If they are many, it sets the page's end.
 func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error) {
-	all, err := p.reader.SpanDeletes(p.request.Spans, after, p.request.At)
+	all, end, err := p.reader.FirstSpanDeletes(p.request.Spans, after, p.request.At, p.reader.SpanLimits(p.Bytes))
+	p.end = end
 	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey(), undo: rule.GetUndoes() != 0}
 	for _, d := range all {
 		d.Assign(to, rule)

@@ -47,7 +47,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	}
 	// The keys to visit are those written in the transactions' own time. That of an undo's may have left the window,
 	// and what bars a span delete may be in any key.
-	walk := mvcc.Walk{Spans: p.request.Spans, After: wanted.First - 1, UpTo: min(wanted.Last, p.request.At), SeesLater: true, Budget: p.Work}
+	walk := mvcc.Walk{Spans: p.spans(), After: wanted.First - 1, UpTo: min(wanted.Last, p.request.At), SeesLater: true, Budget: p.Work}
 	if walk.After < q.To || len(barred) > 0 {
 		walk.After, walk.UpTo = q.To, p.request.At
 	}
@@ -55,7 +55,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if len(q.Times) > 0 && len(barred) == 0 {
 		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
 	}
-	p.result.Resume, err = p.reader.Each(walk, func(c *mvcc.Cursor) bool {
+	resume, err := p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
 			return false
 		}
@@ -96,7 +96,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		}
 		return true
 	})
-	p.result.More = p.result.Resume != nil
+	p.endAt(resume)
 	p.listSpans(slices.DeleteFunc(passes.all, func(d mvcc.SpanDelete) bool { return !isWanted(d.Writes[0]) }), barred)
 	return err
 }
