@@ -12,6 +12,18 @@
 
 **Tests.** `TestAQueryHoldsOnlySoManySpanDeletes` and `TestTooManySpanDeletesForAPlanCanStillBeSearched`.
 
-**Still open.** The bound is too high for the smallest nodes. An independent model's test of this fix undid a plain rewind past 490,000 span deletes, and nodes of 256 MiB peaked at 435 to 614 MiB.
-I had guessed 400 bytes a record from the first find, and retries of a page that outlasts its try probably build further copies. A lower bound would refuse repairs that the second release completes. The fix to try is to page the records.
-`TestUndoOfManySpanDeletesPassesTheMemoryLimit` is expected to fail, with `-tags long`.
+**That bound was too high.** An independent model's test of this fix undid a plain rewind past 490,000 span deletes, and nodes of 256 MiB peaked at 435 to 614 MiB.
+I had guessed 400 bytes a record. One takes 457, and about 650 with the page's own lists. Long keys counted for nothing.
+
+A page now keeps only the records that start first, and ends where the next one starts. The same undo peaks at 203 MiB. Records over one key, as a queue's trims are, cannot be paged, so they are bounded in bytes:
+115,000 short ones peak at 198 MiB, and 16,000 with a key of 4 KB at 189.
+
+| Option | Why not |
+|---|---|
+| Only a lower bound | It would refuse repairs that paging completes. |
+| Treat the page's end as the range's | A trim whose own rows lie beyond it could not stand for the later ones, and the planner would get rows times trims. |
+| Smaller records | They could lose about a third, which is not enough. |
+
+The tests are `TestAPageHoldsJustTheSpanDeletesThatStartBeforeItsEnd` and `TestSpanDeletesOverOneKeyAreBoundedInBytes`, and with `-tags long`, `TestUndoOfManySpanDeletesStaysWithinMemory` and `TestTrimsAreUndoneOrRefusedWithinMemory`.
+
+Each page reads all the records again, so that undo takes about 25 pages, and took 51 s on a crowded machine. A node of 256 MiB refuses a plan past about 120,000 trims of one queue, and one of 2 GiB past 1.2 million.

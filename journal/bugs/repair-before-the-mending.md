@@ -16,7 +16,9 @@ A cluster that has never split a range has mislaid nothing, and is not held up.
 
 **The first fix failed** `TestFoldersOpenWhole`: a repair that the upgrade had interrupted was refused as it resumed. Such a one now waits too.
 
-**What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release.
+**What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release (`TestOldCoordinatorRevivesErasedKeysDuringTheUpgrade` is expected to fail).
+The new nodes cannot close that. Old nodes may lead the meta range and every range concerned, and the new ones then only apply the log, where a refusal would make replicas differ.
+A new leader could refuse every repair that an old node fences, but that stops the harmless ones too, and covers only its own ranges. A new client could ask only new nodes, but an old one may take the job over.
 
 **Tests.** `TestNoRepairRevivesAKeyBeforeTheMending`. `TestMislaidSpanDeletesHoldAfterTheUpgrade` now repairs as soon as the last node has been restarted.
 
