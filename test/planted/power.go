@@ -12,6 +12,8 @@ import (
 var syncFaults = []fault{
 	{name: "acknowledging without fdatasync", edits: []edit{
 		{"storage/raftlog/writer.go", "synced = s.file.SyncData()", "synced = nil"},
+		// A mark that was synced would have the node refuse its log, which loses no write.
+		{"storage/raftlog/mark.go", "return m.file.SyncData()", "return nil"},
 	}},
 	ackBeforeSync,
 }
