@@ -1,11 +1,15 @@
 package main
 
 import (
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/ui/console"
 )
 
 // The nodes share this machine's wall clock, so it is cluster time that goes wrong: as a node would, the test tells one that it is later.
@@ -56,4 +60,41 @@ func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {
 	s.exits(1, "ebb clock step --yes").says("cannot step back")
 	s.run("ebb get k --as-of %s", before).says("v")
 	s.eventually("ebb clock 2>&1 | grep 'in doubt since'")
+}
+
+func TestConsoleOffersNoDateThatItWouldRefuse(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	s.run("ebb put k v")
+	picked := s.now()
+	offersTimestamp := func() bool {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.Endpoints()[0]+console.Path+"data?at="+picked, nil)
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		page, _ := io.ReadAll(resp.Body)
+		return strings.Contains(string(page), `class="when" name="at" value="`+picked+`"`)
+	}
+	s.run("sleep 5") // so that the moment lies before the doubt
+	for began := time.Now(); offersTimestamp(); { // as it may while nodes are slow to answer
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("with right clocks, the field has no date")
+		}
+	}
+	putTimeAhead(t, cluster.Endpoints()[0], time.Hour)
+	s.eventually("ebb clock --json | grep '\"agree\":false'")
+	if !offersTimestamp() {
+		t.Error("the field has a date, which is refused while the clocks disagree")
+	}
+}
+
+func TestAgeCountsFromTheCommandsStart(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put k old; sleep 1")
+	// The blank lines overfill the pipe, so the write comes after the command has started.
+	s.run("{ printf '%%200000s' | tr ' ' '\\n'; sleep 1; ebb put k new >&2; sleep 1; echo k; } | ebb rewind --keys-from - --to -1ms --yes")
+	s.run("ebb get k").says("old")
 }

@@ -40,15 +40,27 @@ func TestStrayMarksWidenNoRange(t *testing.T) {
 	s, _ := startCluster(t)
 	s.write("rows", "key,value\n[a,1\n[b]c,2\nk\u200b,3\n")
 	rewind := s.run("ebb import rows").suggested("ebb rewind")
-	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "\ty..zz", "a..\vb", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602"} {
+	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "\ty..zz", "a..\vb", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602",
+		"\x1b[0my..zz", "\by..zz", "y..z\t# note", "y..z ", "y ..z", "y..z\u00a0"} {
 		s.exits(2, "ebb scan --range '%s'", typed).says("remove it")
 		s.write("spans", "range "+typed+"\n")
 		s.exits(2, "ebb scan --spans-from spans").says("line 1", "remove it")
 	}
+	s.exits(2, "ebb scan --range 'y..z\r'").says("remove it")
 	s.run("ebb scan --range '[b]..[c]' --keys-only").prints("[b]c\n")
 	s.run(`ebb scan --quoted --range '"[".."[b"' --keys-only`).prints("[a\n")
 	s.run("%s --yes", rewind)
 	s.run("ebb scan --all --count").prints("0\n")
+}
+
+func TestJoinedFilesLoseNoKeyInSilence(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a 1; ebb put b 2")
+	s.write("first", "\ufeffa\r\n")
+	s.write("second", "\ufeffb\r\n")
+	s.exits(2, "cat first second | ebb scan --keys-from -").says("line 2", "byte order mark")
+	s.run("ebb scan --keys-from first --keys-from second --count").prints("2\n")
 }
 
 func TestOneColumnOfKeys(t *testing.T) {

@@ -78,8 +78,7 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	if _, err := parse(a.clock()); err != nil { // a typing mistake needs no cluster
 		return 0, err
 	}
-	began := time.Now()
-	now, err := view.ClockFor(ctx, a.client, string(t.typed), a.location())
+	now, err := view.ClockFor(ctx, a.client, string(t.typed), a.began, a.location())
 	if errors.Is(err, client.ErrClocksDisagree) {
 		err = fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp, as from `ebb activity` or `ebb history`: %w", t.name, t.typed, err)
 	}
@@ -87,7 +86,7 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 		return 0, err
 	}
 	if a.setClock(now); when.IsAge(string(t.typed)) { // which counts from when it was typed
-		a.skew += time.Since(began)
+		a.skew += time.Since(a.began)
 	}
 	return parse(now.Time())
 }

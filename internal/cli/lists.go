@@ -75,6 +75,8 @@ func eachLine(in io.Reader, each func(line string) error) (err error) {
 			err = errors.New(`the text is not UTF-8; write other bytes in double quotes, such as "a\xffb"`)
 		case strings.ContainsAny(strings.TrimRight(line, "\r"), "\r\x00"):
 			err = errors.New("it holds a lone carriage return or a zero byte; save the file as UTF-8, with Unix or Windows line endings")
+		case strings.HasPrefix(line, "\ufeff"):
+			err = errors.New("it starts with a byte order mark, as where two files were joined; give each file by itself, or remove the mark")
 		case strings.TrimSpace(line) != "":
 			err = each(line)
 		}

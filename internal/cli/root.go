@@ -47,6 +47,7 @@ type app struct {
 	tag          string // of the commands that write
 
 	client *client.Client // set by connected
+	began  time.Time      // which ages count from, however long the input takes
 	skew   time.Duration  // the cluster's clock minus this machine's, once syncClock has asked
 
 	changed   bool // see done
@@ -81,7 +82,7 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	signal.Notify(broken, syscall.SIGPIPE)
 	defer signal.Stop(broken)
 
-	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr}
+	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr, began: time.Now()}
 	root := a.root()
 	args = maskNumbers(root, args)
 	root.SetArgs(args)

@@ -24,3 +24,7 @@ Now each line is checked as it is read, by the rule that listings are written by
 or has an invisible character anywhere. Refusing every bracket would have broken keys such as `{tenant}/1`.
 The tests are `TestAHeaderIsNoticedHoweverFarDown` and `TestStrayMarksWidenNoRange`.
 A test of that fix in turn put a tab before a bound, as a cell cut from a table has. I had taken only spaces proper for spaces; now any white space counts.
+
+**Nor the third.** An independent model's test of the commands pasted a colour code before a bound, and every key below the range was rewound. I had counted format characters as invisible, and not control characters.
+A space or a carriage return at a bound's end moved it by one key. All are now refused. So is a line that starts with a byte order mark, as where two files were joined: its key had matched nothing, in silence
+(`TestJoinedFilesLoseNoKeyInSilence`). Commas after a bound are left as part of it. They can be seen, the preview repeats them, and keys do end in commas and semicolons.

@@ -207,8 +207,11 @@ func (v *visit) Typeable(at client.Timestamp) string {
 	if v.doubts == nil {
 		ctx, cancel := context.WithTimeout(v.ctx, time.Second)
 		defer cancel()
-		policy, _ := v.db.Policy(ctx) // without it, the date is still refused
-		v.doubts = &policy.Doubts
+		v.doubts = &[]client.Doubt{{}} // of all time
+		if v.db.CheckDate(ctx, v.now) == nil {
+			policy, _ := v.db.Policy(ctx) // without it, the date is still refused
+			v.doubts = &policy.Doubts
+		}
 	}
 	if slices.ContainsFunc(*v.doubts, func(d client.Doubt) bool { return d.Has(at) }) {
 		return at.String()
@@ -246,7 +249,7 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 	case when.IsNow(typed):
 		return v.db.Now(v.ctx)
 	}
-	now, err := view.ClockFor(v.ctx, v.db, typed, v.zone)
+	now, err := view.ClockFor(v.ctx, v.db, typed, time.Now(), v.zone)
 	if errors.Is(err, client.ErrClocksDisagree) {
 		err = fmt.Errorf("%s may name the wrong moment, so pick one on the timeline: %w", typed, err)
 	}

@@ -80,15 +80,16 @@ var closingBracket = map[rune]rune{'[': ']', '(': ')', '{': '}', '<': '>'}
 // strayMark describes what a range's bound has that typing or pasting may have left there, or returns "".
 func strayMark(bound string) string {
 	first, _ := utf8.DecodeRuneInString(bound)
+	last, _ := utf8.DecodeLastRuneInString(bound)
 	closing, opens := closingBracket[first]
 	switch {
 	case first == '`' || unicode.Is(unicode.Quotation_Mark, first):
 		return "starts with a quotation mark"
 	case opens && !strings.ContainsRune(bound, closing):
 		return "starts with a bracket that it does not close"
-	case unicode.IsSpace(first):
-		return "starts with a space"
-	case strings.ContainsFunc(bound, func(r rune) bool { return unicode.Is(unicode.Cf, r) }):
+	case unicode.IsSpace(first) || unicode.IsSpace(last):
+		return "starts or ends with a space"
+	case strings.ContainsFunc(bound, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }):
 		return "has an invisible character"
 	default:
 		return ""

@@ -8,9 +8,9 @@ import (
 	"github.com/ebbkv/ebb/internal/base/when"
 )
 
-// ClockFor returns the present by which to read what someone has typed. The error is client.ErrClocksDisagree
-// if that may name the wrong moment, because cluster time is or was wrong.
-func ClockFor(ctx context.Context, db *client.Client, typed string, zone *time.Location) (client.Timestamp, error) {
+// ClockFor returns the present by which to read what someone has typed. For an age, that is the moment when it was entered.
+// The error is client.ErrClocksDisagree if it may name the wrong moment, because cluster time is or was wrong.
+func ClockFor(ctx context.Context, db *client.Client, typed string, entered time.Time, zone *time.Location) (client.Timestamp, error) {
 	switch {
 	case when.IsDated(typed):
 		now, err := db.Clock(ctx)
@@ -25,7 +25,7 @@ func ClockFor(ctx context.Context, db *client.Client, typed string, zone *time.L
 		local := time.Now().In(zone)
 		if at, err := when.Parse(typed, local); err == nil {
 			age := local.Sub(time.UnixMicro(at))
-			then, err := db.Ago(ctx, age)
+			then, err := db.Ago(ctx, age+time.Since(entered))
 			return then.Add(age), err
 		}
 	}
