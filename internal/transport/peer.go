@@ -52,6 +52,7 @@ type peer struct {
 	conn    *conn
 	up      bool
 	down    *pb.Error // if set, why calls are refused
+	early   bool      // the dial that set down began before the pool knew its cluster
 	retired bool      // no longer in the pool
 	watched bool
 	used    time.Duration
@@ -135,7 +136,7 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 func (p *peer) refuse(req *pb.Request, size int) *pb.Error {
 	switch {
 	case p.down != nil:
-		return p.down
+		return p.whyDown()
 	case p.silence.overdue() && len(p.calls) > 0 && seeksLeader(req):
 		// A node this silent is losing its ranges. The calls that it has may wait on; new ones go to look for its heirs.
 		return p.pool.refusal(p.address, errSilent)
@@ -143,6 +144,14 @@ func (p *peer) refuse(req *pb.Request, size int) *pb.Error {
 		return pb.Errorf(pb.Code_OVERLOADED, "too many requests are waiting for %s", p.address)
 	}
 	return nil
+}
+
+// whyDown needs mu. What was a final refusal while the client sought its cluster may since have proved to be a stranger's.
+func (p *peer) whyDown() *pb.Error {
+	if p.early && p.pool.cluster.Load() != 0 {
+		return &pb.Error{Code: pb.Code_UNREACHABLE, Message: p.down.Message}
+	}
+	return p.down
 }
 
 // seeksLeader reports whether req is the first step of a read or a write, which its sender will try elsewhere.
@@ -172,15 +181,16 @@ func (p *peer) run() {
 			greeting.Role = pb.Greeting_PEER
 		}
 		c := p.conn // only this goroutine replaces it
+		early := p.pool.cluster.Load() == 0
 		refusal := p.pool.connect(c, p.address, greeting, p.welcomed)
 		leave()
 		if refusal != nil {
-			p.disconnect(refusal, true)
+			p.disconnect(refusal, true, early)
 			time.Sleep(p.pool.redialPause(now() - lost))
 		} else {
 			cause := p.serve(c)
 			lost = now()
-			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent))
+			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent), false)
 		}
 		if p.retire() {
 			return
@@ -229,15 +239,17 @@ func (p *peer) retire() bool {
 }
 
 // disconnect fails every call, and prepares the next connection. If down, it refuses new calls until that one is up.
-func (p *peer) disconnect(refusal *pb.Error, down bool) {
+func (p *peer) disconnect(refusal *pb.Error, down, early bool) {
 	p.mu.Lock()
 	failure := refusal
+	if down {
+		p.down, p.early = refusal, early
+		failure = p.whyDown()
+	}
 	if p.up {
 		failure = &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
 	}
-	if p.conn, p.up, p.silence.reads = newConn(p), false, 0; down {
-		p.down = refusal
-	}
+	p.conn, p.up, p.silence.reads = newConn(p), false, 0
 	p.failAll(failure)
 }
 

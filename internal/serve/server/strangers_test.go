@@ -42,11 +42,16 @@ func TestToAClientThatKnowsItsClusterAStrangerIsAnAbsentNode(t *testing.T) {
 		"TLS":                {transport.Config{}, startFront(t, ours.certs).address},
 		"a web server":       {transport.Config{}, web.Listener.Addr().String()},
 	} {
-		pool, answer := transport.NewPool(test.config), make(chan *pb.Error, 1)
-		pool.Send(test.address, &pb.Request{Cluster: 1, Op: &pb.Request_Now{Now: new(pb.Now)}}, func(resp *pb.Response) { answer <- resp.Error })
-		if err := <-answer; err.GetCode() != pb.Code_UNREACHABLE {
-			t.Errorf("%s: %v %v", name, err.GetCode(), err)
+		// A new client asks its endpoints before it knows its cluster.
+		for _, clusters := range [][]uint64{{1}, {0, 1}} {
+			pool, answer := transport.NewPool(test.config), make(chan *pb.Error, 1)
+			for _, cluster := range clusters {
+				pool.Send(test.address, &pb.Request{Cluster: cluster, Op: &pb.Request_Now{Now: new(pb.Now)}}, func(resp *pb.Response) { answer <- resp.Error })
+				if err := <-answer; (err.GetCode() == pb.Code_UNREACHABLE) != (cluster != 0) {
+					t.Errorf("%s, naming cluster %d of %v: %v %v", name, cluster, clusters, err.GetCode(), err)
+				}
+			}
+			pool.Close()
 		}
-		pool.Close()
 	}
 }
