@@ -13,12 +13,17 @@ import (
 )
 
 // versionLag is how long after the last node's upgrade the cluster version may take to move.
-const versionLag = 3 * time.Second
+// restartLag also allows for the nodes of a cluster that starts together.
+const versionLag, restartLag = 3 * time.Second, 20 * time.Second
 
 // waitsForMending reports whether a job that needs the mending should wait for it, and not be refused. That follows the last node's
-// upgrade within seconds. Before that, a job waits only until it can tell, or if a restart has interrupted it.
+// upgrade within seconds. Before that, a job waits only until it can tell, since the upgrade's next step waits for the job.
 func (c *coordinator) waitsForMending() bool {
-	return c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.takeovers > 0 || c.cfg.Clock.Now()-c.job.Requested < versionLag.Microseconds()
+	until := c.job.Requested + versionLag.Microseconds()
+	if n := len(c.job.Setbacks); c.takeovers > 0 && n > 0 { // the last is the takeover, or the first wait since
+		until = c.job.Setbacks[n-1].At + restartLag.Microseconds()
+	}
+	return c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.cfg.Clock.Now() < until
 }
 
 // DoubtMislaid gives each span delete that a split of the second release mislaid, as its UnsureUntil, the last rewind that should

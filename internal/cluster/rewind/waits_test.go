@@ -20,3 +20,16 @@ func TestAJobWaitsForAVersionThatMayBeAboutToMove(t *testing.T) {
 		}
 	}
 }
+
+// The upgrade's next step waits until no rewind is stuck.
+func TestAnInterruptedJobDoesNotWaitForTheUpgradeForEver(t *testing.T) {
+	clock := hlc.New(sched.Real)
+	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}}
+	jobs := &Jobs{cfg: Config{Clock: clock, Policy: func() *pb.Policy { return policy }}}
+	for since, want := range map[time.Duration]bool{5 * time.Second: true, time.Minute: false} {
+		job := &pb.Job{Requested: clock.Now() - time.Hour.Microseconds(), Setbacks: []*pb.Setback{{At: clock.Now() - since.Microseconds()}}}
+		if got := (&coordinator{Jobs: jobs, job: job, takeovers: 1}).waitsForMending(); got != want {
+			t.Errorf("%v after the takeover, whether it waits is %t", since, got)
+		}
+	}
+}
