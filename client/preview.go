@@ -157,8 +157,22 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
 	// If the pin is refused, the ranges decide whether the history can be read.
-	p.pin, _ = c.router.Hold(ctx, "preview", keys.Normalize(slices.Concat(meant.Spans, meant.Leave)), meant.To)
+	all := keys.Normalize(slices.Concat(meant.Spans, meant.Leave))
+	if p.pin, err = c.router.Hold(ctx, "preview", all, meant.To); pb.Is(err, pb.Code_TOO_OLD) && len(meant.Leave) > 0 {
+		p.holdUnderPins(ctx, all)
+	}
 	return p, nil
+}
+
+// holdUnderPins pins what people's pins hold of some keys, if that is all but left ones. The rewind can do without the history of those.
+func (p *Preview) holdUnderPins(ctx context.Context, all []*pb.Span) {
+	c, meant := p.client, p.meant
+	resp, _ := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}}) // without it there is no pin, as after any refusal
+	held := keys.Common(all, keys.PinnedFor(resp.GetPolicy().GetPins(), meant.switched, meant.Leave, meant.To))
+	if len(held) > 0 && len(keys.Subtract(meant.switched, held)) == 0 {
+		p.pin.Release()
+		p.pin, _ = c.router.Hold(ctx, "preview", held, meant.To)
+	}
 }
 
 func (p *Preview) compute(ctx context.Context) error {

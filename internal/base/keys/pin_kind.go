@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -31,4 +32,17 @@ func PinnedByName(pins []*pb.Pin, at int64) []*pb.Span {
 		}
 	}
 	return Normalize(spans)
+}
+
+// PinnedFor is PinnedByName for a rewind that switches some spans and leaves others. A job or a preview that could not pin its
+// left keys took its pin under people's, and that pin stands for them once they are released.
+func PinnedFor(pins []*pb.Pin, switched, leave []*pb.Span, to int64) []*pb.Span {
+	held := PinnedByName(pins, to)
+	for _, pin := range pins {
+		kind := PinKind(pin.Name)
+		if (kind == RewindPin || kind == PreviewPin) && pin.At == to && len(Subtract(leave, pin.Spans)) > 0 && len(Subtract(switched, pin.Spans)) == 0 {
+			held = Normalize(slices.Concat(held, pin.Spans))
+		}
+	}
+	return held
 }

@@ -91,18 +91,10 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 	return 0, nil
 }
 
-// pinned returns the keys whose history people's pins hold back to the rewind's To. A job that could not pin its left keys
-// was recorded under such pins, and its own pin stands for them once they are released.
+// pinned returns the keys whose history pins hold back to the rewind's To.
 func (p *Plan) pinned() []*pb.Span {
 	if p.env.Policy == nil {
 		return nil
 	}
-	pins := p.env.Policy().GetPins()
-	held := keys.PinnedByName(pins, p.To)
-	for _, pin := range pins {
-		if keys.PinKind(pin.Name) == keys.RewindPin && pin.At == p.To && len(keys.Subtract(p.Leave, pin.Spans)) > 0 && len(keys.Subtract(p.Spans, pin.Spans)) == 0 {
-			held = keys.Normalize(slices.Concat(held, pin.Spans))
-		}
-	}
-	return held
+	return keys.PinnedFor(p.env.Policy().GetPins(), p.Spans, p.Leave, p.To)
 }

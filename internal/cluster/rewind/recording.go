@@ -44,7 +44,8 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	pin := &pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User}
 	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 {
 		// Someone who has pinned the keys to rewind can do without the history of those left.
-		named, switched := keys.PinnedByName(j.cfg.Policy().GetPins(), job.To), keys.Subtract(plan.Spans, job.Leave)
+		switched := keys.Subtract(plan.Spans, job.Leave)
+		named := keys.PinnedFor(j.cfg.Policy().GetPins(), switched, job.Leave, job.To)
 		if len(keys.Subtract(switched, named)) == 0 {
 			pin.Spans = keys.Common(pinned, named)
 			if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) { // the policy may still have a pin of left keys that has been released

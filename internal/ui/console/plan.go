@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -141,6 +142,9 @@ func (v *visit) hold(p *client.Preview) *moment {
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
 	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), slices.Concat(p.Spans, p.Plan.Leave), p.To, previewLife)
+	if errors.Is(err, client.ErrTooOld) && len(p.Plan.Leave) > 0 { // the preview has done without the left keys' history
+		pin, err = v.db.Pin(ctx, v.pinName(p.Plan), view.Without(p.Spans, p.Plan.Leave), p.To, previewLife)
+	}
 	if err != nil {
 		return nil
 	}

@@ -114,6 +114,18 @@ func Covers(these, those []client.Span) bool {
 	return len(keys.Subtract(wireSpans(those), wireSpans(these))) == 0
 }
 
+// Without returns the keys of these that are not in those.
+func Without(these, those []client.Span) (rest []client.Span) {
+	for _, s := range keys.Subtract(wireSpans(these), wireSpans(those)) {
+		span := client.Span{Start: s.Start, End: s.End}
+		if len(s.Start)+len(s.End) == 0 {
+			span = client.All()
+		}
+		rest = append(rest, span)
+	}
+	return rest
+}
+
 func wireSpans(spans []client.Span) []*pb.Span {
 	set := make([]*pb.Span, len(spans))
 	for i, s := range spans {
