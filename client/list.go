@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"iter"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -129,13 +130,17 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 	return pieces, &pb.KeyList{Pieces: uint32(len(pieces)), Keys: uint64(len(l.keys)), Digest: digest.Sum(nil)}, nil
 }
 
-// keepWithinPins cuts a start's spans down to the pins that hold all of its list, if any do. The keys between those may have lost their history.
+// keepWithinPins cuts a start's spans down to the pins that hold all of its list, if any do. The keys between those may have lost
+// their history, or lose it before an undo, which later pins are enough for.
 func (c *Client) keepWithinPins(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	pinned := keys.Common(start.Spans, keys.PinnedByName(resp.GetPolicy().GetPins(), start.To))
-	lacks := func(key []byte) bool { return !keys.Has(pinned, key) && !keys.Has(start.Leave, key) }
-	if len(keys.Subtract(pinned, start.Leave)) > 0 && len(pinned) <= keys.MaxRewindSpans && !slices.ContainsFunc(l.keys, lacks) {
-		start.Spans = pinned
+	for _, at := range []int64{start.To, math.MaxInt64} {
+		pinned := keys.Common(start.Spans, keys.PinnedByName(resp.GetPolicy().GetPins(), at))
+		lacks := func(key []byte) bool { return !keys.Has(pinned, key) && !keys.Has(start.Leave, key) }
+		if len(keys.Subtract(pinned, start.Leave)) > 0 && len(pinned) <= keys.MaxRewindSpans && !slices.ContainsFunc(l.keys, lacks) {
+			start.Spans = pinned
+			break
+		}
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // outliveWindow returns once a time has left the window, and the ranges have given up a key's history at it.
@@ -147,35 +146,33 @@ func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
 	s.same(s.rows(client.Current), "[0=due 1=due 2=7]")
 }
 
-func TestPinningEachListedKeyAtTheCommitKeepsTheUndo(t *testing.T) {
-	if err := undoListUnderPins(t, func(done client.Rewind) client.Timestamp { return done.At }); err != nil {
-		t.Error(err)
+func TestPinningEachListedKeyKeepsTheUndo(t *testing.T) {
+	for _, when := range []string{"at the commit", "at its time", "from the earliest", "beforehand"} {
+		t.Run(when, func(t *testing.T) {
+			s, _ := ownCluster(t, nil)
+			plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
+			for i := range client.MaxRewindSpans + 1 {
+				plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+			}
+			pin := func(from client.Timestamp) {
+				for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
+					_, err := s.Pin(ctx, fmt.Sprint("half", i), half, from, time.Hour)
+					s.ok(err)
+				}
+			}
+			if paid := s.txn("app", s.putOf(0, "paid")); when == "beforehand" {
+				pin(paid)
+			}
+			done := s.rewind(plan)
+			if from, after := map[string]client.Timestamp{"at the commit": done.At, "at its time": done.To, "from the earliest": 0}[when]; after {
+				pin(from)
+			}
+			s.outliveWindow(s.key(1), done.At)
+			_, err := s.Undo(ctx, done.ID, "")
+			s.ok(err)
+			s.same(s.rows(client.Current), "[0=paid]")
+		})
 	}
-}
-
-func TestEarlierPinOfEachListedKeyLosesTheUndo(t *testing.T) {
-	knownbug.Shows(t, "older than", undoListUnderPins(t, func(done client.Rewind) client.Timestamp { return done.To }))
-}
-
-// undoListUnderPins rewinds a long list, pins each of its keys from some time, and undoes the rewind once it has left the window.
-func undoListUnderPins(t *testing.T, from func(client.Rewind) client.Timestamp) error {
-	s, _ := ownCluster(t, nil)
-	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
-	for i := range client.MaxRewindSpans + 1 {
-		plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
-	}
-	s.txn("app", s.putOf(0, "paid"))
-	done := s.rewind(plan)
-	for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
-		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, from(done), time.Hour)
-		s.ok(err)
-	}
-	s.outliveWindow(s.key(1), done.At)
-	_, err := s.Undo(ctx, done.ID, "")
-	if err == nil {
-		s.same(s.rows(client.Current), "[0=paid]")
-	}
-	return err
 }
 
 func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {

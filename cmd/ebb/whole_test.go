@@ -100,13 +100,19 @@ func TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds(t *testing.T) {
 	s.run("ebb undo 1 --yes; ebb get a/invoice | grep -x 30")
 }
 
-// The pin comes too late to hold the transaction. A rewind that goes back less far cannot have had any of it.
+// pinTooLate pins a/ once only the commit is left of its history, and the other tenant's rewind to a time has left the window.
+func (s *shell) pinTooLate(commit, to string) {
+	s.run("ebb pin add preview/bridge --prefix a/ --at $((%s - 1))", commit) // only a named pin keeps more than it says
+	s.outliveOtherTenant(to)
+	s.run("ebb pin add late --prefix a/ --at %s; ebb pin release preview/bridge", commit)
+}
+
+// A rewind that goes back less far cannot have had any of the transaction.
 func TestLatePinKeepsAnUndoBesideRewindsOfLaterWrites(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	_, commit := s.rewindBesideATenant()
-	s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
-	s.outliveOtherTenant(s.now())
+	s.pinTooLate(commit, s.now())
 	s.run("ebb undo 1 --yes; ebb get a/invoice | grep -x 30")
 }
 
@@ -116,6 +122,7 @@ func (s *shell) undoOnceCollected() error {
 	if said := s.run("ebb undo 1 --yes 2>&1 || true").stdout; strings.Contains(said, "history is gone") {
 		return errors.New(said)
 	}
+	s.run("ebb get a/invoice").prints("30\n")
 	return nil
 }
 
@@ -123,19 +130,39 @@ func TestLatePinLosesAnUndoToAnotherTenantsRewind(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	before, commit := s.rewindBesideATenant()
-	s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
-	s.outliveOtherTenant(before)
+	s.pinTooLate(commit, before)
 	knownbug.Shows(t, "a later rewind may have switched", s.undoOnceCollected())
 }
 
-// A pin has one time for all its spans, so one without the history costs the others theirs.
-func TestWiderPinAtACommitLosesAnUndo(t *testing.T) {
+// Each pin starts after the transaction, but comes while that can still be read.
+func TestPinKeepsTheTransactionsThatAnUndoNeeds(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t)
-	before, commit := s.rewindBesideATenant()
-	s.run("ebb pin add incident --prefix a/ --at %s; ebb pin add other --prefix z/ --at $((%s - 1))", before, commit)
-	s.outliveOtherTenant(before)
-	s.run("ebb pin add narrow --prefix a/ --at %s; ebb pin add wide --prefix a/ --prefix z/ --at %[1]s", commit)
-	s.run("ebb pin release incident; ebb undo 1 --dry-run; ebb pin release narrow")
-	knownbug.Shows(t, "a later rewind may have switched", s.undoOnceCollected())
+	for name, scene := range map[string]func(*shell){
+		"before the commit": func(s *shell) {
+			before, commit := s.rewindBesideATenant()
+			s.run("ebb pin add late --prefix a/ --at $((%s - 1))", commit)
+			s.outliveOtherTenant(before)
+		},
+		"added before the rewind": func(s *shell) {
+			before := s.now()
+			s.run("ebb txn put a/invoice 30 put a/account 30; ebb put a/account 31; ebb put b/x 1")
+			s.run("ebb pin add first --prefix a/ --at %s; ebb rewind --prefix a/invoice --to %s --yes", s.now(), before)
+			s.outliveOtherTenant(before)
+		},
+		"with a span that has lost that time": func(s *shell) {
+			before, commit := s.rewindBesideATenant()
+			s.run("ebb pin add incident --prefix a/ --at %s; ebb pin add other --prefix z/ --at $((%s - 1))", before, commit)
+			s.outliveOtherTenant(before)
+			s.run("ebb pin add wide --prefix a/ --prefix z/ --at %s; ebb pin release incident", commit)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := startCluster(t)
+			scene(s)
+			if err := s.undoOnceCollected(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -20,8 +20,19 @@ type PinIndex struct {
 const unpinned = math.MaxInt64
 
 // IndexPins returns the index of some pins.
-func IndexPins(pins []*pb.Pin) (x PinIndex) {
-	pins = slices.SortedStableFunc(slices.Values(pins), func(a, b *pb.Pin) int { return cmp.Compare(a.At, b.At) })
+func IndexPins(pins []*pb.Pin) PinIndex {
+	x := indexPins(pins, (*pb.Pin).GetAt)
+	if slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return pin.KeepsFrom != 0 }) {
+		x.oldest = indexPins(pins, KeptFrom).oldest
+	}
+	return x
+}
+
+// KeptFrom returns the time from which a pin holds collection back.
+func KeptFrom(pin *pb.Pin) int64 { return min(pin.At, cmp.Or(pin.KeepsFrom, pin.At)) }
+
+func indexPins(pins []*pb.Pin, from func(*pb.Pin) int64) (x PinIndex) {
+	pins = slices.SortedStableFunc(slices.Values(pins), func(a, b *pb.Pin) int { return cmp.Compare(from(a), from(b)) })
 	starts := [][]byte{nil}
 	for _, pin := range pins {
 		for _, span := range pin.Spans {
@@ -43,7 +54,7 @@ func IndexPins(pins []*pb.Pin) (x PinIndex) {
 		return i
 	}
 	for _, pin := range pins {
-		owner := &pb.Pin{Name: pin.Name, At: pin.At}
+		owner := &pb.Pin{Name: pin.Name, At: from(pin)}
 		x.oldest = append(x.oldest, owner)
 		for _, span := range pin.Spans {
 			first, end := pieces(starts, span)
@@ -97,5 +108,5 @@ func (x PinIndex) From(spans []*pb.Span, edge int64) (from int64) {
 	return min(from, edge)
 }
 
-// Oldest returns the pins, each with only the keys for which it is the oldest. So no two of their spans overlap.
+// Oldest returns the pins, each at its KeptFrom and with only the keys for which it is the oldest. So no two of their spans overlap.
 func (x PinIndex) Oldest() []*pb.Pin { return x.oldest }

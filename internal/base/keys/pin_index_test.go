@@ -47,3 +47,11 @@ func TestPinIndexEqualsAskingEachPinOfEachKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinKeepsMoreThanItLetsBeRead(t *testing.T) {
+	spans := []*pb.Span{Prefix([]byte("a"))}
+	index := IndexPins([]*pb.Pin{{Spans: spans, At: 5}, {Spans: spans, At: 7, KeepsFrom: 3}})
+	if from, oldest := index.From(spans, 9), index.Oldest(); from != 5 || len(oldest) != 1 || oldest[0].At != 3 {
+		t.Errorf("the keys can be read from %d, and are kept by %v", from, oldest)
+	}
+}

@@ -33,7 +33,8 @@ func (tx *Tx) DropPin(name string) { tx.Delete(pinPrefix + name) }
 // PutPin adds a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns it. A pin with no
 // timestamp holds all that is still readable. If there is a pin of that name, it is extended: it goes on to
 // hold the keys of both, from the earlier timestamp to the later expiry. Nil rights allow anything.
-func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
+// It holds the keys of also too, if it can do so from the same time.
+func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights, also ...*pb.Span) (*pb.Pin, error) {
 	if ttl < 0 || ttl > longestSetting {
 		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
 	}
@@ -47,7 +48,7 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		if err != nil {
 			return err
 		}
-		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner}
+		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner, KeepsFrom: pin.KeepsFrom}
 		if pin.At == 0 {
 			if wanted.At, err = tx.readableFrom(w, slices.Concat(pin.Spans, old.GetPin().GetSpans()), pin.Name); err != nil {
 				return err
@@ -56,15 +57,26 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		if ttl > 0 {
 			wanted.Expires = w.now + ttl.Microseconds()
 		}
-		if old == nil {
-			stored.Pin, err = tx.putPin(w, wanted, 0)
-		} else {
-			stored.Pin, err = tx.extendPin(w, old, wanted)
+		put := func(spans []*pb.Span) (*pb.Pin, error) {
+			wanted.Spans = spans
+			if old == nil {
+				return tx.putPin(w, wanted, 0)
+			}
+			return tx.extendPin(w, old, wanted)
 		}
+		if len(also) > 0 {
+			if stored.Pin, err = put(keys.Normalize(slices.Concat(pin.Spans, also))); !LacksHistory(err) && !pb.Is(err, pb.Code_LIMIT) {
+				return err
+			}
+		}
+		stored.Pin, err = put(pin.Spans)
 		return err
 	})
 	return stored.Pin, err
 }
+
+// LacksHistory reports whether PutPin has failed because some of the keys cannot be read at the pin's time.
+func LacksHistory(err error) bool { return pb.Is(err, pb.Code_TOO_OLD) || pb.Is(err, pb.Code_CONFLICT) }
 
 // readableFrom returns the oldest time that a pin of some name could hold spans from: the window's edge, unless other pins cover them all.
 func (tx *Tx) readableFrom(w window, spans []*pb.Span, name string) (int64, error) {
@@ -101,6 +113,7 @@ func (tx *Tx) peekPins() (_ []Entry, err error) {
 func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
 	old := record.Pin
 	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: wanted.Owner}
+	both.KeepsFrom = min(keys.KeptFrom(old), keys.KeptFrom(wanted))
 	if old.Expires != 0 && wanted.Expires != 0 {
 		both.Expires = max(old.Expires, wanted.Expires)
 	}
@@ -110,6 +123,18 @@ func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin
 			old.Name, hlc.Format(old.At))
 	}
 	return stored, err
+}
+
+// KeepUnderPin lowers the KeepsFrom of a pin, if it is still there and meets some spans. It needs pb.Version3.
+func (db *DB) KeepUnderPin(ctx context.Context, name string, spans []*pb.Span, from int64) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		r, err := tx.pinToChange(name, nil)
+		if err == nil && r != nil && from < keys.KeptFrom(r.Pin) && keys.Meet(r.Pin.Spans, spans) {
+			r.Pin.KeepsFrom = from
+			tx.PutMessage(pinPrefix+name, r)
+		}
+		return err
+	})
 }
 
 // pinToChange returns the pin of a name, or nil. Only its owner, or an administrator of its keys, may change it.
@@ -170,6 +195,9 @@ func (tx *Tx) peekWindow() (window, error) {
 // putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
 func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	stored := &pb.Pin{Name: pin.Name, At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
+	if pin.KeepsFrom < pin.At {
+		stored.KeepsFrom = pin.KeepsFrom
+	}
 	var held []*pb.Span // widening must not claim keys whose history may be gone
 	var err error
 	if earliest := w.edgeFor(pin.Name); pin.At >= earliest {

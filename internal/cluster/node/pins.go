@@ -53,22 +53,22 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	return stored, m.publish(ctx, err)
 }
 
-// putLastingPin holds at a rewind's commit all that its undo needs, if that history is still there.
+// putLastingPin also holds what the undos of rewinds from the pin's time on need, if that history is still there.
 func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights) (*pb.Pin, error) {
-	if pin.At == 0 {
-		return records.PutPin(ctx, pin, ttl, rights)
-	}
 	needs, err := m.jobs.UndoNeeds(ctx, pin, rights)
 	if err != nil {
 		return nil, err
 	}
-	for _, need := range needs {
-		stored, err := records.PutPin(ctx, &pb.Pin{Name: pin.Name, Spans: need.Spans, At: need.At, Owner: pin.Owner}, ttl, rights)
-		if !pb.Is(err, pb.Code_TOO_OLD) && !pb.Is(err, pb.Code_CONFLICT) { // either says that history has gone
+	put := func(held *pb.Pin) (*pb.Pin, error) {
+		wanted := &pb.Pin{Name: pin.Name, Spans: held.Spans, At: held.At, Owner: pin.Owner, KeepsFrom: needs.KeepsFrom}
+		return records.PutPin(ctx, wanted, ttl, rights, needs.Outlines...)
+	}
+	for _, held := range needs.Instead {
+		if stored, err := put(held); !meta.LacksHistory(err) {
 			return stored, err
 		}
 	}
-	return records.PutPin(ctx, pin, ttl, rights)
+	return put(pin)
 }
 
 func (m *member) dropPin(ctx context.Context, req *pb.Request, drop *pb.DropPin) error {

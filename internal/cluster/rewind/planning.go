@@ -61,8 +61,10 @@ func (c *coordinator) prepare() bool {
 	}
 	if err != nil {
 		c.giveUp(attempt, err)
+		return false
 	}
-	return err == nil
+	c.keepUnderPins(c.job, c.asked)
+	return true
 }
 
 // checkMatch fails a job that finds nothing, if there was no time to tell before it was recorded.
