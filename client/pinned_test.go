@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // outliveWindow returns once a time has left the window, and the ranges have given up a key's history at it.
@@ -147,32 +148,56 @@ func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
 }
 
 func TestPinningEachListedKeyKeepsTheUndo(t *testing.T) {
-	for _, when := range []string{"at the commit", "at its time", "from the earliest", "beforehand"} {
-		t.Run(when, func(t *testing.T) {
-			s, _ := ownCluster(t, nil)
-			plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
-			for i := range client.MaxRewindSpans + 1 {
-				plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+	for name, pins := range map[string]listPins{
+		"at the commit":     {from: func(done client.Rewind) client.Timestamp { return done.At }},
+		"at its time":       {from: func(done client.Rewind) client.Timestamp { return done.To }},
+		"from the earliest": {from: func(client.Rewind) client.Timestamp { return 0 }},
+		"beforehand":        {first: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := undoListUnderPins(t, pins); err != nil {
+				t.Error(err)
 			}
-			pin := func(from client.Timestamp) {
-				for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
-					_, err := s.Pin(ctx, fmt.Sprint("half", i), half, from, time.Hour)
-					s.ok(err)
-				}
-			}
-			if paid := s.txn("app", s.putOf(0, "paid")); when == "beforehand" {
-				pin(paid)
-			}
-			done := s.rewind(plan)
-			if from, after := map[string]client.Timestamp{"at the commit": done.At, "at its time": done.To, "from the earliest": 0}[when]; after {
-				pin(from)
-			}
-			s.outliveWindow(s.key(1), done.At)
-			_, err := s.Undo(ctx, done.ID, "")
-			s.ok(err)
-			s.same(s.rows(client.Current), "[0=paid]")
 		})
 	}
+}
+
+func TestPinsOnBothSidesOfAListedRewindLoseTheUndo(t *testing.T) {
+	knownbug.Shows(t, "older than", undoListUnderPins(t, listPins{first: 1, from: func(done client.Rewind) client.Timestamp { return done.At }}))
+}
+
+// listPins says how many of a list's three parts are pinned before its rewind, and from when the others are.
+type listPins struct {
+	first int
+	from  func(client.Rewind) client.Timestamp
+}
+
+// undoListUnderPins rewinds a long list, pins each of its keys, and undoes the rewind once it has left the window.
+func undoListUnderPins(t *testing.T, pins listPins) error {
+	s, _ := ownCluster(t, nil)
+	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
+	for i := range client.MaxRewindSpans + 1 {
+		plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+	}
+	parts := slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/3))
+	pin := func(i int, from client.Timestamp) {
+		_, err := s.Pin(ctx, fmt.Sprint("part", i), parts[i], from, time.Hour)
+		s.ok(err)
+	}
+	paid := s.txn("app", s.putOf(0, "paid"))
+	for i := range pins.first {
+		pin(i, paid)
+	}
+	done := s.rewind(plan)
+	for i := pins.first; i < len(parts); i++ {
+		pin(i, pins.from(done))
+	}
+	s.outliveWindow(s.key(1), done.At)
+	_, err := s.Undo(ctx, done.ID, "")
+	if err == nil {
+		s.same(s.rows(client.Current), "[0=paid]")
+	}
+	return err
 }
 
 func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {
