@@ -14,7 +14,7 @@ A cluster that has never split a range has mislaid nothing, and is not held up.
 | Refuse only in ranges that split after the deletion | The second release recorded no time for a split, and takes its range ids in blocks. |
 | Each node serves no plan until its own records are mended | The replica that lacks a record may be on another node than the one that has it. |
 
-**The first fix failed** `TestFoldersOpenWhole`: a repair that the upgrade had interrupted was refused as it resumed. Such a one now waits too.
+**The first fix failed** `TestFoldersOpenWhole`: a repair that the upgrade had interrupted was refused as it resumed. Such a one now waits too, [for a while](interrupted-repair-holds-up-the-upgrade.md).
 
 **What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release (`TestOldCoordinatorRevivesErasedKeysDuringTheUpgrade` is expected to fail).
 The new nodes cannot close that. Old nodes may lead the meta range and every range concerned, and the new ones then only apply the log, where a refusal would make replicas differ.
