@@ -15,7 +15,9 @@ func quick(t *testing.T) options {
 	if testing.Short() {
 		t.Skip("it only drives other processes")
 	}
-	t.Parallel()
+	if runtime.GOMAXPROCS(0) >= 4 { // a cluster and its traffic keep two cores busy
+		t.Parallel()
+	}
 	o := defaults()
 	o.seed, o.binary = rand.Uint64N(1e9), devtest.Binary(t)
 	// The round outlasts the longest wait for its first fault.
