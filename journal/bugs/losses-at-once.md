@@ -33,3 +33,6 @@ A later call only counts its node as lost, so it is refused just if one of its r
 If a call dies and is not repeated, and its node returns, the notice stays. A neighbour of that node can then be given up only once its replicas have been rebuilt.
 
 **A swap.** The guard also counted only the voters that a move would end with, though a quorum needs the old majority too until it is over. It now uses the quorum rule of Raft's own group. An independent model suspected that from reading, and `TestLossCountsBothMajoritiesOfASwap` shows it.
+
+**Later tests.** `TestRacingLossesLeaveEveryMajority` races two losses that each pass alone. The notices and the check at the commit each stop it, and with neither both pass.
+Only the check at the commit sees a loss that gave no notice, as one with `--abandon-ranges`. `TestLossIsCheckedAgainAsItCommits` fails without it.

@@ -6,9 +6,9 @@
 
 **Cause.** A node sends each [mislaid span delete](mislaid-span-deletes-outlive-the-upgrade.md) until every range with its keys has logged it. A dead range never does.
 
-**Fix.** The node leaves out the keys that can never be served again (`node/abandoned.go`). Its cached routes will not do for that: two of an old route's nodes may have been lost one after the other,
-and leaving out a sound range would revive deleted keys. So every node must answer, four times in 4.5 s, and each time the keys must be unreported or in a range whose majority is lost.
+**Fix.** The node leaves out the keys that [the meta range has recorded as abandoned](abandoned-range-holds-other-work-up.md). Its cached routes will not do for that: two of an old route's nodes may have been lost one after the other,
+and leaving out a sound range would revive deleted keys. At first each node took a census of its own.
 
 **Test.** `TestMendingEndsBesideAnAbandonedRange`, on the released build.
 
-**Cost.** In a cluster with a lost node, a node that has such records asks every node for its ranges before each attempt. Status still does not name an unfinished mending.
+**Cost.** Status still does not name an unfinished mending.

@@ -31,6 +31,9 @@ var faults = []fault{
 		{"cluster/control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
 		{"cluster/control/duties.go", " || l.countsReplicas(n)", ""}, // a second guard against the same
 	}},
+	{name: "a loss is not checked again as it commits", unit: "TestLossIsCheckedAgainAsItCommits", edits: []edit{
+		{"cluster/node/lost.go", "return checkSpare(id, held, nodes, nil)", "return nil"},
+	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
 		{"replication/consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
 	}},

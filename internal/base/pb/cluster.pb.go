@@ -125,7 +125,7 @@ func (x Lookup_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lookup_Source.Descriptor instead.
 func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Problem_Kind int32
@@ -147,6 +147,7 @@ const (
 	Problem_FRAGILE              Problem_Kind = 13
 	Problem_LINK_FAILING         Problem_Kind = 14
 	Problem_CERTIFICATE_EXPIRING Problem_Kind = 15
+	Problem_RANGE_ABANDONED      Problem_Kind = 16
 )
 
 // Enum value maps for Problem_Kind.
@@ -168,6 +169,7 @@ var (
 		13: "FRAGILE",
 		14: "LINK_FAILING",
 		15: "CERTIFICATE_EXPIRING",
+		16: "RANGE_ABANDONED",
 	}
 	Problem_Kind_value = map[string]int32{
 		"RANGE_UNAVAILABLE":    0,
@@ -186,6 +188,7 @@ var (
 		"FRAGILE":              13,
 		"LINK_FAILING":         14,
 		"CERTIFICATE_EXPIRING": 15,
+		"RANGE_ABANDONED":      16,
 	}
 )
 
@@ -213,7 +216,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -599,7 +602,9 @@ type Policy struct {
 	// In order.
 	Doubts []*Doubt `protobuf:"bytes,13,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Only in an answer: the node could not read the meta range, and gives what it last heard.
-	Stale         bool `protobuf:"varint,15,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,15,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The set of keys whose ranges can never serve again. It came with cluster version 3.
+	Abandoned     []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +688,58 @@ func (x *Policy) GetStale() bool {
 	return false
 }
 
+func (x *Policy) GetAbandoned() []*Span {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+// Abandoned is how the meta range stores Policy.abandoned.
+type Abandoned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandoned) Reset() {
+	*x = Abandoned{}
+	mi := &file_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandoned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandoned) ProtoMessage() {}
+
+func (x *Abandoned) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
+func (*Abandoned) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Abandoned) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Hello is answered by any node, joined or not.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -692,7 +749,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +761,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +774,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type HelloResult struct {
@@ -735,7 +792,7 @@ type HelloResult struct {
 
 func (x *HelloResult) Reset() {
 	*x = HelloResult{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +804,7 @@ func (x *HelloResult) String() string {
 func (*HelloResult) ProtoMessage() {}
 
 func (x *HelloResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +817,7 @@ func (x *HelloResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResult.ProtoReflect.Descriptor instead.
 func (*HelloResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HelloResult) GetCluster() uint64 {
@@ -821,7 +878,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +890,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +903,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Init) GetAddresses() []string {
@@ -899,7 +956,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +968,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +981,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lookup) GetSpan() *Span {
@@ -976,7 +1033,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1045,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1058,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookupResult) GetCluster() uint64 {
@@ -1049,7 +1106,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1118,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1131,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1093,7 +1150,7 @@ type Now struct {
 
 func (x *Now) Reset() {
 	*x = Now{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1162,7 @@ func (x *Now) String() string {
 func (*Now) ProtoMessage() {}
 
 func (x *Now) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1175,7 @@ func (x *Now) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Now.ProtoReflect.Descriptor instead.
 func (*Now) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 // Configure changes the non-zero settings and returns the policy.
@@ -1133,7 +1190,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1202,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1215,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configure) GetSettings() *Settings {
@@ -1189,7 +1246,7 @@ type PutPin struct {
 
 func (x *PutPin) Reset() {
 	*x = PutPin{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1258,7 @@ func (x *PutPin) String() string {
 func (*PutPin) ProtoMessage() {}
 
 func (x *PutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1271,7 @@ func (x *PutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPin.ProtoReflect.Descriptor instead.
 func (*PutPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutPin) GetPin() *Pin {
@@ -1257,7 +1314,7 @@ type PinRights struct {
 
 func (x *PinRights) Reset() {
 	*x = PinRights{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1326,7 @@ func (x *PinRights) String() string {
 func (*PinRights) ProtoMessage() {}
 
 func (x *PinRights) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1339,7 @@ func (x *PinRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
 func (*PinRights) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinRights) GetUser() string {
@@ -1310,7 +1367,7 @@ type DropPin struct {
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1379,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1392,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DropPin) GetName() string {
@@ -1367,7 +1424,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1436,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1449,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type SetNode struct {
@@ -1407,7 +1464,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1476,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1489,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1464,7 +1521,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1533,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1546,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // RangeState is what a leader says of its range.
@@ -1512,7 +1569,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1581,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1594,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -1614,7 +1671,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1683,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1696,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -1665,7 +1722,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1734,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1747,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -1712,7 +1769,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1781,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1794,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -1814,7 +1871,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1883,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1896,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -2080,7 +2137,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2149,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2162,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2194,7 +2251,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2263,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2276,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2287,7 +2344,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2356,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2369,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2331,7 +2388,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2400,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2413,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2404,7 +2461,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2473,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2547,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xe4\x01\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\x90\x02\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2498,7 +2555,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x03(\rR\x04lost\x12\x14\n" +
 	"\x05began\x18\f \x01(\x03R\x05began\x12%\n" +
 	"\x06doubts\x18\r \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x14\n" +
-	"\x05stale\x18\x0f \x01(\bR\x05staleJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\a\n" +
+	"\x05stale\x18\x0f \x01(\bR\x05stale\x12*\n" +
+	"\tabandoned\x18\x10 \x03(\v2\f.ebb.v1.SpanR\tabandonedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"/\n" +
+	"\tAbandoned\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\a\n" +
 	"\x05Hello\"\xc1\x01\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
@@ -2572,12 +2632,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xaf\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xc4\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xb5\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xca\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2596,7 +2656,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11FREEZE_UNFINISHED\x10\f\x12\v\n" +
 	"\aFRAGILE\x10\r\x12\x10\n" +
 	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
-	"\x14CERTIFICATE_EXPIRING\x10\x0f\"\xca\a\n" +
+	"\x14CERTIFICATE_EXPIRING\x10\x0f\x12\x13\n" +
+	"\x0fRANGE_ABANDONED\x10\x10\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2683,7 +2744,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -2694,74 +2755,77 @@ var file_cluster_proto_goTypes = []any{
 	(*Pin)(nil),           // 6: ebb.v1.Pin
 	(*Pinned)(nil),        // 7: ebb.v1.Pinned
 	(*Policy)(nil),        // 8: ebb.v1.Policy
-	(*Hello)(nil),         // 9: ebb.v1.Hello
-	(*HelloResult)(nil),   // 10: ebb.v1.HelloResult
-	(*Init)(nil),          // 11: ebb.v1.Init
-	(*Lookup)(nil),        // 12: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 13: ebb.v1.LookupResult
-	(*Split)(nil),         // 14: ebb.v1.Split
-	(*Now)(nil),           // 15: ebb.v1.Now
-	(*Configure)(nil),     // 16: ebb.v1.Configure
-	(*PutPin)(nil),        // 17: ebb.v1.PutPin
-	(*PinRights)(nil),     // 18: ebb.v1.PinRights
-	(*DropPin)(nil),       // 19: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 20: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 21: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 22: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 23: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 24: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 25: ebb.v1.RangeList
-	(*Problem)(nil),       // 26: ebb.v1.Problem
-	(*StoreState)(nil),    // 27: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 28: ebb.v1.NodeStatus
-	(*Status)(nil),        // 29: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 30: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 31: ebb.v1.Order
-	(*Pinned_Part)(nil),   // 32: ebb.v1.Pinned.Part
-	(*Span)(nil),          // 33: ebb.v1.Span
-	(*Doubt)(nil),         // 34: ebb.v1.Doubt
-	(*Route)(nil),         // 35: ebb.v1.Route
-	(*Waiting)(nil),       // 36: ebb.v1.Waiting
+	(*Abandoned)(nil),     // 9: ebb.v1.Abandoned
+	(*Hello)(nil),         // 10: ebb.v1.Hello
+	(*HelloResult)(nil),   // 11: ebb.v1.HelloResult
+	(*Init)(nil),          // 12: ebb.v1.Init
+	(*Lookup)(nil),        // 13: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 14: ebb.v1.LookupResult
+	(*Split)(nil),         // 15: ebb.v1.Split
+	(*Now)(nil),           // 16: ebb.v1.Now
+	(*Configure)(nil),     // 17: ebb.v1.Configure
+	(*PutPin)(nil),        // 18: ebb.v1.PutPin
+	(*PinRights)(nil),     // 19: ebb.v1.PinRights
+	(*DropPin)(nil),       // 20: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 21: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 22: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 23: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 24: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 25: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 26: ebb.v1.RangeList
+	(*Problem)(nil),       // 27: ebb.v1.Problem
+	(*StoreState)(nil),    // 28: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 29: ebb.v1.NodeStatus
+	(*Status)(nil),        // 30: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 31: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 32: ebb.v1.Order
+	(*Pinned_Part)(nil),   // 33: ebb.v1.Pinned.Part
+	(*Span)(nil),          // 34: ebb.v1.Span
+	(*Doubt)(nil),         // 35: ebb.v1.Doubt
+	(*Route)(nil),         // 36: ebb.v1.Route
+	(*Waiting)(nil),       // 37: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	33, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	32, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	34, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	33, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	34, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	3,  // 6: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 7: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 8: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	33, // 9: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 10: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	35, // 11: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	35, // 12: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 13: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 14: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 15: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	18, // 16: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	33, // 17: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	18, // 18: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 19: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	35, // 20: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	33, // 21: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	23, // 22: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 23: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	26, // 24: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	36, // 25: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 26: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	27, // 27: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 28: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	26, // 29: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	28, // 30: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 31: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	33, // 32: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	35, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	34, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	34, // 7: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 8: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 9: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 10: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	34, // 11: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 12: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	36, // 13: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	36, // 14: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 15: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 16: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 17: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	19, // 18: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	34, // 19: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	19, // 20: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 21: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	36, // 22: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	34, // 23: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	24, // 24: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 25: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	27, // 26: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	37, // 27: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 28: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	28, // 29: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 30: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	27, // 31: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	29, // 32: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 33: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	34, // 34: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2778,7 +2842,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1233,7 +1233,9 @@ func (x *Control_Notice) GetNode() uint32 {
 
 // Survey asks a node for the full report that it would send.
 type Control_Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// List every replica, also those that follow a leader or are about to lead. It came with cluster version 3.
+	EveryReplica  bool `protobuf:"varint,1,opt,name=every_replica,json=everyReplica,proto3" json:"every_replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1268,13 @@ func (x *Control_Survey) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Control_Survey.ProtoReflect.Descriptor instead.
 func (*Control_Survey) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7, 3}
+}
+
+func (x *Control_Survey) GetEveryReplica() bool {
+	if x != nil {
+		return x.EveryReplica
+	}
+	return false
 }
 
 // Publish asks the meta leader to put its records in force on the live nodes.
@@ -1515,7 +1524,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xb9\a\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xde\a\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1536,8 +1545,9 @@ const file_control_proto_rawDesc = "" +
 	"\anotices\x18\x05 \x03(\v2\x16.ebb.v1.Control.NoticeR\anotices\x1a0\n" +
 	"\x06Notice\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x1a\b\n" +
-	"\x06Survey\x1a#\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x1a-\n" +
+	"\x06Survey\x12#\n" +
+	"\revery_replica\x18\x01 \x01(\bR\feveryReplica\x1a#\n" +
 	"\aPublish\x12\x18\n" +
 	"\arevokes\x18\x01 \x01(\bR\arevokes\x1a9\n" +
 	"\fCompareUsers\x12)\n" +

@@ -18,10 +18,14 @@ type Standing struct {
 }
 
 // Census asks nodes afresh, and returns the users' ranges in key order, and how many nodes answered.
-func (c *Controller) Census(ctx context.Context, nodes []*pb.Node) (all []Standing, _ int) {
+func (c *Controller) Census(ctx context.Context, nodes []*pb.Node) ([]Standing, int) {
+	return census(c.cfg.reports(ctx, nodes, &pb.Control_Survey{}))
+}
+
+func census(reports []*pb.Report) (all []Standing, _ int) {
 	p, answered := newPicture(), map[uint32]bool{}
 	ledAt, holders := map[uint64]uint64{}, map[uint64]map[uint32]bool{}
-	for _, report := range c.reports(ctx, nodes) {
+	for _, report := range reports {
 		node := report.Status.Node.Id
 		p.take(0, report)
 		answered[node] = true

@@ -65,6 +65,11 @@ func (l *leader) run() {
 			l.widenPins()
 		}
 	})
+	tasks.Go(func() {
+		for l.leadsAfter(tickEvery) {
+			l.noteAbandoned()
+		}
+	})
 	for last, pause := began, firstTick; l.leadsAfter(pause); pause = min(l.Runtime.Mono()-began, tickEvery) {
 		now := l.Runtime.Mono()
 		l.step("moving the horizon", func(ctx context.Context) error { return l.tick(ctx, now-last) })
@@ -164,8 +169,8 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 	}
 }
 
-// layout returns the planner's input, and whether leaders have accounted for every key. A replica that
-// knows no leader may have a descriptor of any age.
+// layout returns the planner's input, and whether leaders have accounted for every key that is not abandoned.
+// A replica that knows no leader may have a descriptor of any age.
 func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges []*pb.RangeState, complete bool) {
 	metaRoute := l.route()
 	l.mu.Lock()
@@ -189,6 +194,9 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		ranges = append(ranges, &pb.RangeState{Route: metaRoute})
 	}
 	l.picture.walk(now, keys.All(), func(state *pb.RangeState, _ bool) bool {
+		if isAbandoned(state.Route.Range, records.Policy, records.Nodes) {
+			return true
+		}
 		if complete = complete && l.picture.vouched[state.Route.Range.Id]; state.Route.Range.Id != 0 {
 			ranges = append(ranges, state)
 		}

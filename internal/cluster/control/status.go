@@ -63,11 +63,17 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	zones := newZoneTally(f.Nodes)
 	zones.count(f.Meta.GetRange())
 	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
+		if isAbandoned(state.Route.Range, f.Policy, f.Nodes) {
+			return true
+		}
 		d.userRange(state, settled)
 		d.superseded(state.Route.Range)
 		zones.count(state.Route.Range)
 		return true
 	})
+	for _, span := range f.Policy.GetAbandoned() {
+		d.addf(pb.Problem_RANGE_ABANDONED, 0, 0, "the keys %s can never be read or written again, since most of their nodes were declared lost", keys.Format(span))
+	}
 	d.standIns(f.Nodes)
 	d.stores()
 	d.decommissions(f.Nodes)

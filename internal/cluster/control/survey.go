@@ -50,7 +50,7 @@ func (c *Controller) surveyed(nodes []*pb.Node) *picture {
 	if rt.Mono() < c.survey.expires {
 		return c.survey.picture
 	}
-	reports := c.reports(c.ctx, nodes)
+	reports := c.cfg.reports(c.ctx, nodes, &pb.Control_Survey{})
 	p, began := newPicture(), rt.Mono()
 	for _, report := range reports {
 		p.take(0, report)
@@ -61,8 +61,8 @@ func (c *Controller) surveyed(nodes []*pb.Node) *picture {
 }
 
 // reports returns the full report of each of nodes that answers.
-func (c *Controller) reports(ctx context.Context, nodes []*pb.Node) (reports []*pb.Report) {
-	for _, answer := range c.AskAll(ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{}}}) {
+func (cfg *Config) reports(ctx context.Context, nodes []*pb.Node, how *pb.Control_Survey) (reports []*pb.Report) {
+	for _, answer := range cfg.askAll(ctx, nodes, &pb.Control{Op: &pb.Control_Survey_{Survey: how}}) {
 		if report := answer.GetControl().GetSurvey(); report != nil {
 			reports = append(reports, report)
 		}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -31,6 +32,8 @@ type Service struct {
 	Meta   *meta.DB
 	Router *route.Router
 	Clock  *hlc.Clock
+	// Abandoned is the keys that can never be written again, and so need no freeze.
+	Abandoned []*pb.Span
 }
 
 // Handle serves AddFreeze, ReleaseFreeze and ListFreezes. The request has passed keys.Check.
@@ -155,7 +158,11 @@ func (s Service) release(ctx context.Context, call *pb.Call, release *pb.Release
 // log has every range of a freeze's spans log it, and returns the highest timestamp that they answer with.
 // One range without a majority does not keep the freeze from the others.
 func (s Service) log(ctx context.Context, f *pb.Freeze) (int64, error) {
-	d, err := s.Router.Divide(ctx, f.Spans)
+	served := keys.Subtract(f.Spans, s.Abandoned)
+	if len(served) == 0 {
+		return s.Clock.Stamp(), nil
+	}
+	d, err := s.Router.Divide(ctx, served)
 	if err != nil {
 		return 0, err
 	}

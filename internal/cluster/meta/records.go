@@ -20,6 +20,7 @@ const (
 	userPrefix    = clusterPrefix + "user/"
 	nextRangeKey  = clusterPrefix + "next-range"
 	seededByKey   = clusterPrefix + "seeded-by"
+	abandonedKey  = clusterPrefix + "abandoned"
 	doubtsKey     = clusterPrefix + "time/doubts"
 	confirmedKey  = clusterPrefix + "time/confirmed"
 	windowPrefix  = clusterPrefix + "window/"
@@ -109,8 +110,9 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
+	rules := fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), pins, nodes)
 	s := &Snapshot{
-		Edition: &pb.Edition{At: tx.at, Rules: fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), pins, nodes), Users: fingerprint(users)},
+		Edition: &pb.Edition{At: tx.at, Rules: rules, Users: fingerprint(users)},
 		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
 	}
 	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
@@ -122,6 +124,13 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 			return nil, err
 		}
 		s.Policy.Doubts = doubts.Spans
+	}
+	for _, e := range under(entries, abandonedKey) {
+		abandoned, err := Decode[pb.Abandoned](e)
+		if err != nil {
+			return nil, err
+		}
+		s.Policy.Abandoned = abandoned.Spans
 	}
 	if s.Nodes, err = DecodeAll[pb.Node](nodes); err != nil {
 		return nil, err

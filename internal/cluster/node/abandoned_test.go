@@ -11,39 +11,58 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
+// deadAndSound returns a range, and one that can do without that one's first two voters.
+func (l *lab) deadAndSound(c *client.Client) (dead, sound client.Range) {
+	ranges := l.ranges(c)[1:]
+	gone := ranges[0].Voters[:2]
+	return ranges[0], ranges[slices.IndexFunc(ranges, func(r client.Range) bool {
+		return !slices.Contains(r.Voters, gone[0]) || !slices.Contains(r.Voters, gone[1])
+	})]
+}
+
+// abandon stops some nodes, and gives them up with their ranges.
+func (l *lab) abandon(c *client.Client, machines []*machine, ids []uint32) {
+	for _, id := range ids {
+		l.stop(machines[id-1])
+	}
+	for _, id := range ids {
+		l.must(c.AbandonNode(ctx, id))
+	}
+}
+
 // The transaction is decided in a range that is then abandoned, before its other range has heard.
 func TestLockOfAnAbandonedRangeStaysForEver(t *testing.T) {
 	var verdict error
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(7, client.Settings{}, "a", "b", "c")
-		ranges := l.ranges(c)[1:]
-		home, gone := ranges[0], ranges[0].Voters[:2]
-		sound := ranges[slices.IndexFunc(ranges, func(r client.Range) bool {
-			return !slices.Contains(r.Voters, gone[0]) || !slices.Contains(r.Voters, gone[1])
-		})]
+		home, sound := l.deadAndSound(c)
 		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
 			return 0, req.GetResolve() != nil || req.GetDecide() != nil
 		}
 		_, err := c.Batch(ctx, []client.Write{client.Put(home.Span.Start, nil), client.Put(sound.Span.Start, nil)})
 		l.must(err)
-		l.stop(machines[gone[0]-1], machines[gone[1]-1])
+		l.abandon(c, machines, home.Voters[:2])
 		l.network.Divert = nil
-		for _, id := range gone {
-			l.must(c.AbandonNode(ctx, id))
-		}
 		l.driver.Sleep(time.Minute)
+		l.passesCheck(c, "locked for good")
 		l.put(c, string(sound.Span.Start)+"/other", "v")
+		_, err = c.Freeze(ctx, "f", []client.Span{client.All()}, client.Filter{}, time.Hour)
+		l.must(err) // the lock does not hold it up
 		_, verdict = c.Get(ctx, sound.Span.Start)
 	})
 	knownbug.Shows(t, "waiting for the outcome of a transaction", verdict)
 }
 
-// After one range has been abandoned, another node can be given up in the ordinary way, once all the rest answer.
+// Before the meta range has recorded that a range is abandoned, another node can be given up only once all the rest answer.
 func TestAbandonedRangeHoldsNoLossBack(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(9, client.Settings{})
 		voters := l.ranges(c)[0].Voters
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetControl().GetSurvey().GetEveryReplica()
+		}
 		for _, id := range voters[:2] {
 			l.stop(machines[id-1])
 		}
@@ -65,12 +84,7 @@ func (l *lab) abandonARange(replicas int) (*machine, uint32, *client.Client) {
 	machines, c := l.cluster(9, client.Settings{})
 	voters := l.ranges(c)[0].Voters
 	for _, some := range [][]uint32{voters[:2], voters[2:replicas]} {
-		for _, id := range some {
-			l.stop(machines[id-1])
-		}
-		for _, id := range some {
-			l.must(c.AbandonNode(ctx, id))
-		}
+		l.abandon(c, machines, some)
 		l.driver.Sleep(30 * time.Second)
 	}
 	running := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m.node == nil })
@@ -81,26 +95,102 @@ func (l *lab) abandonARange(replicas int) (*machine, uint32, *client.Client) {
 	return machines[other-1], other, c
 }
 
-func TestAbandonedRangeEndsNoDecommission(t *testing.T) {
-	var verdict error
-	inLab(t, func(l *lab) {
-		_, id, c := l.abandonARange(2)
-		l.must(c.SetNodeState(ctx, id, client.Decommissioning))
-		l.driver.Sleep(2 * time.Minute)
-		if n := l.status(c).Nodes[id-1]; n.State != client.Removed {
-			verdict = fmt.Errorf("the node is %s with %d replicas", n.State, n.Replicas)
+// passesCheck waits until status has only harmless problems, of which one speaks of abandoned keys in some words.
+func (l *lab) passesCheck(c *client.Client, words string) {
+	l.t.Helper()
+	l.names(c, "range_abandoned", words)
+	l.within(30*time.Second, func() error {
+		if harmful := slices.DeleteFunc(l.status(c).Problems, client.Problem.Harmless); len(harmful) > 0 {
+			return fmt.Errorf("status has %v", harmful)
 		}
+		return nil
 	})
-	knownbug.Shows(t, "decommissioning with 0 replicas", verdict)
 }
 
-func TestAbandonedRangeWithNoReplicaHoldsLossesBack(t *testing.T) {
-	var verdict error
+// besideAnAbandonedRange runs a test with one replica of the range left, and with none.
+func besideAnAbandonedRange(t *testing.T, test func(l *lab, other *machine, id uint32, c *client.Client)) {
+	for _, lost := range []int{2, 3} {
+		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				m, id, c := l.abandonARange(lost)
+				test(l, m, id, c)
+			})
+		})
+	}
+}
+
+func (l *lab) decommission(c *client.Client, id uint32) {
+	l.t.Helper()
+	l.must(c.SetNodeState(ctx, id, client.Decommissioning))
+	l.within(time.Minute, func() error {
+		if n := l.status(c).Nodes[id-1]; n.State != client.Removed {
+			return fmt.Errorf("the node is %s with %d replicas", n.State, n.Replicas)
+		}
+		return nil
+	})
+}
+
+func TestDecommissionEndsBesideAnAbandonedRange(t *testing.T) {
+	besideAnAbandonedRange(t, func(l *lab, _ *machine, id uint32, c *client.Client) { l.decommission(c, id) })
+}
+
+func TestLastNodeOfAnAbandonedRangeIsDecommissioned(t *testing.T) {
 	inLab(t, func(l *lab) {
-		m, id, c := l.abandonARange(3)
+		_, _, c := l.abandonARange(2)
+		nodes, voters := l.status(c).Nodes, l.ranges(c)[0].Voters
+		l.decommission(c, voters[slices.IndexFunc(voters, func(id uint32) bool { return nodes[id-1].Live })])
+		l.passesCheck(c, "can never be read")
+	})
+}
+
+func TestLossNeedsNoFlagBesideAnAbandonedRange(t *testing.T) {
+	besideAnAbandonedRange(t, func(l *lab, m *machine, id uint32, c *client.Client) {
 		l.stop(m)
 		l.driver.Sleep(5 * time.Second)
-		verdict = c.SetNodeState(ctx, id, client.Lost)
+		l.must(c.SetNodeState(ctx, id, client.Lost))
 	})
-	knownbug.Shows(t, "no running node has reported the keys", verdict)
+}
+
+func TestCheckPassesBesideAnAbandonedRange(t *testing.T) {
+	besideAnAbandonedRange(t, func(l *lab, m *machine, _ uint32, c *client.Client) {
+		l.passesCheck(c, "can never be read")
+		l.stop(m)
+		l.check(!l.status(c).Problems[0].Harmless(), "the check passes with a node down")
+	})
+}
+
+func TestFreezeFinishesBesideAnAbandonedRange(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(7, client.Settings{}, "a", "b", "c")
+		dead, sound := l.deadAndSound(c)
+		l.abandon(c, machines, dead.Voters[:2])
+		l.passesCheck(c, "can never be read")
+		for _, span := range []client.Span{client.All(), dead.Span} {
+			_, err := c.Freeze(ctx, "f", []client.Span{span}, client.Filter{}, time.Hour)
+			l.must(err)
+			if span.End == nil {
+				_, err = c.Put(ctx, sound.Span.Start, nil)
+				l.refused(err, client.ErrFrozen)
+			}
+			l.must(c.Unfreeze(ctx, "f"))
+			l.put(c, string(sound.Span.Start), "v")
+		}
+	})
+}
+
+// While a leader is not ready to serve, only its followers could show that the range is sound.
+func TestCensusListsFollowersToo(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, alphabet()...)
+		l.healthy(c, active(3)...)
+		var resp *pb.Response
+		survey := &pb.Control{Op: &pb.Control_Survey_{Survey: &pb.Control_Survey{EveryReplica: true}}}
+		machines[0].node.Handle(&pb.Request{Op: &pb.Request_Control{Control: survey}}, func(r *pb.Response) { resp = r })
+		l.asSoonAs(func() bool { return resp != nil })
+		listed := map[uint64]bool{}
+		for _, state := range resp.GetControl().GetSurvey().GetRanges() {
+			listed[state.Route.Range.Id] = true
+		}
+		l.check(len(listed) == len(l.ranges(c)), "the node lists %d ranges", len(listed))
+	})
 }

@@ -198,7 +198,7 @@ func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds, *pb.Request_PreviewRewind:
 		return m.jobs.Handle(ctx, req)
 	case *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze, *pb.Request_ListFreezes:
-		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock}.Handle(ctx, req)
+		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
 	}
 	return m.administer(ctx, req)
 }

@@ -19,7 +19,9 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
 	next.Edition = u.Edition
-	next.Policy = &pb.Policy{Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost}
+	next.Policy = &pb.Policy{
+		Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost, Abandoned: rules.Abandoned,
+	}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
 	if u.Users != nil {
 		next.Users = u.Users.Users

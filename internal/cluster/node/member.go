@@ -136,7 +136,8 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
-		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: m.abandonedKeys, Coordinator: m.coordinator,
+		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
+		Coordinator: m.coordinator,
 	})
 	if err != nil {
 		m.jobs.Close()

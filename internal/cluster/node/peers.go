@@ -43,7 +43,7 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 	case *pb.Control_Survey_:
 		// Listing every range uses up the changes that the reporter has not yet seen.
 		defer m.resend.Store(true)
-		report, err := m.fullReport(ctx)
+		report, err := m.fullReport(ctx, op.Survey.GetEveryReplica())
 		return &pb.ControlResult{Survey: report}, err
 	}
 	return nil, pb.Errorf(pb.Code_INVALID, "only the meta leader serves %T", c.GetOp())

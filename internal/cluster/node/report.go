@@ -215,7 +215,7 @@ func (r *reporter) report() (again bool, err error) {
 
 func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
 	if r.term != 0 && (r.resend.Swap(false) || r.rt.Mono() >= r.fullDue) {
-		if report, err = r.fullReport(ctx); err != nil {
+		if report, err = r.fullReport(ctx, false); err != nil {
 			return nil, err
 		}
 		clear(r.reported)
@@ -233,16 +233,17 @@ func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
 	return report, nil
 }
 
-func (m *member) fullReport(ctx context.Context) (*pb.Report, error) {
+// fullReport lists the ranges that the node leads, and those that know no leader or, if asked, all the rest.
+func (m *member) fullReport(ctx context.Context, everyReplica bool) (*pb.Report, error) {
 	led, err := m.store.Led(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	leaderless, err := m.store.Leaderless(ctx)
+	routes, err := m.store.Routes(ctx, everyReplica)
 	if err != nil {
 		return nil, err
 	}
-	for _, route := range leaderless {
+	for _, route := range routes {
 		led = append(led, &pb.RangeState{Route: route})
 	}
 	status, err := m.status(ctx)

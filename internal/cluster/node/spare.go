@@ -16,8 +16,8 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
-// A node can be spared only if every range shows a majority among the other nodes that answer. Silent nodes prove nothing:
-// if they make up a range's majority, they may have moved it anywhere, also onto the node that is to be given up.
+// A node can be spared only if every range that is not abandoned shows a majority among the other nodes that answer.
+// Silent nodes prove nothing: if they make up a range's majority, they may have moved it anywhere, also onto the node that is to be given up.
 
 const (
 	abandonAdvice = "; if the disks are gone for good, and those keys with them, add --abandon-ranges"
@@ -28,7 +28,7 @@ const (
 // proveSpare returns the ranges that a node belongs to, once all have shown that they can do without it, or only the meta range has.
 // Leaders move while nodes are asked, so each range need show it only once.
 func (m *member) proveSpare(ctx context.Context, id uint32, onlyMeta bool) (held []*pb.Range, _ error) {
-	unproven := []*pb.Span{keys.All()}
+	unproven := keys.Subtract([]*pb.Span{keys.All()}, m.policy().GetAbandoned())
 	if onlyMeta {
 		unproven = nil
 	}
@@ -54,7 +54,7 @@ func (m *member) proveSpare(ctx context.Context, id uint32, onlyMeta bool) (held
 				}
 				held = append(held, s.Range)
 			}
-			beyondHelp := s.Range.Id != 0 && counted == v.asked && isAbandoned(s.Range, nodes)
+			beyondHelp := s.Range.Id != 0 && counted == v.asked && control.LacksMajority(s.Range, nodes)
 			if err := m.checkStanding(id, s); err != nil && !beyondHelp {
 				doubt = cmp.Or(doubt, err)
 			} else if !isMeta {

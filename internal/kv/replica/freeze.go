@@ -44,7 +44,10 @@ func (r *Replica) inForce(f *pb.Freeze) bool {
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 	chosen := func(t *pb.Txn) bool { return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil }
-	return slices.ContainsFunc(r.locks, func(l *lock) bool { return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l.Lock), chosen) }) ||
+	prepared := func(l *lock) bool {
+		return l.Stamp < f.Expires && !r.stranded(l) && slices.ContainsFunc(transactions(l.Lock), chosen)
+	}
+	return slices.ContainsFunc(r.locks, prepared) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 			if l := p.command.Lock; l != nil {
 				return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l), chosen)

@@ -28,7 +28,12 @@ func (r *Replica) State() *pb.RangeState {
 
 // Closed returns the timestamp up to which the whole range can be read here without waiting,
 // and what keeps it from being later.
-func (r *Replica) Closed() (at int64, cause string) {
+func (r *Replica) Closed() (at int64, cause string) { return r.closed(true) }
+
+// Lagging is Closed, but for the locks that Stranded speaks of.
+func (r *Replica) Lagging() (at int64, cause string) { return r.closed(false) }
+
+func (r *Replica) closed(withStranded bool) (at int64, cause string) {
 	safe, _ := r.safeTime()
 	at, cause = max(safe, r.closedTime()), "the leader's next heartbeat"
 	switch {
@@ -38,7 +43,7 @@ func (r *Replica) Closed() (at int64, cause string) {
 		cause = "writes to replicate"
 	}
 	for _, l := range r.locks {
-		if l.Stamp < at {
+		if l.Stamp < at && (withStranded || !r.stranded(l)) {
 			at, cause = l.Stamp, describe(l.Lock)
 		}
 	}
@@ -49,8 +54,8 @@ func (r *Replica) Closed() (at int64, cause string) {
 type Census struct {
 	Bytes                           uint64
 	Load, Markers, Locks, Decisions uint32
-	// These count replicas. One that is Waiting has yet to be admitted.
-	Uncollected, Leaders, Leaderless, Waiting uint32
+	// These count replicas. One that is Waiting has yet to be admitted. One that is Abandoned counts as nothing else.
+	Uncollected, Leaders, Leaderless, Waiting, Abandoned uint32
 }
 
 // Replace takes one census out of the totals, and puts another in.
@@ -64,10 +69,14 @@ func (c *Census) Replace(was, is Census) {
 	c.Leaders += is.Leaders - was.Leaders
 	c.Leaderless += is.Leaderless - was.Leaderless
 	c.Waiting += is.Waiting - was.Waiting
+	c.Abandoned += is.Abandoned - was.Abandoned
 }
 
 // Census counts the replica.
 func (r *Replica) Census() Census {
+	if r.Abandoned() {
+		return Census{Abandoned: 1}
+	}
 	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks))}
 	for _, d := range r.decisions {
 		if d.Client == 0 {

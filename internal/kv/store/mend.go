@@ -38,9 +38,7 @@ func (s *Store) mendSpanDeletes() {
 		}
 	}
 	for len(batches) > 0 {
-		abandoned := s.cfg.Abandoned(s.ctx, hullsOf(slices.Concat(batches...)))
-		sent := func(records []*pb.SpanDelete) bool { return s.sendMislaid(records, abandoned) }
-		if batches = slices.DeleteFunc(batches, sent); len(batches) == 0 {
+		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
 			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
 		} else if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 			return
@@ -93,9 +91,9 @@ func hullsOf(records []*pb.SpanDelete) []*pb.Span {
 }
 
 // sendMislaid reports whether every range with keys of some records has logged them, but for those that are abandoned.
-func (s *Store) sendMislaid(records []*pb.SpanDelete, abandoned []*pb.Span) (sent bool) {
+func (s *Store) sendMislaid(records []*pb.SpanDelete) (sent bool) {
 	router := s.cfg.Router
-	err := router.Each(s.ctx, keys.Subtract(hullsOf(records), abandoned), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err := router.Each(s.ctx, keys.Subtract(hullsOf(records), s.cfg.Abandoned()), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		ctx, cancel := s.rt.WithTimeout(ctx, errandLimit)
 		defer cancel()
 		_, err := router.Do(ctx, &pb.Request{Op: &pb.Request_Mend{Mend: &pb.Mend{Span: keys.Hull(part), Records: records}}})

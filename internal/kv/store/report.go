@@ -72,18 +72,25 @@ func (s *Store) count(state *pb.StoreState) {
 		s.countOne(r, state)
 	}
 	seen := 0
+	var stranded []*pb.Problem // kept apart, so that they crowd out nothing that needs an operator
 	x.troubled.eachWhile(func() bool { return seen < maxTroubled }, func(r *replica.Replica) bool {
 		seen++
 		s.countOne(r, state)
-		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && x.has(r) && !r.Group().Led() && len(state.Problems) < maxProblems {
+		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && x.has(r) && !r.Group().Led() && !r.Abandoned() && len(state.Problems) < maxProblems {
 			state.Problems = append(state.Problems, &pb.Problem{
 				Kind: pb.Problem_RANGE_UNAVAILABLE, Node: s.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
 			})
 		}
+		if len(stranded) < maxProblems && x.has(r) && r.Leading() {
+			if p := r.Stranded(); p != nil {
+				stranded = append(stranded, p)
+			}
+		}
 		return false
 	})
+	state.Problems = append(state.Problems, stranded...)
 	c := x.census
-	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID)), c.Leaders, c.Leaderless
+	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID))-c.Abandoned, c.Leaders, c.Leaderless
 	state.Bytes, state.Load, state.Markers, state.Locks = c.Bytes, c.Load, c.Markers, c.Locks
 	state.Decisions, state.CollectionBacklog = c.Decisions, c.Uncollected
 }
@@ -91,10 +98,10 @@ func (s *Store) count(state *pb.StoreState) {
 // countOne brings a replica's part of the census up to date, and notes how far behind it closes time.
 func (s *Store) countOne(r *replica.Replica, state *pb.StoreState) {
 	x, now := &s.replicas, s.cfg.Clock.Now()
-	if x.recount(r); !x.has(r) {
+	if x.recount(r); !x.has(r) || r.Abandoned() {
 		return
 	}
-	at, cause := r.Closed()
+	at, cause := r.Lagging()
 	if at > 0 && now-at > state.ClosedLag {
 		state.ClosedLag, state.ClosedLagRange, state.ClosedLagCause = now-at, r.Range().Id, "waiting for "+cause
 	}
@@ -129,10 +136,10 @@ func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err e
 // differs reports whether two figures are further apart than both a quarter of the first and noise.
 func differs(was, is, noise uint64) bool { return max(was, is)-min(was, is) > max(was/4, noise) }
 
-// Leaderless returns the routes of the users' ranges whose replicas here know no leader.
-func (s *Store) Leaderless(context.Context) (routes []*pb.Route, err error) {
+// Routes returns the routes of the users' ranges that have replicas here: all, or those that know no leader.
+func (s *Store) Routes(_ context.Context, all bool) (routes []*pb.Route, err error) {
 	err = s.visitAll(func(r *replica.Replica) {
-		if r != s.replicas.meta && !r.Group().Led() {
+		if r != s.replicas.meta && (all || !r.Group().Led()) {
 			routes = append(routes, r.Route())
 		}
 	})

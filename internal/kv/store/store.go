@@ -71,8 +71,8 @@ type Config struct {
 	NewRangeID func(context.Context) (uint64, error)
 	// DoubtMislaid sets the UnsureUntil of mislaid span deletes that rewinds should perhaps have switched.
 	DoubtMislaid func(context.Context, []*pb.SpanDelete) error
-	// Abandoned returns those of some keys whose ranges can never serve again. It is called only after SetPolicy.
-	Abandoned func(context.Context, []*pb.Span) []*pb.Span
+	// Abandoned returns the keys whose ranges can never serve again. It is called only after SetPolicy.
+	Abandoned func() []*pb.Span
 	// Coordinator runs the transactions that reach beyond a range.
 	Coordinator replica.Coordinator
 }

@@ -1,0 +1,24 @@
+package meta
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// NoteAbandoned records the set of keys whose ranges can never serve again, as some nodes have shown it.
+// It fails if the registry has a node besides those, which may just have joined.
+func (db *DB) NoteAbandoned(ctx context.Context, spans []*pb.Span, asked []*pb.Node) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		nodes, err := tx.nodes()
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(nodes, func(n *pb.Node) bool { return !n.Gone() && FindNode(asked, n.Id) == nil }) {
+			return pb.Errorf(pb.Code_CONFLICT, "a node has joined since the others were asked")
+		}
+		tx.PutMessage(abandonedKey, &pb.Abandoned{Spans: spans})
+		return nil
+	})
+}
