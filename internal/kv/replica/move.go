@@ -51,7 +51,8 @@ func (r *Replica) Prolong() {
 	}
 }
 
-// TransferLeadership starts to hand over to any fit voter, and reports whether this replica still leads and has one.
+// TransferLeadership starts to hand over to any fit voter, and reports whether that is worth waiting for.
+// It is not if the election needs the votes of nodes that may have stopped: their last promises outlive them.
 func (r *Replica) TransferLeadership() (pending bool) {
 	if r.noticeTerm(); r.lead == nil {
 		return r.group.Leading()
@@ -60,7 +61,7 @@ func (r *Replica) TransferLeadership() (pending bool) {
 	if transferee != 0 && !r.fitToLead(r.lead.move.transferee) {
 		r.Order(&pb.Order{Generation: r.desc.Generation, Leader: transferee})
 	}
-	return transferee != 0
+	return transferee != 0 && consensus.QuorumOf(r.desc, func(node uint32) bool { return node == r.env.Node || !r.env.Leases.Peer(node).Reluctant })
 }
 
 func (r *Replica) fitToLead(node uint32) bool {
