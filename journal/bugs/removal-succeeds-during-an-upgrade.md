@@ -6,6 +6,13 @@
 
 **Fix.** Below cluster version 3, the node that takes the command also asks every node to report and to wait for the answer, which old nodes understand. It names those that do not.
 
-**What remains.** A command that an old node takes is answered as the second release answers it.
+**That left the commands that an old node takes.** It passes over any node that has been silent for 3 s. A review of the open gaps found that, and there are two fixes, since either side may be the new one:
 
-**Test.** `TestARemovalNamesAnOldNodeThatHasNotHeard`, with real nodes of that release.
+- A new meta leader takes every publication for a revocation unless it says otherwise, and an old node's never does. That node ignores the refusal if it was only granting.
+- A new client knows an old node's answer by its lack of a cluster version. It then asks for the status, and names the nodes that are down.
+
+If the client, the node and the meta leader are all of the second release, no new code takes part.
+
+**Cost.** One status for each such change. An administrator who takes its own right or token away through an old node cannot ask for it, and is told that the outcome is unknown.
+
+**Test.** `TestARemovalNamesAnOldNodeThatHasNotHeard` and `TestARemovalThatAnOldNodeTakesNamesANodeThatHasNotHeard`, with real nodes of that release.

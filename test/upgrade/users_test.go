@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
@@ -24,6 +25,53 @@ func TestARemovalNamesAnOldNodeThatHasNotHeard(t *testing.T) {
 	remove := ebb.command("users", "remove", "eve")
 	if out, _ := remove.CombinedOutput(); remove.ProcessState.ExitCode() != 7 || !strings.Contains(string(out), cluster.Endpoints()[silent]) {
 		t.Errorf("%v: %s", remove.ProcessState, out)
+	}
+}
+
+// An old node takes the command once the third node has been down for long enough to be passed over.
+// It takes a new command or a new meta leader to notice.
+func TestARemovalThatAnOldNodeTakesNamesANodeThatHasNotHeard(t *testing.T) {
+	for build, name := range []string{"a new meta leader", "a new command"} {
+		t.Run(name, func(t *testing.T) {
+			cluster, programs := startReleased(t)
+			ebb := programs[build]
+			if ebb.name == "old" {
+				upgraded := metaLeader(t, cluster)
+				cluster.Terminate(upgraded)
+				check(t, cluster.Restart(upgraded))
+				programs[1].awaitHealth(false)
+				leadMetaFrom(t, cluster, programs[1], upgraded)
+			}
+			leader := metaLeader(t, cluster)
+			taker, silent := (leader+1)%nodes, (leader+2)%nodes
+			ebb.endpoints = ebb.endpoints[taker : taker+1]
+			ebb.run("users", "add", "ann")
+			ebb.run("users", "add", "eve")
+			ebb.run("users", "remove", "ann")
+
+			cluster.Kill(silent)
+			time.Sleep(5 * time.Second)
+			programs[1].run("users", "add", "bob") // which takes no right away
+			ebb.run("users", "grant", "bob", "read", "--prefix", "k")
+			remove := ebb.command("users", "remove", "eve")
+			if out, _ := remove.CombinedOutput(); remove.ProcessState.ExitCode() != 7 || !strings.Contains(string(out), cluster.Endpoints()[silent]) {
+				t.Errorf("%v: %s", remove.ProcessState, out)
+			}
+		})
+	}
+}
+
+// leadMetaFrom drains the other nodes, and waits until one leads the meta range.
+func leadMetaFrom(t *testing.T, cluster *devcluster.Cluster, ebb program, leader int) {
+	for i, address := range cluster.Endpoints() {
+		if i != leader {
+			ebb.run("nodes", "drain", address, "--wait")
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); metaLeader(t, cluster) != leader; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the meta range's leader has not changed")
+		}
 	}
 }
 

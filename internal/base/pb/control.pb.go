@@ -1280,8 +1280,9 @@ func (x *Control_Survey) GetEveryReplica() bool {
 // Publish asks the meta leader to put its records in force on the live nodes.
 type Control_Publish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A user has lost a right, so each node must confirm, or be known to refuse every user until it has heard.
-	Revokes       bool `protobuf:"varint,1,opt,name=revokes,proto3" json:"revokes,omitempty"`
+	// Unless this is set, a user may have lost a right. Each node must then confirm, or be known to refuse every user
+	// until it has heard. The second release never sets it.
+	KeepsRights   bool `protobuf:"varint,2,opt,name=keeps_rights,json=keepsRights,proto3" json:"keeps_rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,9 +1317,9 @@ func (*Control_Publish) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7, 4}
 }
 
-func (x *Control_Publish) GetRevokes() bool {
+func (x *Control_Publish) GetKeepsRights() bool {
 	if x != nil {
-		return x.Revokes
+		return x.KeepsRights
 	}
 	return false
 }
@@ -1524,7 +1525,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xde\a\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xed\a\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1547,9 +1548,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x1a-\n" +
 	"\x06Survey\x12#\n" +
-	"\revery_replica\x18\x01 \x01(\bR\feveryReplica\x1a#\n" +
-	"\aPublish\x12\x18\n" +
-	"\arevokes\x18\x01 \x01(\bR\arevokes\x1a9\n" +
+	"\revery_replica\x18\x01 \x01(\bR\feveryReplica\x1a2\n" +
+	"\aPublish\x12!\n" +
+	"\fkeeps_rights\x18\x02 \x01(\bR\vkeepsRightsJ\x04\b\x01\x10\x02\x1a9\n" +
 	"\fCompareUsers\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x1a\x1f\n" +
 	"\aReserve\x12\x14\n" +

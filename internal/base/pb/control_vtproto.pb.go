@@ -291,7 +291,7 @@ func (m *Control_Publish) CloneVT() *Control_Publish {
 		return (*Control_Publish)(nil)
 	}
 	r := new(Control_Publish)
-	r.Revokes = m.Revokes
+	r.KeepsRights = m.KeepsRights
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1317,15 +1317,15 @@ func (m *Control_Publish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Revokes {
+	if m.KeepsRights {
 		i--
-		if m.Revokes {
+		if m.KeepsRights {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x10
 	}
 	return len(dAtA) - i, nil
 }
@@ -2210,7 +2210,7 @@ func (m *Control_Publish) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Revokes {
+	if m.KeepsRights {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4264,9 +4264,9 @@ func (m *Control_Publish) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Control_Publish: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Revokes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRights", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4283,7 +4283,7 @@ func (m *Control_Publish) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Revokes = bool(v != 0)
+			m.KeepsRights = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7439,9 +7439,9 @@ func (m *Control_Publish) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Control_Publish: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Revokes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRights", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7458,7 +7458,7 @@ func (m *Control_Publish) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Revokes = bool(v != 0)
+			m.KeepsRights = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

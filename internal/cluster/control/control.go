@@ -85,10 +85,10 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 	case req.GetGetStatus() != nil:
 		status, err := l.status(ctx, records)
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
-	case req.GetControl().GetPublish().GetRevokes():
-		return &pb.Response{}, l.revoke(ctx)
-	case req.GetControl().GetPublish() != nil:
+	case req.GetControl().GetPublish().GetKeepsRights():
 		return &pb.Response{}, l.confirm(ctx)
+	case req.GetControl().GetPublish() != nil:
+		return &pb.Response{}, l.revoke(ctx)
 	case req.GetControl().GetReserve() != nil:
 		first, err := l.reserve(ctx, req.GetControl().GetReserve().Count)
 		return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{FirstRange: first}}}, err

@@ -44,7 +44,7 @@ func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response,
 // hear of it. Failing at that is no error: the change stands, and each node's next report brings it.
 func (m *member) publish(ctx context.Context, err error) error {
 	if err == nil {
-		_ = m.announce(ctx, &pb.Control_Publish{})
+		_ = m.announce(ctx, &pb.Control_Publish{KeepsRights: true})
 	}
 	return err
 }

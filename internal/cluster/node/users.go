@@ -133,39 +133,39 @@ func withUsers(k *pb.Known, later *pb.Update) *pb.Known {
 
 // changeUser returns once the change is in force. Until then the client's next try finds its receipt, and asks the nodes again.
 func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	resp, revokes, err := m.recordUser(ctx, req)
+	resp, err := m.recordUser(ctx, req)
 	if err != nil {
 		return nil, err
 	}
+	revokes := req.MayRevoke()
 	for err = m.announceUsers(ctx, revokes); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
 		err = m.announceUsers(ctx, revokes)
 	}
 	if err != nil {
 		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
 	}
+	resp.ClusterVersion = m.policy().ClusterVersion() // which tells the client that this is not the second release's answer
 	return resp, nil
 }
 
 func (m *member) announceUsers(ctx context.Context, revokes bool) error {
-	err := m.announce(ctx, &pb.Control_Publish{Revokes: revokes})
+	err := m.announce(ctx, &pb.Control_Publish{KeepsRights: !revokes})
 	if known := m.known.Load(); err == nil && revokes && known.Policy.ClusterVersion() < pb.Version3 {
 		return m.control.ConfirmOnAll(ctx, known.Nodes)
 	}
 	return err
 }
 
-// recordUser also says whether the change may take a right away.
-func (m *member) recordUser(ctx context.Context, req *pb.Request) (_ *pb.Response, revokes bool, err error) {
+func (m *member) recordUser(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	ctx, cancel := m.patiently(ctx, metaPatience) // a node that is cut off must leave the client time for the others
 	defer cancel()
 	records := m.records.For(req.Call)
 	switch op := req.Op.(type) {
 	case *pb.Request_PutUser:
-		return &pb.Response{}, true, records.PutUser(ctx, op.PutUser.GetUser())
+		return &pb.Response{}, records.PutUser(ctx, op.PutUser.GetUser())
 	case *pb.Request_DropUser:
-		return &pb.Response{}, true, records.DropUser(ctx, op.DropUser.GetName())
+		return &pb.Response{}, records.DropUser(ctx, op.DropUser.GetName())
 	}
-	c := req.GetChangeUser()
-	user, err := records.ChangeUser(ctx, c)
-	return &pb.Response{Result: &pb.Response_User{User: user}}, len(c.GetRevoke()) > 0 || len(c.GetTokenHash()) > 0 && !c.Add, err
+	user, err := records.ChangeUser(ctx, req.GetChangeUser())
+	return &pb.Response{Result: &pb.Response_User{User: user}}, err
 }
