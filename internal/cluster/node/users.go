@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -150,8 +151,8 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 
 func (m *member) announceUsers(ctx context.Context, revokes bool) error {
 	err := m.announce(ctx, &pb.Control_Publish{KeepsRights: !revokes})
-	if known := m.known.Load(); err == nil && revokes && known.Policy.ClusterVersion() < pb.Version3 {
-		return m.control.ConfirmOnAll(ctx, known.Nodes)
+	if known := m.known.Load(); (err == nil || pb.Is(err, pb.Code_CONFLICT)) && revokes && known.Policy.ClusterVersion() < pb.Version3 {
+		return cmp.Or(m.control.ConfirmOnAll(ctx, known.Nodes), err) // an old leader's refusal names only one node, and no address
 	}
 	return err
 }
