@@ -57,7 +57,8 @@ etcd's calls; copying large answers in the client; and a pin without a time, whi
 
 - On nodes whose work waits, elections start and repeat [later by twice that wait](rations.md).
 - While half of the nodes are out of reach, recent dates and ages are refused. `ebb clock step` needs every node but one.
-- While any range lacks two of its three nodes, no node can be declared lost without `--abandon-ranges`.
+- While a range that is not yet abandoned lacks two of its three nodes, no node can be declared lost without `--abandon-ranges`.
+- During an upgrade, the new `ebb nodes lost` needs [one upgraded node](bugs/old-node-judges-a-loss.md).
 - A range's only voter waits at its start for the nodes that it knows of.
 - A node with logins that is cut off for 5 s serves only root, and one cut off for 8 s sends etcd's clients away.
 - After a full stop, with nodes still off, clocks over 5 s apart keep the rest from serving.
