@@ -13,7 +13,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // inOwnNetwork reports whether the test has a network namespace to itself. If not, it has run the test again in one.
@@ -31,8 +30,8 @@ func inOwnNetwork(t *testing.T) bool {
 	return false
 }
 
-// All links share 30 Mbit/s. The other range's part reaches its replicas over 10 s after the try was sent, and no try may commit so late.
-func TestLargeTransactionAcrossRangesFailsOverSlowLinks(t *testing.T) {
+// All links share 30 Mbit/s. The other range's part reaches its replicas over 10 s after the try was sent, so it commits only if its date is renewed.
+func TestLargeTransactionAcrossRangesCommitsOverSlowLinks(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
@@ -55,5 +54,5 @@ func TestLargeTransactionAcrossRangesFailsOverSlowLinks(t *testing.T) {
 		return err
 	}
 	r.must(putBeside("c"))
-	knownbug.Shows(t, "did not answer in time|may or may not have been applied", putBeside("a"))
+	r.must(putBeside("a"))
 }

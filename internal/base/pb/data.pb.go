@@ -361,7 +361,7 @@ func (x PlanQuery_Format1) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PlanQuery_Format1.Descriptor instead.
 func (PlanQuery_Format1) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19, 0}
+	return file_data_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
@@ -1431,6 +1431,78 @@ func (x *Txn) GetAge() int64 {
 	return 0
 }
 
+// Renew tells the node that has an attempt of a large transaction that its sender still waits for it. The attempt
+// then counts as sent at a later time. A node of cluster version 2 refuses it, which does no harm.
+type Renew struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Txn. Request.user must be the transaction's too.
+	Client   uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Attempt  uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// No later attempt was sent before this.
+	Sent          int64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renew) Reset() {
+	*x = Renew{}
+	mi := &file_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renew) ProtoMessage() {}
+
+func (x *Renew) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renew.ProtoReflect.Descriptor instead.
+func (*Renew) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Renew) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Renew) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Renew) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Renew) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 type TxnResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Succeeded bool                   `protobuf:"varint,1,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
@@ -1446,7 +1518,7 @@ type TxnResult struct {
 
 func (x *TxnResult) Reset() {
 	*x = TxnResult{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1530,7 @@ func (x *TxnResult) String() string {
 func (*TxnResult) ProtoMessage() {}
 
 func (x *TxnResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1543,7 @@ func (x *TxnResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
 func (*TxnResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TxnResult) GetSucceeded() bool {
@@ -1515,7 +1587,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1599,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1612,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instant) GetSpans() []*Span {
@@ -1582,7 +1654,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1666,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1679,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetSpans() []*Span {
@@ -1773,7 +1845,7 @@ type RowsQuery struct {
 
 func (x *RowsQuery) Reset() {
 	*x = RowsQuery{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1857,7 @@ func (x *RowsQuery) String() string {
 func (*RowsQuery) ProtoMessage() {}
 
 func (x *RowsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1870,7 @@ func (x *RowsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsQuery.ProtoReflect.Descriptor instead.
 func (*RowsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowsQuery) GetReverse() bool {
@@ -1834,7 +1906,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1918,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1931,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryQuery) GetEarliest() int64 {
@@ -1880,7 +1952,7 @@ type DiffQuery struct {
 
 func (x *DiffQuery) Reset() {
 	*x = DiffQuery{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1964,7 @@ func (x *DiffQuery) String() string {
 func (*DiffQuery) ProtoMessage() {}
 
 func (x *DiffQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1977,7 @@ func (x *DiffQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffQuery.ProtoReflect.Descriptor instead.
 func (*DiffQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiffQuery) GetFrom() int64 {
@@ -1951,7 +2023,7 @@ type PlanQuery struct {
 
 func (x *PlanQuery) Reset() {
 	*x = PlanQuery{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2035,7 @@ func (x *PlanQuery) String() string {
 func (*PlanQuery) ProtoMessage() {}
 
 func (x *PlanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2048,7 @@ func (x *PlanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanQuery.ProtoReflect.Descriptor instead.
 func (*PlanQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanQuery) GetTo() int64 {
@@ -2086,7 +2158,7 @@ type WritesQuery struct {
 
 func (x *WritesQuery) Reset() {
 	*x = WritesQuery{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2170,7 @@ func (x *WritesQuery) String() string {
 func (*WritesQuery) ProtoMessage() {}
 
 func (x *WritesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2183,7 @@ func (x *WritesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritesQuery.ProtoReflect.Descriptor instead.
 func (*WritesQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WritesQuery) GetTransactions() []byte {
@@ -2166,7 +2238,7 @@ type ChosenQuery struct {
 
 func (x *ChosenQuery) Reset() {
 	*x = ChosenQuery{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2250,7 @@ func (x *ChosenQuery) String() string {
 func (*ChosenQuery) ProtoMessage() {}
 
 func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2263,7 @@ func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenQuery.ProtoReflect.Descriptor instead.
 func (*ChosenQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChosenQuery) GetFrom() int64 {
@@ -2232,7 +2304,7 @@ type VacantQuery struct {
 
 func (x *VacantQuery) Reset() {
 	*x = VacantQuery{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2316,7 @@ func (x *VacantQuery) String() string {
 func (*VacantQuery) ProtoMessage() {}
 
 func (x *VacantQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2329,7 @@ func (x *VacantQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacantQuery.ProtoReflect.Descriptor instead.
 func (*VacantQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VacantQuery) GetFrom() int64 {
@@ -2292,7 +2364,7 @@ type ChainsQuery struct {
 
 func (x *ChainsQuery) Reset() {
 	*x = ChainsQuery{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2376,7 @@ func (x *ChainsQuery) String() string {
 func (*ChainsQuery) ProtoMessage() {}
 
 func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2389,7 @@ func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainsQuery.ProtoReflect.Descriptor instead.
 func (*ChainsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChainsQuery) GetTo() int64 {
@@ -2400,7 +2472,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2484,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2497,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -2478,7 +2550,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2562,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2575,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2566,7 +2638,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2650,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2663,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2737,7 +2809,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2821,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2834,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2856,7 +2928,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2940,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2953,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -2950,7 +3022,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3034,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3047,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -3013,7 +3085,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3097,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3110,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -3108,7 +3180,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3192,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3205,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3207,7 +3279,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3291,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3304,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3393,7 +3465,12 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
 	"\x06anchor\x18\x0f \x01(\fR\x06anchor\x12\x10\n" +
-	"\x03age\x18\x10 \x01(\x03R\x03age\"f\n" +
+	"\x03age\x18\x10 \x01(\x03R\x03age\"i\n" +
+	"\x05Renew\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x12\n" +
+	"\x04sent\x18\x04 \x01(\x03R\x04sent\"f\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +
@@ -3602,7 +3679,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -3622,29 +3699,30 @@ var file_data_proto_goTypes = []any{
 	(*Condition)(nil),         // 15: ebb.v1.Condition
 	(*Write)(nil),             // 16: ebb.v1.Write
 	(*Txn)(nil),               // 17: ebb.v1.Txn
-	(*TxnResult)(nil),         // 18: ebb.v1.TxnResult
-	(*Instant)(nil),           // 19: ebb.v1.Instant
-	(*Page)(nil),              // 20: ebb.v1.Page
-	(*RowsQuery)(nil),         // 21: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 22: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 23: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 24: ebb.v1.PlanQuery
-	(*WritesQuery)(nil),       // 25: ebb.v1.WritesQuery
-	(*ChosenQuery)(nil),       // 26: ebb.v1.ChosenQuery
-	(*VacantQuery)(nil),       // 27: ebb.v1.VacantQuery
-	(*ChainsQuery)(nil),       // 28: ebb.v1.ChainsQuery
-	(*Census)(nil),            // 29: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 30: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 31: ebb.v1.PageResult
-	(*Change)(nil),            // 32: ebb.v1.Change
-	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 34: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 35: ebb.v1.Summary
-	(*TagSummary)(nil),        // 36: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 37: ebb.v1.Bucket
-	(*Rule)(nil),              // 38: ebb.v1.Rule
-	(*Exceptions)(nil),        // 39: ebb.v1.Exceptions
-	(*Filter)(nil),            // 40: ebb.v1.Filter
+	(*Renew)(nil),             // 18: ebb.v1.Renew
+	(*TxnResult)(nil),         // 19: ebb.v1.TxnResult
+	(*Instant)(nil),           // 20: ebb.v1.Instant
+	(*Page)(nil),              // 21: ebb.v1.Page
+	(*RowsQuery)(nil),         // 22: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 23: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 24: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 25: ebb.v1.PlanQuery
+	(*WritesQuery)(nil),       // 26: ebb.v1.WritesQuery
+	(*ChosenQuery)(nil),       // 27: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 28: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 29: ebb.v1.ChainsQuery
+	(*Census)(nil),            // 30: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 31: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 32: ebb.v1.PageResult
+	(*Change)(nil),            // 33: ebb.v1.Change
+	(*ListedWrite)(nil),       // 34: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 35: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 36: ebb.v1.Summary
+	(*TagSummary)(nil),        // 37: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 38: ebb.v1.Bucket
+	(*Rule)(nil),              // 39: ebb.v1.Rule
+	(*Exceptions)(nil),        // 40: ebb.v1.Exceptions
+	(*Filter)(nil),            // 41: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3664,38 +3742,38 @@ var file_data_proto_depIdxs = []int32{
 	5,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
 	5,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
 	5,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	21, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	22, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	23, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	24, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	30, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	26, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	27, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	28, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	38, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	39, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	25, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	22, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	23, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	24, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	25, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	31, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	27, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	28, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	29, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	39, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	40, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	26, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
 	4,  // 28: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	40, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	38, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	41, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	39, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
 	11, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	32, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	35, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	37, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	33, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	29, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	36, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	38, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	34, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	30, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
 	11, // 37: ebb.v1.Change.before:type_name -> ebb.v1.Version
 	11, // 38: ebb.v1.Change.after:type_name -> ebb.v1.Version
 	11, // 39: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
 	11, // 40: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
 	11, // 41: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
 	11, // 42: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	36, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	32, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	34, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	34, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	34, // 47: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	34, // 48: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	37, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	33, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	35, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	35, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	35, // 47: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	35, // 48: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
@@ -3710,7 +3788,7 @@ func file_data_proto_init() {
 	}
 	file_filter_proto_init()
 	file_rule_proto_init()
-	file_data_proto_msgTypes[15].OneofWrappers = []any{
+	file_data_proto_msgTypes[16].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
@@ -3726,7 +3804,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

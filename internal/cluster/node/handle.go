@@ -68,6 +68,9 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		} else {
 			m.store.Submit(req, reply)
 		}
+	case *pb.Request_Renew:
+		m.coordinator.Renew(req.GetRenew(), req.User)
+		reply(&pb.Response{})
 	case *pb.Request_Hello:
 		if m != nil {
 			n.clock.Observe(req.Clock)

@@ -110,7 +110,7 @@ func (c *call) begin() {
 	if c.txn != nil {
 		c.begun = c.r.rt.Mono()
 	}
-	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())>>20)
+	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())/LargeTxn)
 	changes := c.hasEffect()
 	if changes || c.txn != nil {
 		c.client, c.sequence = c.r.client.Load(), c.r.sequence.Add(1)
@@ -174,7 +174,7 @@ func (c *call) tryLimit() time.Duration {
 		// The node may have to connect to every other. Leaving it for a second would start that again.
 		return tryTimeout<<min(c.timeouts, maxDoublings) + 2*ConnectShare*time.Duration(len(*c.r.dir.nodes.Load()))
 	}
-	return tryTimeout<<min(c.timeouts, maxDoublings) + c.extra
+	return (tryTimeout + c.extra) << min(c.timeouts, maxDoublings)
 }
 
 // message returns the request for one try. A node may still hold the previous one, so it is never reused.
@@ -246,12 +246,18 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)
 	}
 	p := c.r.replies.Get().(*reply)
-	if c.send(t, p.done); !p.arrived.Wait(c.ctx, sched.Forever) {
+	c.send(t, p.done)
+	arrived, waited := c.await(to, p.arrived)
+	if !arrived {
 		return &pb.Response{Error: errAbandoned}
 	}
 	resp := p.resp
 	p.resp = nil
 	c.r.replies.Put(p)
+	if waited > TryLife && resp.Error.GetCode() == pb.Code_STALE {
+		// It may be the refusal of a late copy. The next try must not have this one's number, or it would renew both.
+		resp.Error = pb.Errorf(pb.Code_INTERRUPTED, "%s", resp.Error.Message)
+	}
 	return c.receive(t, resp)
 }
 
@@ -271,6 +277,14 @@ func (c *call) address(to target, timeout time.Duration) (t outgoing, refusal *p
 		c.barred = true
 		return t, &pb.Response{Error: refusal}
 	}
+	if t, refusal = r.way(to, req); t.address != "" && c.hasEffect() {
+		req.Serial = r.serials.next(to.node)
+	}
+	return t, refusal
+}
+
+// way returns how a request reaches its target, or why it cannot.
+func (r *Router) way(to target, req *pb.Request) (t outgoing, refusal *pb.Response) {
 	if t.req, t.to = req, to; r.cfg.Local != nil && to.node == r.cfg.Self && to.node != 0 {
 		return t, nil
 	}
@@ -283,9 +297,6 @@ func (c *call) address(to target, timeout time.Duration) (t outgoing, refusal *p
 	}
 	if t.address == "" {
 		return t, pb.Failure(errNoAddress)
-	}
-	if c.hasEffect() {
-		req.Serial = r.serials.next(to.node)
 	}
 	return t, nil
 }
@@ -301,16 +312,21 @@ func (c *call) send(t outgoing, done func(*pb.Response)) {
 // receive learns from a try's response. It blocks only after a failure.
 func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	r := c.r
+	r.hear(resp)
+	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
+		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
+	}
+	return resp
+}
+
+// hear takes the time from a response.
+func (r *Router) hear(resp *pb.Response) {
 	// Another cluster's time must not enter this one's.
 	if hello := resp.GetHello(); resp.Error.GetCode() != pb.Code_WRONG_NODE && (hello == nil || hello.Cluster == r.dir.Cluster()) {
 		if r.clock.Forward(resp.Clock); resp.Clock != 0 && r.cfg.Clock == nil {
 			r.heard.Store(int64(r.rt.Mono()))
 		}
 	}
-	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
-		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
-	}
-	return resp
 }
 
 func misaddressed(e *pb.Error) bool {

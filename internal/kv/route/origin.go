@@ -56,13 +56,24 @@ func (o *Origin) vouch(req *pb.Request) *pb.Error {
 			return pb.AsError(err)
 		}
 	}
-	if t := req.GetTxn(); t != nil && o.Waiting != nil {
+	if sent := sentOf(req); sent != nil && o.Waiting != nil {
 		at, err := o.Waiting()
 		if err != nil {
 			return pb.AsError(err)
 		}
-		t.Sent = min(t.Sent, at)
+		*sent = min(*sent, at)
 	}
 	req.Login = o.Login
+	return nil
+}
+
+// sentOf returns the date that a request gives a transaction, if any.
+func sentOf(req *pb.Request) *int64 {
+	switch op := req.Op.(type) {
+	case *pb.Request_Txn:
+		return &op.Txn.Sent
+	case *pb.Request_Renew:
+		return &op.Renew.Sent
+	}
 	return nil
 }

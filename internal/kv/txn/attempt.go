@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -36,16 +38,26 @@ func (c *Coordinator) runAlone(m *member) {
 		home, others = nil, keys.OfTxn(t)
 	}
 	allowed := lifetime + perMiB*time.Duration(m.size)/(1<<20)
+	var sent *atomic.Int64
+	if m.size >= route.LargeTxn {
+		var stop func()
+		sent, stop = c.renewable(t)
+		defer stop()
+	}
 
 	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
 		a := &attempt{
-			Coordinator: c, txn: t,
+			Coordinator: c, txn: t, allowed: allowed, sent: sent,
 			decision: &pb.Decision{
 				Id: c.newID(), Anchor: keys.Anchor(t), Prepared: others, KeepUntil: c.clock.Now() + allowed.Microseconds(),
 			},
 		}
 		began := c.rt.Mono()
-		c.spared.Store(keyOf(a.decision.Id), began+allowed/4)
+		spare := reprieve{until: began + allowed/4}
+		if sent != nil {
+			spare.copiesTo, a.decision.KeepUntil = others, c.clock.Now()+max(allowed, m.deadline-began).Microseconds()
+		}
+		c.spared.Store(keyOf(a.decision.Id), spare)
 		result, err := a.run(ctx, home)
 		c.spared.Delete(keyOf(a.decision.Id))
 		allowed = stretch(allowed, c.rt.Mono()-began)
@@ -79,6 +91,9 @@ func stretch(allowed, took time.Duration) time.Duration {
 type attempt struct {
 	*Coordinator
 	txn *pb.Txn
+	// allowed is its lifetime. sent is set if it is large: it then has the date of its try, and allowed counts only from the commit.
+	allowed time.Duration
+	sent    *atomic.Int64
 	// decision has no Outcome while that is unknown.
 	decision *pb.Decision
 	// unlocked says that the attempt is known to hold no lock.
@@ -103,8 +118,12 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 		return &pb.TxnResult{At: failed.Stamp, ReadAt: failed.Stamp}, nil
 	}
 
+	own, deadline := partAt(home, t), d.KeepUntil
+	if a.sent != nil {
+		own.Sent, deadline = a.sent.Load(), min(deadline, a.clock.Now()+a.allowed.Microseconds())
+	}
 	response, err := a.local(ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{
-		Id: d.Id, Txn: partAt(home, t), Anchor: d.Anchor, Deadline: d.KeepUntil,
+		Id: d.Id, Txn: own, Anchor: d.Anchor, Deadline: deadline,
 		Prepared: d.Prepared, PreparedSucceeded: failed == nil, PreparedThen: a.total(true), PreparedOtherwise: a.total(false),
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: failFast,
 	}}})
@@ -137,13 +156,17 @@ func (a *attempt) prepare(ctx context.Context, failFast bool) (failed *pb.Prepar
 	var mu sync.Mutex
 	d := a.decision
 	coarse := d.SizeVT() > maxSpanBytes
+	var timeoutMs uint32
+	if a.sent != nil { // its parts share the links, and a second try of one would only add to their load
+		timeoutMs = uint32(max(1, min(a.rt.Remaining(ctx), time.Hour).Milliseconds()))
+	}
 	err = a.router.Each(ctx, d.Prepared, width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		alone := keys.Encloses(hull, keys.Hull(d.Prepared))
 		if coarse {
 			spans = []*pb.Span{hull}
 		}
-		response, err := a.router.Do(ctx, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{
+		response, err := a.router.Do(ctx, &pb.Request{TimeoutMs: timeoutMs, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{
 			Lock: &pb.Lock{
 				Id: d.Id, Deadline: d.KeepUntil, Age: keys.Age(a.txn), Spans: spans, Txn: keys.ClipTxn(a.txn, hull), Anchor: d.Anchor,
 			},

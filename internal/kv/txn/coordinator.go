@@ -61,11 +61,14 @@ type Coordinator struct {
 	starter route.Starter
 	queues  queues
 	heat    heat
+	fences  chases
 
 	// running counts the transactions that have not been answered.
 	running atomic.Int64
-	// spared has, for each running attempt, when others may abort it.
+	// spared has a reprieve for each running attempt.
 	spared sync.Map
+	// renewals has the dates of the large transactions that are running, by tryName.
+	renewals sync.Map
 
 	// closing is held for reading to start a task, so that none starts after Close has waited for them all.
 	closing sync.RWMutex

@@ -14,13 +14,12 @@ const errandLimit = 5 * time.Second
 // Push learns an overdue lock's outcome and resolves it, and then calls done. It never blocks.
 // If patient, it leaves an attempt alone whose coordinator has asked for time.
 func (c *Coordinator) Push(l *pb.Lock, patient bool, done func()) {
-	c.errand("chasing a lock", done, func(ctx context.Context) (err error) {
-		var outcome *pb.Outcome
-		if l.Fence != nil {
-			outcome, err = c.cfg.DecideFence(ctx, l)
-		} else {
-			outcome, err = c.decide(ctx, l, patient)
-		}
+	if l.Fence != nil {
+		c.pushFence(l, done)
+		return
+	}
+	c.errand("chasing a lock", done, func(ctx context.Context) error {
+		outcome, err := c.decide(ctx, l, patient)
 		if err != nil {
 			return err
 		}
@@ -46,10 +45,20 @@ func (c *Coordinator) errand(what string, done func(), job func(context.Context)
 
 // CheckDecide refuses a patient request to abort an attempt that is running here, and has asked for time.
 func (c *Coordinator) CheckDecide(d *pb.Decide) error {
-	if until, running := c.spared.Load(keyOf(d.Id)); d.Patient && running && c.rt.Mono() < until.(time.Duration) {
+	found, running := c.spared.Load(keyOf(d.Id))
+	if !d.Patient || !running {
+		return nil
+	}
+	if r := found.(reprieve); c.rt.Mono() < r.until || r.copiesTo != nil && !c.router.Leaderless(r.copiesTo) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")
 	}
 	return nil
+}
+
+// reprieve says how long others leave an attempt alone: until a time, and a large one for as long as the ranges that it copies to have leaders.
+type reprieve struct {
+	until    time.Duration
+	copiesTo []*pb.Span
 }
 
 func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }

@@ -28,6 +28,7 @@ var (
 		op[pb.Request_Page]():    {check: checkPage},
 		op[pb.Request_Txn]():     {check: checkTxn},
 		op[pb.Request_Instant](): {check: checkInstant},
+		op[pb.Request_Renew]():   {check: anyUser}, // it finds only the user's own transactions
 
 		op[pb.Request_Hello]():  {check: anyUser},
 		op[pb.Request_Lookup](): {check: anyUser},

@@ -246,7 +246,7 @@ var peerOps = []reflect.Type{
 
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
-	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader"}
+	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew"}
 	forAdmins := []string{"init", "configure", "set_node", "trust", "get_status", "get_node_status", "list_ranges", "put_user", "change_user", "drop_user", "list_users", "step_clock"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {

@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"context"
+	"sync"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// An attempt's fences all fall overdue together, in thousands of a node's ranges, and most often because the node is short of CPU.
+// So they share one question to the meta range, and one wide request to this node. A range that it misses asks again.
+
+// chases has the overdue fences of each attempt that has an errand.
+type chases struct {
+	mu   sync.Mutex
+	byID map[[2]uint64]*chase
+}
+
+type chase struct {
+	spans []*pb.Span
+	dones []func()
+}
+
+// join adds a fence to its attempt's chase, and reports whether it is the first.
+func (cs *chases) join(l *pb.Lock, done func()) (first bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.byID == nil {
+		cs.byID = map[[2]uint64]*chase{}
+	}
+	ch := cs.byID[keyOf(l.Id)]
+	if first = ch == nil; first {
+		ch = new(chase)
+		cs.byID[keyOf(l.Id)] = ch
+	}
+	ch.spans, ch.dones = append(ch.spans, keys.Hull(l.Spans)), append(ch.dones, done)
+	return first
+}
+
+// takeSpans returns those of the fences that have joined a chase since it was last called.
+func (cs *chases) takeSpans(id *pb.LockID) (spans []*pb.Span) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	ch := cs.byID[keyOf(id)]
+	spans, ch.spans = ch.spans, nil
+	return spans
+}
+
+func (cs *chases) end(id *pb.LockID) {
+	cs.mu.Lock()
+	ch := cs.byID[keyOf(id)]
+	delete(cs.byID, keyOf(id))
+	cs.mu.Unlock()
+	for _, done := range ch.dones {
+		done()
+	}
+}
+
+func (c *Coordinator) pushFence(l *pb.Lock, done func()) {
+	if !c.fences.join(l, done) {
+		return
+	}
+	c.errand("chasing a fence", func() { c.fences.end(l.Id) }, func(ctx context.Context) error {
+		outcome, err := c.cfg.DecideFence(ctx, l)
+		if err != nil {
+			return err
+		}
+		for rest := keys.Normalize(c.fences.takeSpans(l.Id)); len(rest) > 0; {
+			response, err := c.local(ctx, &pb.Request{Wide: true, Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: l.Id, Spans: rest, Outcome: outcome}}})
+			resume := response.GetWide().GetResume()
+			if len(resume) == 0 {
+				return err
+			}
+			rest = keys.Clip(rest, &pb.Span{Start: resume})
+		}
+		return nil
+	})
+}

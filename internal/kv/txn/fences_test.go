@@ -1,0 +1,47 @@
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+func TestOverdueFencesShareOneChase(t *testing.T) {
+	asked, allJoined := 0, make(chan struct{})
+	var resolved []string
+	c := New(Config{
+		Runtime: sched.Real, Clock: hlc.New(sched.Real), Logger: slog.New(slog.DiscardHandler),
+		DecideFence: func(context.Context, *pb.Lock) (*pb.Outcome, error) {
+			<-allJoined
+			asked++
+			return &pb.Outcome{At: 7}, nil
+		},
+		// The node serves one range at a time.
+		Local: func(req *pb.Request, done func(*pb.Response)) {
+			res, result := req.GetResolve(), new(pb.WideResult)
+			if req.Wide && res.Outcome.At == 7 {
+				resolved = append(resolved, string(res.Spans[0].Start))
+			}
+			if len(res.Spans) > 1 {
+				result.Resume = res.Spans[1].Start
+			}
+			done(&pb.Response{Result: &pb.Response_Wide{Wide: result}})
+		},
+	})
+	defer c.Close()
+	var pushing sync.WaitGroup
+	for _, key := range []string{"c", "a", "b"} {
+		pushing.Add(1)
+		c.Push(&pb.Lock{Id: pb.FenceID(1, 1), Fence: &pb.Fence{Job: 1, Attempt: 1}, Spans: []*pb.Span{keys.Point([]byte(key))}}, false, pushing.Done)
+	}
+	close(allJoined)
+	if pushing.Wait(); asked != 1 || len(resolved) != 3 {
+		t.Errorf("the meta range was asked %d times, and %q were resolved", asked, resolved)
+	}
+}
