@@ -1,4 +1,4 @@
-# A plain rewind of very many ranges overwhelms nodes that are short of CPU (open)
+# A plain rewind of very many ranges overwhelmed nodes that were short of CPU
 
 **Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
 
@@ -13,10 +13,26 @@ and the meta range has no leader until the call ends two minutes later. That hap
 It is no regression. On one core the second release collapses in the same way, with 135,000 elections in a minute and no leader. Whether a run collapses follows the machine's load:
 the unfixed build passed the benchmark once, and minutes later could not even found its cluster.
 
-**Fix.** [Rations](../rations.md). The final design passed its one run, at a load of 77, where the plain rewind took 8.5 s and a second attempt.
-An earlier one passed one run, was stopped in another, and failed a third at a load of 160. The meta range kept its leader there, but no attempt fenced every range in time. So a rewind this wide can still fail to commit on starved nodes.
+**The first fix.** [Rations](../rations.md). The final design passed its one run, at a load of 77, where the plain rewind took 8.5 s and a second attempt.
+An earlier one passed one run, was stopped in another, and failed a third at a load of 160. The meta range kept its leader there, but no attempt fenced every range in time.
 
-**What is left.** An independent model's test ran five nodes with 14,000 ranges on one core. In two runs of three the rewind had not committed after two minutes. Puts outside it took up to 10 s, and status called running nodes down. Cancelling it ended that.
-From reading: a fence's time grows to at most four times its first length, and does not allow for lag, so each attempt is aborted. Reports have 2 s, however many turns they take. We had no time to try a fix.
+**What that left.** An independent model's test ran five nodes with 14,000 ranges on one core. In two runs of three the rewind had not committed after two minutes. Puts outside it took up to 10 s, and status called running nodes down. Cancelling it ended that.
 
-**Tests.** `TestElectionsEndOnLittleCPU`. `TestWideRewindNeverCommitsOnLittleCPU` is expected to fail. Both need the `long` tag.
+**Its causes.** With every limit raised to a minute, five nodes on one core fenced 30,000 ranges in 19 s. An attempt had 1.75 s, and never over four times that. Its failure then cost more than the work itself.
+
+| What happened | Fix |
+|---|---|
+| An attempt's time did not follow the nodes' pace. | One that leaves 256 ranges unanswered gives the next four times what its pace calls for, up to 5 ms a range. |
+| A node started on thousands of ranges at once, and answered after the try had ended. | One whose turns are slow answers for those that it has started, and is asked for the rest. |
+| What a wide request had not served was then asked range by range, even with no time left. | A slow node is asked once more, for longer. Many ranges that run out of time fail together. |
+| Each overdue fence asked the meta range by itself: 32,000 failed questions in a minute. Nodes lost their leases. | A node asks once for all of an attempt's fences. The coordinator goes on lifting them while it makes headway. |
+| The coordinator's beats came late, so the job was taken over and lost its pace. | Each range allows them 0.1 ms more, and as much again for each takeover. |
+
+**Fixes that failed.** The first two rows alone still collapsed, in two runs of two. With twice the pace for a margin, a second attempt ran out too. Without the last row a run took 86 s and two takeovers.
+With all five, it committed in 27 s in both runs, at the second attempt, on a machine with a load of 80.
+
+**Cost.** The first attempt is still wasted. The longer one holds its ranges' traffic for as long as it takes, unless the rewind is cancelled. If its coordinator dies, a fence that the successor misses stands until that time is up.
+A dead coordinator of 80,000 ranges is replaced 8 s later than before, though its first attempt's fences lift as early as they did.
+Nodes that get too little CPU for their heartbeats still lose their leases: at a load of 125, before the last two changes, one run of two had not committed in 90 s.
+
+**Tests.** `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.

@@ -17,7 +17,6 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -169,8 +168,8 @@ func TestElectionsEndOnLittleCPU(t *testing.T) {
 	everyRangeServes("a node had died")
 }
 
-// The nodes take longer to fence every range than a fence may last, so each attempt is aborted.
-func TestWideRewindNeverCommitsOnLittleCPU(t *testing.T) {
+// The nodes take longer to fence every range than a first attempt may last.
+func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
 	const nodes, splits = 5, 30_000
 	if _, err := exec.LookPath("taskset"); err != nil {
 		t.Skip("it needs taskset")
@@ -196,5 +195,12 @@ func TestWideRewindNeverCommitsOnLittleCPU(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.ctx, 90*time.Second)
 	defer cancel()
 	_, err = s.client.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good})
-	knownbug.Shows(t, "was not seen to commit", err)
+	s.must(err)
+	s.await(2*time.Minute, func(client.Status) error {
+		left, _, err := s.client.Count(s.ctx, []client.Span{client.All()}, client.AsOfNow)
+		if err == nil && left > 0 {
+			t.Fatalf("%d keys are left", left)
+		}
+		return err
+	})
 }

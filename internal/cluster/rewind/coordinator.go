@@ -42,7 +42,7 @@ type coordinator struct {
 	staged  *pb.Stage
 	counted counted
 	unseen  unseen
-	// interrupt ends the planning under way.
+	// interrupt ends the planning or the fencing under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 
 	// division is set during an attempt.
@@ -52,6 +52,8 @@ type coordinator struct {
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
 	lateArms int // the times that ranges missed a sweep of them all, and then said that they could be fenced
+	// needed is the patience that the pace of an earlier attempt calls for.
+	needed time.Duration
 }
 
 func (c *coordinator) run() {
@@ -92,12 +94,13 @@ func (c *coordinator) owns(job *pb.Job) bool {
 
 // beat shows that a job's coordinator is alive. It writes a record of its own, so it never delays a decision.
 func (c *coordinator) beat(ctx context.Context, id uint64) {
-	for sched.Sleep(ctx, c.rt, beatEvery) {
-		ctx, cancel := c.rt.WithTimeout(ctx, orphanAfter)
+	for limit := orphanAfter; sched.Sleep(ctx, c.rt, beatEvery); {
+		ctx, cancel := c.rt.WithTimeout(ctx, limit)
 		_ = c.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { // a beat that fails is a beat missed
 			job, err := getJob(tx, id)
 			if err == nil && c.owns(job) {
 				putBeat(tx, id)
+				limit = longestQuiet(job)
 			} else if interrupt := c.interrupt.Load(); err == nil && interrupt != nil {
 				(*interrupt)()
 			}

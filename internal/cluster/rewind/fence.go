@@ -40,6 +40,7 @@ type fencing struct {
 func (c *coordinator) fence(attempt uint64) *fencing {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
+	c.interrupt.Store(&cancel)
 	id, deadline := pb.FenceID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
 	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
 	since, concerned := c.job.To, []*pb.Span(nil)
@@ -70,7 +71,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		slices.SortFunc(r.written, func(a, b repair.Reading) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
 		switch c.cfg.Clock.Forward(r.At); {
 		case r.err != nil && ctx.Err() != nil:
-			c.timeouts++
+			c.ranOut(&r.round)
 		case r.err != nil:
 		case r.Stamped == r.Ranges: // none was spared, so any later timestamp will do
 			r.commit = c.cfg.Clock.Stamp()

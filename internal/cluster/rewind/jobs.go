@@ -36,6 +36,8 @@ const (
 	// Taking a job from a live one costs an attempt and nothing else, so a clock that jumps does no harm.
 	beatEvery   = 400 * time.Millisecond
 	orphanAfter = 1400 * time.Millisecond
+	// Fencing very many ranges slows the beats too. So each range adds quietPerRange, and as much again for each takeover, up to maxStretch times.
+	quietPerRange = 100 * time.Microsecond
 	// stuckAfter is the age at which a job that has met trouble is named in the cluster's status.
 	stuckAfter = 3 * time.Second
 	// leastMemory is what plans may use on the smallest node.
@@ -193,11 +195,9 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 	var problems []*pb.Problem
 	for _, beat := range beats {
 		id := decodeID(beat.Value)
-		var job *pb.Job
-		if now-beat.At > orphanAfter.Microseconds() && !j.coordinates(id) {
+		job, err := j.read(ctx, id)
+		if err == nil && now-beat.At > longestQuiet(job).Microseconds() && !j.coordinates(id) {
 			job, err = j.takeOver(ctx, id)
-		} else {
-			job, err = j.read(ctx, id)
 		}
 		if err != nil {
 			return nil, err
@@ -207,6 +207,11 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 		}
 	}
 	return problems, j.dropAbandoned(ctx)
+}
+
+// longestQuiet returns for how long a job's coordinator may go without a beat.
+func longestQuiet(job *pb.Job) time.Duration {
+	return orphanAfter + quietPerRange*time.Duration(job.Ranges*min(1+job.Takeovers, maxStretch))
 }
 
 func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {

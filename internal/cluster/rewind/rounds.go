@@ -19,6 +19,9 @@ const (
 	basePatience     = time.Second
 	patiencePerRange = 25 * time.Microsecond
 	maxStretch       = 4
+	// A round that ends with route.ManyRanges unanswered was too short for the nodes, however sound each range. The next
+	// attempt then has four times the time that it would have needed, but at most mostPerRange for each range.
+	mostPerRange = 5 * time.Millisecond
 	// decisionTime is how much longer than its round a fence lasts before its range may abort the attempt.
 	decisionTime = 500 * time.Millisecond
 	// lookupTimeout bounds finding the ranges.
@@ -33,7 +36,17 @@ type Router interface {
 }
 
 func (c *coordinator) patience() time.Duration {
-	return (basePatience + time.Duration(c.ranges)*patiencePerRange) * time.Duration(min(1+max(c.timeouts, c.lateArms)/2, maxStretch))
+	stretch := min(1+max(c.timeouts, c.lateArms)/2, maxStretch)
+	return max((basePatience+time.Duration(c.ranges)*patiencePerRange)*time.Duration(stretch), c.needed)
+}
+
+// ranOut notes that an attempt's time has ended in a round of fencing. One that few ranges answered tells little of the pace.
+func (c *coordinator) ranOut(r *round) {
+	if answered := r.answered(); c.ranges-answered >= route.ManyRanges {
+		perRange := c.patience() / time.Duration(max(answered, c.ranges/16))
+		c.needed = min(4*perRange, mostPerRange) * time.Duration(c.ranges)
+	}
+	c.timeouts++
 }
 
 // trouble is why a round did not reach every range.
@@ -60,8 +73,12 @@ type round struct {
 	route.Tally
 	mu sync.Mutex
 	trouble
+	// missed has the spans of the ranges that failed.
 	missed []*pb.Span
+	failed int
 }
+
+func (r *round) answered() int { return r.Ranges - r.failed }
 
 // take records an answer.
 func (r *round) take(a route.Answer) error {
@@ -70,7 +87,7 @@ func (r *round) take(a route.Answer) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.missed = append(r.missed, a.Spans...)
+	r.missed, r.failed = append(r.missed, a.Spans...), r.failed+a.Ranges
 	// Of several, name the same one each time.
 	if t := (trouble{err: a.Err, rangeID: a.Range.GetId()}); r.err == nil || !r.final() && (t.final() || t.rangeID < r.rangeID) {
 		r.trouble = t
@@ -79,8 +96,14 @@ func (r *round) take(a route.Answer) error {
 }
 
 // unfence lifts the fences of an attempt that will never commit. A range that does not hear asks when its fence is overdue.
+// That is too costly for very many, so it goes on while it makes headway.
 func (c *coordinator) unfence(attempt uint64) {
-	c.ask(nil, c.resolve(attempt, &pb.Outcome{}))
+	var missed []*pb.Span
+	for {
+		if r := c.sweep(&missed, c.resolve(attempt, &pb.Outcome{})); min(r.answered(), r.failed) < route.ManyRanges {
+			return
+		}
+	}
 }
 
 func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Span) *pb.Request {

@@ -26,6 +26,8 @@ const (
 	// allShares is how many shares are asked at once by default, and allRanges how many of one share's ranges.
 	allShares = 1024
 	allRanges = 1024
+	// ManyRanges are too many to ask one by one of a node that is only slow. That would slow it until it lost its leases.
+	ManyRanges = 256
 )
 
 // Division is a set of spans, divided among the nodes that lead its ranges. It may serve for many questions,
@@ -97,7 +99,7 @@ type Question struct {
 
 // Answer is what one range has said, or what several have that had nothing to say but a timestamp.
 type Answer struct {
-	// Spans are the range's part, and Range is a hint. Neither is set for several ranges.
+	// Spans are the range's part, and Range is a hint. Neither is set for several ranges, unless they have run out of time together.
 	Spans []*pb.Span
 	Range *pb.Range
 	// Response is nil if Err is set. For several ranges it has only At, the highest, and the sum of any pages of totals.
@@ -144,11 +146,16 @@ func (a asking) share(ctx context.Context, s *share) error {
 		return a.apart(ctx, s.spans)
 	}
 	rest, missed := s.spans, []*pb.Span(nil)
+	left, timeout := s.ranges, tryTimeout // left counts the ranges that are in either, as far as the directory knows
 	for len(rest) > 0 {
-		req := a.Request(rest)
-		req.Wide, req.TimeoutMs = true, uint32(tryTimeout.Milliseconds())
+		req, began := a.Request(rest), a.r.rt.Mono()
+		req.Wide, req.TimeoutMs = true, uint32(timeout.Milliseconds())
 		resp, _ := a.r.Node(ctx, s.node, req) // if there is a reason, the ranges will give it
 		result := resp.GetWide()
+		if result == nil && left >= ManyRanges && timeout == tryTimeout && a.r.rt.Mono()-began >= timeout && req.GetPage() == nil {
+			timeout *= 4 // a node that has gone is noticed sooner
+			continue
+		}
 		if result == nil || len(result.Resume) > 0 && bytes.Compare(result.Resume, rest[0].Start) <= 0 {
 			break
 		}
@@ -156,12 +163,19 @@ func (a asking) share(ctx context.Context, s *share) error {
 		if err != nil {
 			return err
 		}
+		left -= int(result.Quiet) + len(result.Parts) - min(len(refused), len(result.Parts))
 		if missed = append(missed, refused...); len(result.Resume) == 0 {
 			rest = nil
 		}
 		rest = keys.Clip(rest, &pb.Span{Start: result.Resume})
 	}
-	return a.apart(ctx, keys.Normalize(append(missed, rest...)))
+	spans := keys.Normalize(append(missed, rest...))
+	if len(spans) > 0 && left >= ManyRanges && (ctx.Err() != nil || a.r.rt.Remaining(ctx) < lastTry) {
+		sched.Sleep(ctx, a.r.rt, lastTry)
+		late := pb.Errorf(pb.Code_UNAVAILABLE, "%d ranges of node %d did not answer in time", left, s.node)
+		return a.Take(Answer{Spans: spans, Range: a.r.dir.find(spans[0].Start).route.Load().Range, Err: late, Ranges: left})
+	}
+	return a.apart(ctx, spans)
 }
 
 // take passes on a node's answers, and returns the spans that must be asked for again.

@@ -70,3 +70,23 @@ func TestAQuestionCostsARequestForEachNode(t *testing.T) {
 		f.require(d.Ranges == ranges && tally.Ranges == ranges && sent <= len(f.nodes), "%d of %d ranges answered %d requests", tally.Ranges, d.Ranges, sent)
 	})
 }
+
+// The nodes serve a few ranges at a time. Those that are left when time is up must cost neither a call nor a probe each.
+func TestManyRangesRunOutOfTimeTogether(t *testing.T) {
+	const ranges = 3000
+	run(t, 1, ranges, func(f *fake) {
+		f.spread(1, true)
+		d, err := f.r.Divide(f.ctx, []*pb.Span{keys.All()})
+		f.succeeds(err)
+		var tally Tally
+		failures := 0
+		f.succeeds(f.r.Ask(f.within(300*time.Millisecond), d, Question{Request: probeOf, Take: func(a Answer) error {
+			if a.Err != nil {
+				failures++
+			}
+			return tally.Take(a)
+		}}))
+		f.fails(tally.Err, pb.Code_UNAVAILABLE)
+		f.require(tally.Ranges == ranges && failures <= len(f.nodes), "%d ranges are accounted for, with %d failures", tally.Ranges, failures)
+	})
+}

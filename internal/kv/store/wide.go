@@ -22,6 +22,9 @@ const (
 	widePages = 8
 	// wideBytes is the size of the answer at which no more ranges are started.
 	wideBytes = 4 << 20
+	// slowStep is the time between two steps that shows a node to be short of CPU. It then starts no more ranges that would
+	// log, and is asked for the rest once it has answered. Otherwise they would queue for longer than a try lasts, and all else behind them.
+	slowStep = 50 * time.Millisecond
 )
 
 // MayBeWide reports whether a request's operation can be divided among ranges.
@@ -66,6 +69,8 @@ type spread struct {
 	// What has not been started is the keys of rest from the key from onward. Both belong to the loop.
 	rest []*pb.Span
 	from []byte
+	// stepped is when the last step began.
+	stepped time.Duration
 
 	mu       sync.Mutex
 	response *pb.Response
@@ -93,11 +98,13 @@ func (w *spread) step() {
 	if w.cfg.Simulated {
 		limit, room = 3, 1
 	}
+	slow := w.from != nil && (w.request.GetPrepare() != nil || w.request.GetResolve() != nil) && w.now()-w.stepped > slowStep
+	w.stepped = w.now()
 	for started := 0; ; started++ {
 		w.mu.Lock()
 		begun := w.from != nil
 		full := w.bytes+w.sum.Bytes() >= room || w.request.GetPage() != nil && w.gathered.Load() >= w.sizes.gathered
-		w.ended = len(w.rest) == 0 || begun && (full || w.now() >= w.deadline || w.ctx.Err() != nil)
+		w.ended = len(w.rest) == 0 || begun && (full || slow || w.now() >= w.deadline || w.ctx.Err() != nil)
 		if w.ended || started == limit || w.waiting >= w.window {
 			w.stepping = false
 			w.proceed()
