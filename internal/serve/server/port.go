@@ -91,7 +91,7 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	switch conn.seat = seat; {
 	case string(conn.head) == transport.Preface:
 		p.native.Serve(tcp, conn.secure, seat)
-	case string(conn.head) == http2Preface && p.tls == nil && seat.LoggedIn(false) != nil: // there are no logins to wait for
+	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(seat) != nil: // there are no logins to wait for
 		_ = raw.Close()
 	case string(conn.head) == http2Preface && conn.tls != nil && seat.park():
 		go p.awaitCall(conn) // without the stack that TLS has grown
@@ -100,6 +100,15 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	default:
 		p.web.push(conn)
 	}
+}
+
+// logInRPC gives an etcd client a user's seat, if there is one.
+func (p *port) logInRPC(seat *seat) error {
+	err := seat.rpcLoggedIn()
+	if errors.Is(err, errPortFull) {
+		p.warn("refusing an etcd client: too many are connected for the node's --memory or its descriptors", "limit", min(p.seats.rpcLimit, p.seats.userLimit))
+	}
+	return err
 }
 
 // secure returns the connection inside a TLS one.

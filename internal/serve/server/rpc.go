@@ -69,19 +69,19 @@ const streamWorkers = 128
 func (f *front) newRPCServer() *grpc.Server {
 	security := newSortedCredentials(f.port.welcome)
 	server := etcdapi.NewServer(grpc.Creds(security), grpc.ConnectionTimeout(greetTimeout), grpc.InTapHandle(f.admitRPC), grpc.NumStreamWorkers(streamWorkers))
-	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{})
+	f.etcd = etcdapi.Register(server, f.node, f.guard, f.native.Memory, calls{f.port})
 	return server
 }
 
 // calls implements etcdapi.Port.
-type calls struct{}
+type calls struct{ port *port }
 
 func (calls) DateOf(ctx context.Context) (int64, error) {
 	from, _ := peer.FromContext(ctx)
 	return dateOf(from.LocalAddr)
 }
 
-func (calls) LoggedIn(ctx context.Context) error { return seatOfCall(ctx).LoggedIn(false) }
+func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(seatOfCall(ctx)) }
 
 func seatOfCall(ctx context.Context) *seat {
 	from, _ := peer.FromContext(ctx)
@@ -103,7 +103,7 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 		return nil, etcdapi.Refusal(err)
 	}
 	seat := seatOfCall(ctx)
-	if login == nil && seat.LoggedIn(false) != nil || !seat.mayTryLogin() {
+	if login == nil && f.port.logInRPC(seat) != nil || !seat.mayTryLogin() {
 		_ = seat.conn.Close()
 		return nil, etcdapi.Refusal(errPortFull)
 	}

@@ -19,6 +19,9 @@ const (
 	strangerBytes = 128 << 10
 	// parkedBytes is the same for one that is parked, which it may be only until it has sent quietBytes in all.
 	parkedBytes, quietBytes = 32 << 10, 8 << 10
+	// An etcd client that has logged in holds about 45 KiB however idle it is. Such clients get a third of the node's memory,
+	// which is one seat for each rpcShare of the memory for requests.
+	rpcShare = 16 << 10
 	// strangerGrace is how long a stranger keeps its seat against others from its own address. Without it, no
 	// handshake would ever finish when more clients connect at once than there are seats for.
 	strangerGrace = time.Second
@@ -33,10 +36,12 @@ var (
 
 // seats shares out the room for connections.
 type seats struct {
-	limit, strangerLimit, parkedLimit, userLimit int
+	limit, strangerLimit, parkedLimit, userLimit, rpcLimit int
 
 	mu               sync.Mutex
 	taken, strangers int
+	// rpcs counts the etcd clients that have logged in.
+	rpcs int
 	// waiting has the strangers' seats by their address, oldest first.
 	waiting map[netip.Addr]*list.List
 	// parked has the seats of idle etcd clients, oldest first. They are taken, but do not count as strangers'.
@@ -47,7 +52,7 @@ type seats struct {
 func newSeats(connections int, memory int64) *seats {
 	return &seats{
 		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
-		parkedLimit: int(memory / parkedBytes), waiting: map[netip.Addr]*list.List{},
+		parkedLimit: int(memory / parkedBytes), rpcLimit: int(memory / rpcShare), waiting: map[netip.Addr]*list.List{},
 	}
 }
 
@@ -65,7 +70,7 @@ type seat struct {
 
 	// The lock of seats guards these. place is nil unless it is a stranger's, and parking unless it is parked.
 	place, parking *list.Element
-	left           bool
+	left, rpc      bool
 }
 
 func (s *seats) open() int {
@@ -159,7 +164,12 @@ func (s *seats) victimOf(newcomer netip.Addr) *seat {
 	return victim
 }
 
-func (t *seat) LoggedIn(node bool) error {
+func (t *seat) LoggedIn(node bool) error { return t.logIn(node, false) }
+
+// rpcLoggedIn is LoggedIn for an etcd client.
+func (t *seat) rpcLoggedIn() error { return t.logIn(false, true) }
+
+func (t *seat) logIn(node, rpc bool) error {
 	if t.known.Load() {
 		return nil
 	}
@@ -171,6 +181,10 @@ func (t *seat) LoggedIn(node bool) error {
 		return errEvicted
 	case t.place != nil && !node && s.taken-s.strangers-s.parked.Len() >= s.userLimit:
 		return errPortFull
+	case rpc && !t.rpc && s.rpcs >= s.rpcLimit:
+		return errPortFull
+	case rpc && !t.rpc:
+		t.rpc, s.rpcs = true, s.rpcs+1
 	}
 	t.stopWaiting()
 	t.known.Store(true)
@@ -190,7 +204,9 @@ func (t *seat) free() {
 	if !t.left {
 		t.stopWaiting()
 		t.left = true
-		t.seats.taken--
+		if t.seats.taken--; t.rpc {
+			t.seats.rpcs--
+		}
 	}
 }
 
