@@ -22,3 +22,5 @@ The simulator's step is two records, so its random runs reach every guard. `stor
 **Cost.** For about 10 s for each million records, the halves' repairs, previews, snapshots, collection and splits wait.
 
 **What is left.** A replica that is removed, or applies another split, before it has finished moves the rest at once. The leader starts neither a split nor a snapshot until it has finished itself, so that takes a replica that lags.
+`TestRemovalInADivisionMovesEveryRecordAtOnce` shows it in one store, and is expected to fail. It was not provoked on real processes, where the figure above suggests 2 s for each million records.
+A fix must keep a removed range's records, and the note of what it owes, past its tombstone and through restarts and a new replica of that range. That was not tried.

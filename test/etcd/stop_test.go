@@ -8,6 +8,7 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -51,5 +52,23 @@ func TestAHalfOpenedConnectionHoldsNoStopUp(t *testing.T) {
 	began := time.Now()
 	if c.Terminate(0); time.Since(began) > 25*time.Second {
 		t.Errorf("the node took %v to stop", time.Since(began))
+	}
+}
+
+// The clients have stopped reading their answers, so the node waits for them for as long as it ever does.
+func TestStalledClientsHoldAStopUpForUnderHalfAMinute(t *testing.T) {
+	c := start(t)
+	ctx := patient(t)
+	must(c.native(t).Put(ctx, []byte("k"), make([]byte, 1<<20)))
+	for range 14 {
+		conn := dial(t, c.Endpoints()[0], grpc.WithStaticStreamWindowSize(64<<10))
+		stream := must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, etcd.KV_Range_FullMethodName))
+		check(t, stream.SendMsg(&etcd.RangeRequest{Key: []byte("k")}))
+		must(stream.Header())
+	}
+	began := time.Now()
+	c.Terminate(0)
+	if t.Logf("the node took %v to stop", time.Since(began)); time.Since(began) > 30*time.Second {
+		t.Error("the manual allows 30 s")
 	}
 }

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -65,6 +67,20 @@ func TestHalfThatLeavesInADivisionTakesOnlyItsOwnRecords(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The turn of the loop that removes the left half moves every record that is left, however many there are.
+func TestRemovalInADivisionMovesEveryRecordAtOnce(t *testing.T) {
+	var verdict error
+	whileDividing(t, func(l *lone) {
+		l.do(func() {
+			r := l.replicas.byID[2]
+			if (host{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.env.Dividing(3) {
+				verdict = errors.New("the division ended in one step")
+			}
+		})
+	})
+	knownbug.Shows(t, "in one step", verdict)
 }
 
 func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {
