@@ -4,10 +4,11 @@
 
 **How it showed.** After `--abandon-ranges` and a change of the meta range's leader, an unrelated node reached no replicas and stayed `decommissioning`. Once the abandoned range's last replica had gone too,
 every plain `nodes lost` was refused, with the advice to use the flag, which turns the guard off for sound ranges as well. A freeze with keys in the range never finished, and `status --check` never passed again.
+Reading for the same mistake found a rewind that had committed, and could then neither finish nor be cancelled.
 
 **Cause.** Nothing recorded that a range is abandoned, so each of these took it for one that might come back.
 
-**Fix.** The meta range records the abandoned keys, and every node gets them with the policy (`control/abandoned.go`). Decommissions, losses, freezes and the mending of span deletes leave them out.
+**Fix.** The meta range records the abandoned keys, and every node gets them with the policy (`control/abandoned.go`). Decommissions, losses, freezes, committed rewinds and the mending of span deletes leave them out.
 Status lists them as `range_abandoned`, which passes the check. A last replica is kept on disk, and is left out of its node's counts and lag.
 
 | Option | Why not |
@@ -24,4 +25,4 @@ And the mending read the record once for each pass, so it waited 5 s at the dead
 **Cost.** One new record, from cluster version 3. It is made about 3 s after the last loss, and not while another node is down. Until then all of this waits as before.
 
 **Tests.** `TestDecommissionEndsBesideAnAbandonedRange`, `TestLastNodeOfAnAbandonedRangeIsDecommissioned`, `TestLossNeedsNoFlagBesideAnAbandonedRange`, `TestCheckPassesBesideAnAbandonedRange`,
-`TestFreezeFinishesBesideAnAbandonedRange` and `TestOnlyKeysWithNoSoundRangeAreRecordedAsAbandoned`.
+`TestFreezeFinishesBesideAnAbandonedRange`, `TestRewindFinishesBesideAnAbandonedRange` and `TestOnlyKeysWithNoSoundRangeAreRecordedAsAbandoned`.

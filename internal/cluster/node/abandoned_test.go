@@ -178,6 +178,42 @@ func TestFreezeFinishesBesideAnAbandonedRange(t *testing.T) {
 	})
 }
 
+// The rewind has committed, and no range has heard when one of them dies.
+func TestRewindFinishesBesideAnAbandonedRange(t *testing.T) {
+	for _, lost := range []int{2, 3} {
+		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, c := l.cluster(9, client.Settings{}, alphabet()...)
+				ranges := l.ranges(c)[1:]
+				dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+				sound := ranges[slices.IndexFunc(ranges, func(r client.Range) bool {
+					return !slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
+				})]
+				before := l.put(c, "other", "v")
+				l.put(c, string(dead.Span.Start), "bad")
+				l.put(c, string(sound.Span.Start), "bad")
+				var committed bool
+				l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+					req, _ := message.(*pb.Request)
+					committed = committed || req.GetResolve().GetOutcome().GetAt() != 0
+					return 0, committed && req.GetResolve() != nil
+				}
+				rewind, err := l.client(machines[0]).StartRewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: before})
+				l.must(err)
+				l.asSoonAs(func() bool { return committed })
+				l.abandon(c, machines, dead.Voters[:lost])
+				l.network.Divert = nil
+				l.passesCheck(c, "can never be read")
+				l.driver.Sleep(10 * time.Second) // a rewind counts as stuck only after a while
+				l.passesCheck(c, "can never be read")
+				_, err = c.WaitRewind(ctx, rewind.ID, nil)
+				l.must(err)
+				l.expect(c, string(sound.Span.Start), string(sound.Span.Start))
+			})
+		})
+	}
+}
+
 // While a leader is not ready to serve, only its followers could show that the range is sound.
 func TestCensusListsFollowersToo(t *testing.T) {
 	inLab(t, func(l *lab) {

@@ -211,11 +211,20 @@ func (c *coordinator) withdraw(attempt uint64, why string) {
 	c.store(func(ctx context.Context) (*pb.Job, error) { return c.abort(ctx, c.job.Id, attempt, why) })
 }
 
-// finish tells the ranges of the commit, and ends the job once they have all heard.
+// finish tells the ranges of the commit, and ends the job once they have all heard, but for those that are abandoned.
 func (c *coordinator) finish() {
-	if r := c.sweep(&c.unresolved, c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
-		c.setback(r.trouble)
-		return
+	abandoned := c.cfg.Policy().GetAbandoned()
+	if len(abandoned) > 0 {
+		if len(c.unresolved) == 0 {
+			c.unresolved = c.spans
+		}
+		c.unresolved = keys.Subtract(c.unresolved, abandoned)
+	}
+	if len(abandoned) == 0 || len(c.unresolved) > 0 {
+		if r := c.sweep(&c.unresolved, c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
+			c.setback(r.trouble)
+			return
+		}
 	}
 	c.edit(func(job *pb.Job) { job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, "" })
 }
