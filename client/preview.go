@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -107,6 +108,31 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 // once the rewind has started, or has been decided against. If the plan's spans or filter match nothing,
 // the error is ErrNotFound.
 func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
+	p, err := c.preview(ctx, plan)
+	for began := c.rt.Mono(); err == nil && p.AwaitsUpgrade && c.awaitMending(ctx, began); {
+		refused := p
+		p, err = c.preview(ctx, plan)
+		refused.Close()
+	}
+	return p, err
+}
+
+// awaitMending reports whether an upgrade that was about to end at a monotonic time has done so.
+func (c *Client) awaitMending(ctx context.Context, began time.Duration) bool {
+	// These are how long the version may take to follow the last node, and the mending to follow the version.
+	const versionLag, mendingLag, poll = 3 * time.Second, 7 * time.Second, 200 * time.Millisecond
+	for patience := versionLag; c.rt.Mono()-began < patience && sched.Sleep(ctx, c.rt, poll); {
+		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+		if policy := resp.GetPolicy(); err != nil || policy.MendedAt() != pb.Unmended {
+			return err == nil
+		} else if policy.ClusterVersion() >= pb.Version3 {
+			patience = versionLag + mendingLag
+		}
+	}
+	return false
+}
+
+func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	p, err := c.openPreview(ctx, plan)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,28 @@ import (
 
 // The repair revives a key in a cluster that has split, so it needs the mending. The last node is upgraded a second after it was sent.
 func TestRepairWaitsForAnUpgradeThatIsAboutToEnd(t *testing.T) {
+	repairAsTheUpgradeEnds(t, func(c *client.Client, plan client.RewindPlan) error {
+		_, err := c.Rewind(ctx, plan)
+		return err
+	})
+}
+
+func TestPreviewWaitsForAnUpgradeThatIsAboutToEnd(t *testing.T) {
+	repairAsTheUpgradeEnds(t, func(c *client.Client, plan client.RewindPlan) error {
+		preview, err := c.Preview(ctx, plan)
+		if err != nil {
+			return err
+		}
+		defer preview.Close()
+		if preview.Refusal != nil {
+			return preview.Refusal
+		}
+		_, err = c.Rewind(ctx, preview.Confirmed())
+		return err
+	})
+}
+
+func repairAsTheUpgradeEnds(t *testing.T, run func(*client.Client, client.RewindPlan) error) {
 	inLab(t, func(l *lab) {
 		machines := l.add(3)
 		l.upgrade(machines[2], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
@@ -31,7 +53,7 @@ func TestRepairWaitsForAnUpgradeThatIsAboutToEnd(t *testing.T) {
 		l.refused(err, client.ErrRefused)
 
 		repair := sched.NewGroup(l.driver)
-		repair.Go(func() { _, err = c.Rewind(ctx, plan) })
+		repair.Go(func() { err = run(c, plan) })
 		l.driver.Sleep(time.Second)
 		l.upgrade(machines[2], nil)
 		repair.Wait()
