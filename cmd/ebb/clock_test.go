@@ -78,6 +78,7 @@ func TestConsoleOffersNoDateThatItWouldRefuse(t *testing.T) {
 		return strings.Contains(string(page), `class="when" name="at" value="`+picked+`"`)
 	}
 	s.run("sleep 5") // so that the moment lies before the doubt
+
 	for began := time.Now(); offersTimestamp(); { // as it may while nodes are slow to answer
 		if time.Since(began) > 30*time.Second {
 			t.Fatal("with right clocks, the field has no date")
