@@ -49,7 +49,8 @@ func TestSnapshotWhoseLastTableFindsNoRoom(t *testing.T) {
 
 func TestManySnapshotsOverASlowLinkThatBreaks(t *testing.T) { manySnapshots(t, 20<<10, false) }
 
-// Each arrives before the sender's log has turned over, but not all together.
+// Each arrives before the sender's log has turned over, but not all together. The log is kept for them in either case,
+// so it also counts the copies, and times them: the sender's disk holds all that it logs during one.
 func TestManySnapshotsSlowerThanTheLog(t *testing.T) { manySnapshots(t, 48<<10, true) }
 
 // manySnapshots has one node owe another eight snapshots, over a link of 64 KiB a second, while writes go on.
@@ -82,16 +83,26 @@ func manySnapshots(t *testing.T, bytes int, sturdy bool) {
 		c.during(mend, 4*time.Second)
 
 		var free time.Duration
+		began, copies, longest := map[uint64]time.Duration{}, 0, time.Duration(0)
 		c.network.Sturdy = sturdy
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			if size := len(req.GetSnapshotChunk().GetData()); size > 0 {
+			chunk := req.GetSnapshotChunk()
+			if chunk.GetBytes() >= uint64(bytes) {
+				began[chunk.Stream] = c.world.Now()
+			} else if at, ok := began[chunk.GetStream()]; ok && chunk.GetLast() {
+				copies, longest = copies+1, max(longest, c.world.Now()-at)
+			}
+			if size := len(chunk.GetData()); size > 0 {
 				free = max(free, c.world.Now()) + time.Duration(size)*time.Second/(64<<10)
 				return free - c.world.Now(), false
 			}
 			return 0, false
 		}
 		c.within(30*time.Second, "the receiver to catch up", func() error { return c.caughtUp(receiver, busy...) })
+		if sturdy && (copies != len(large) || longest > 3*time.Second) {
+			c.fail("scenario", "%d ranges were copied %d times, which took up to %v each", len(large), copies, longest)
+		}
 	})
 }
 
