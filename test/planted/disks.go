@@ -22,6 +22,12 @@ func init() {
 		{name: "a full disk refuses deletes", takesPeers: true, scenario: "TestFullMajorityTakesDeletes", edits: []edit{
 			{"kv/replica/room.go", " && slices.ContainsFunc(branches, addsData)", ""},
 		}},
+		{name: "a small deletion waits for collection", unit: "TestCrampedDiskHoldsNoSmallDeletionBack", edits: []edit{
+			{"kv/replica/deletion.go", "> uint64(r.env.FoundBytes)", "> 0"},
+		}},
+		{name: "a deletion waits for the rewind that waits for it", unit: "TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt", edits: []edit{
+			{"kv/replica/deletion.go", " && r.now() >= d.awaitedUntil", ""},
+		}},
 		{name: "settling takes the last of the disk", scenario: "TestSettlingWaitsForRoom", edits: []edit{
 			{"kv/store/room.go", "case !r.short():", "case true:"},
 		}},

@@ -112,6 +112,10 @@ type deleting struct {
 	// left has the keys that no logged step has covered.
 	left []*pb.Span
 	busy bool
+	// large says that the transaction deletes more in all its ranges than a home may list, if their keys are like those found here.
+	large bool
+	// awaitedUntil is how long a rewind will wait for the lock.
+	awaitedUntil time.Duration
 }
 
 // deleteUnlisted reports whether a lock may be resolved. If not, the request waits or has been answered.
@@ -140,7 +144,7 @@ type deleter struct {
 // hasRoomToDelete reports whether a lock may take a step. A deletion takes room until it is collected, which its range's lock
 // holds up. So a disk that is short finishes one range at a time, and one that is spent waits for those to be collected.
 func (r *Replica) hasRoomToDelete(l *lock) bool {
-	if r.group.Room() == pb.Room_SPENT || !r.uncollected() && !r.mayBeginDeleting() {
+	if r.group.Room() == pb.Room_SPENT || r.holdsBack(&l.deleting) {
 		return false
 	}
 	if d := r.env.deleter; r.env.Settling.short() && d.l != nil && d.l != l && d.goesOn() {
@@ -148,6 +152,12 @@ func (r *Replica) hasRoomToDelete(l *lock) bool {
 	}
 	r.env.deleter = deleter{r, l}
 	return true
+}
+
+// holdsBack reports whether a deletion must wait for earlier ones to give their room back. A small one takes no more than it could without
+// a lock. One that a rewind waits for would wait for ever, since the rewind's pin keeps that room from coming back.
+func (r *Replica) holdsBack(d *deleting) bool {
+	return d.large && r.now() >= d.awaitedUntil && !r.uncollected() && !r.mayBeginDeleting()
 }
 
 // mayBeginDeleting keeps a deletion from taking the room that earlier ones need for their collection and compactions.
@@ -158,12 +168,14 @@ func (r *Replica) mayBeginDeleting() bool {
 
 func (d deleter) goesOn() bool {
 	r, progress := d.r, &d.l.deleting
-	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() && r.group.Room() != pb.Room_SPENT
+	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() &&
+		r.group.Room() != pb.Room_SPENT && !r.holdsBack(progress)
 }
 
 // deleted is what the steps of deletions have written in a replica. A restart forgets it.
 type deleted struct {
-	bytes uint64
+	// cramped is the part of bytes that came while the disk was so.
+	bytes, cramped uint64
 	// at is their highest timestamp, and stepped is when the last was applied.
 	at      int64
 	stepped time.Duration
@@ -176,16 +188,24 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 		e.deletedIn = append(slices.DeleteFunc(e.deletedIn, func(r *Replica) bool { return !r.uncollected() }), r)
 		r.deleted = deleted{}
 	}
-	r.deleted = deleted{r.deleted.bytes + bytes, max(r.deleted.at, at), r.now()}
+	d := &r.deleted
+	if d.bytes, d.at, d.stepped = d.bytes+bytes, max(d.at, at), r.now(); r.env.Cramped {
+		d.cramped += bytes
+	}
 }
 
 // uncollectedBytes returns what deletions have yet to give back. It leaves out the ranges where one has stalled,
 // or two leaders that each missed the beginning of their own would wait for each other.
+// What was deleted while there was room took none from compactions, and counts only once its collection is due.
 func (e *Env) uncollectedBytes() (sum uint64) {
 	for _, r := range e.deletedIn {
 		stalled := r.now()-r.deleted.stepped > stalledAfter && slices.ContainsFunc(r.locks, func(l *lock) bool { return l.unlisted })
-		if r.uncollected() && !stalled {
+		switch {
+		case !r.uncollected() || stalled:
+		case r.deleted.at <= r.applied.Threshold:
 			sum += r.deleted.bytes
+		default:
+			sum += r.deleted.cramped
 		}
 	}
 	return sum
@@ -234,8 +254,9 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 			rest = keys.Clip(left, &pb.Span{Start: keys.Next(live[len(live)-1])})
 		}
 		return func() {
+			d.large = len(live) > 0 && outcome.Count*uint64(size/len(live)-writeOverhead) > uint64(r.env.FoundBytes)
 			// A split replaces a lock with its parts.
-			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() {
+			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() || r.holdsBack(d) {
 				end(nil)
 			} else if d.left = rest; len(live) == 0 {
 				end(nil)

@@ -151,3 +151,62 @@ func TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp(t *testing.T) {
 		t.Error("a range waits for one whose deletion has stalled")
 	}
 }
+
+func TestCrampedDiskHoldsNoSmallDeletionBack(t *testing.T) {
+	for found, want := range map[int][2]int{799: {100, 100}, 800: {}} {
+		h := newDeletions(t)
+		h.env.Settling, h.env.Cramped = SettleNone, true
+		h.commitBoth()
+		h.env.FoundBytes = found
+		if h.run(1000); h.left() != want {
+			t.Errorf("of 800 bytes of keys in all, %v are left if %d are few", h.left(), found)
+		}
+	}
+}
+
+func TestDeletionThatIsHeldBackHoldsNoOtherUp(t *testing.T) {
+	h := newDeletions(t)
+	h.env.Settling, h.env.Cramped = SettleNone, true
+	h.replicas[1].noteDeleted(1, h.env.Clock.Stamp())
+	h.commitBoth()
+	if h.run(1000); h.left() != [2]int{100, 0} {
+		t.Errorf("only the second range has begun, and %v are left", h.left())
+	}
+}
+
+func TestDeletionFromWhenThereWasRoomCountsOnlyOnceItIsDue(t *testing.T) {
+	h := newDeletions(t)
+	earlier, next, at := h.replicas[0], h.replicas[1], h.env.Clock.Stamp()
+	earlier.noteDeleted(400, at)
+	if h.env.Cramped, h.env.MostUncollected = true, 400; !next.mayBeginDeleting() {
+		t.Error("a range waits for the window to pass")
+	}
+	if earlier.applied.Threshold = at; next.mayBeginDeleting() {
+		t.Error("a range may begin ahead of collection")
+	}
+}
+
+func TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt(t *testing.T) {
+	h := newDeletions(t)
+	h.env.Settling, h.env.Cramped = SettleNone, true
+	to := h.env.Clock.Stamp()
+	h.commitBoth()
+	arm := func(r *Replica) **pb.Response {
+		return h.submit(r, &pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: []*pb.Span{r.desc.Span}, Arm: to}}})
+	}
+	h.run(20)
+	answer := arm(h.replicas[1])
+	if h.run(1000); h.left() != [2]int{100, 0} || *answer == nil || (*answer).Error != nil {
+		t.Fatalf("with a rewind of the second range, %v are left, and it is told %v", h.left(), *answer)
+	}
+
+	h.env.Room = pb.Room_SPENT
+	arm(h.replicas[0])
+	if h.run(100); h.left()[0] != 100 {
+		t.Fatalf("on a spent disk, %v are left", h.left())
+	}
+	h.env.Room, h.replicas[0].locks[0].deleting.awaitedUntil = pb.Room_FULL, 0
+	if !h.replicas[0].holdsBack(&h.replicas[0].locks[0].deleting) {
+		t.Error("a deletion goes on for a rewind that no longer waits")
+	}
+}
