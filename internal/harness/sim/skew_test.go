@@ -74,9 +74,10 @@ func (k *skew) dragAhead() {
 
 // readAcross has a scan reach the fast range at once and the slow one after a wait. Just before it
 // does, one client writes in the fast range, and then another, at a lower timestamp, in the slow one.
+// The first write is not acknowledged until the deaf have heard of it, so it is a read of it that puts the two in order.
 func (k *skew) readAcross(wait time.Duration) {
-	reader, first, second := k.newActor(), k.newActor(), k.newActor()
-	for _, a := range []*actor{reader, first, second} {
+	reader, first, witness, second := k.newActor(), k.newActor(), k.newActor(), k.newActor()
+	for _, a := range []*actor{reader, first, witness, second} {
 		a.scan(0, 0) // learns the routes
 	}
 	for range 4 {
@@ -94,7 +95,9 @@ func (k *skew) readAcross(wait time.Duration) {
 		reading.Go(func() { reader.read(&check.Read{Query: check.Scan, Spans: points(k.fastKey, k.slowKey)}, 0) })
 		k.driver.Sleep(wait - 40*time.Millisecond)
 		k.dragAhead()
-		first.put("", k.fastKey)
+		reading.Go(func() { first.put("", k.fastKey) })
+		k.driver.Sleep(15 * time.Millisecond)
+		witness.get(0, k.fastKey)
 		second.put("", k.slowKey)
 		reading.Wait()
 	}
@@ -111,6 +114,7 @@ func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
 // A transaction commits, and is acknowledged, above the clock of a range that has only prepared it.
 func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
 	playSkewed(t, func(k *skew) {
+		k.deaf = k.deaf[:1] // an acknowledgement waits for all nodes but one
 		k.delay = func(message any) time.Duration {
 			if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
 				k.driver.Go(k.dragAhead)
