@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,6 +25,8 @@ type Clocks struct {
 	Asked int
 	// Doubts are in order.
 	Doubts []Doubt
+	// steady is since when cluster time has run on without a step or a full stop.
+	steady Timestamp
 }
 
 // Doubt is a span in which cluster time was, or may have been, over a second from most wall clocks. To is 0 while it lasts.
@@ -99,8 +102,8 @@ func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
 	return clocks.Check()
 }
 
-// Ago returns the timestamp of an age before the call. It fails if cluster time may have been put right since it was wrong there,
-// or while most nodes are out of reach, since they may have done so.
+// Ago returns the timestamp of an age before the call. It fails if cluster time may have gone wrong since, or been put right,
+// and while most nodes are out of reach, since they may have corrected it.
 func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
 	began := c.rt.Mono()
 	clocks, err := c.sharedClocks(ctx)
@@ -111,12 +114,24 @@ func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) 
 		return 0, errorf(ErrClocksDisagree, "only %d of %d nodes answer, and the others may have corrected cluster time", len(clocks.Nodes), clocks.Asked)
 	}
 	at := clocks.Now.Add(began - c.rt.Mono() - age)
-	// A doubt is ended some time after the correction, so it spares an age only while the time is seen to be wrong still.
-	uncorrected := func(d Doubt) bool { return d.To == 0 && clocks.walls().Refute() }
-	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && d.Has(at) && !uncorrected(d) }); i >= 0 {
-		return 0, clocks.refusal(clocks.Doubts[i])
+	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && clocks.upsets(d, at) }); i >= 0 {
+		return 0, cmp.Or(clocks.Check(), clocks.refusal(clocks.Doubts[i]))
 	}
 	return at, nil
+}
+
+// upsets reports whether a doubt may have made cluster time a wrong measure of how long ago a timestamp was.
+func (c Clocks) upsets(d Doubt, at Timestamp) bool {
+	switch walls := c.walls(); {
+	case d.To != 0: // it may have ended by following clocks that were wrong
+		return d.Has(at) || d.To > at && walls.Refute()
+	case c.steady > at && !walls.Confirm():
+		return true
+	case !walls.Refute(): // a doubt is ended some time after the correction
+		return d.Has(at)
+	default: // unless the clocks are taken to have been stepped, it may have begun with a pause
+		return walls.Correction() != 0 && (d.From == 0 || !d.Has(at))
+	}
 }
 
 const (
@@ -188,6 +203,7 @@ func (c *Client) clocks(ctx context.Context, req *pb.Request) (Clocks, error) {
 func clocksOf(clocks *pb.Clocks) Clocks {
 	return Clocks{
 		Now: Timestamp(clocks.GetNow()), Asked: int(clocks.GetAsked()), Doubts: each(clocks.GetDoubts(), doubtOf),
-		Nodes: each(clocks.GetNodes(), func(n *pb.Clocks_Node) WallClock { return WallClock{n.Id, micros(n.Ahead)} }),
+		Nodes:  each(clocks.GetNodes(), func(n *pb.Clocks_Node) WallClock { return WallClock{n.Id, micros(n.Ahead)} }),
+		steady: Timestamp(clocks.GetSteady()),
 	}
 }

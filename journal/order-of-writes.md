@@ -21,9 +21,21 @@ An announcement carries the present time and not the write's, so a busy node's w
 
 ## What cannot be closed
 
-Let two of a range's three nodes be out of everyone's earshot, while a client can still reach them. The others cannot tell that from their being dead, and the two cannot tell it from all the others being dead.
-Ebb serves in both of those cases, so both sides take writes, and no message passes between the first write and the second. Only clocks can order them, and a paused machine's clock can be behind by any amount.
-Closing this means that a range serves only while its nodes hear most of the cluster, and a lease on that would again rest on a clock: every write would need a round to a majority of all nodes.
+Two promises conflict, whatever the protocol.
+
+- **Order:** P8 holds though machines are cut off and paused with their clocks, as P6 asks.
+- **Independence:** a range takes writes while a majority of its replicas is up, even if the meta range or most of the cluster is down.
+
+Take five nodes, with a range R on a, b and c, and a range S on c, d and e. Two clients share nothing.
+
+1. If c, d and e are dead, a write to R is acknowledged after some finite time, with a timestamp r. That is independence, and with five nodes it is just the case of a dead meta range.
+2. From the same state, if a and b are dead, a write to S is acknowledged with a timestamp s.
+3. Now let nobody die, and part a and b from the rest. Pause the side whose timestamp was not the higher, with its clocks, until the other side's write has been acknowledged. Then wake it, and send its write.
+
+Each side receives the same messages at the same readings of its clocks as in its own run, so it gives the same answer. The later write has a timestamp that is not later.
+
+So order needs any two sets of nodes that can acknowledge a write by themselves to share a node, and independence needs two such sets that share none.
+A lease from one set to the other does not help, since the pause stops the clock that would end it. Ebb keeps independence, and bounds the clocks instead.
 
 Rates are no different. A pair whose clocks run slow looks just like two dead nodes, and falls behind by more than any wait that a write could afford.
 
@@ -42,7 +54,7 @@ It does not cover these:
 - Both machines are paused with their clocks, or one is and the other restarts and takes its time.
 - The sides' clocks differ in rate by more than the margin allows. At 4.8% that takes under a second.
 - A slew that was under way as the sides parted ends at different times on them. That is at most 300 ms.
-- From reading only: most of the nodes that a writer asks have caused its side's leap together, and so have made none.
+- Most of the nodes that a writer asks have caused its side's leap together, and so have made none. That takes fast clocks, since [slewing no longer leaves them a lead](bugs/several-nodes-bring-one-lead.md).
 - One side leaps by over a second, or all of its nodes start by wall clocks that are wrong.
 
 The simulator's check allows for the time that two nodes have lost, for drift and for the slews that were ordered, and only for a write that one of those nodes stamped or across a partition.
@@ -79,6 +91,7 @@ But every write in the cluster stops while three of those five nodes are out of 
 | Variant | Verdict |
 |---|---|
 | A majority of all nodes keeps the time | A range with all its replicas up could not write in a minority, as after a partial restart. Dead nodes would count until declared lost, and losing the largest of uneven zones would stop every write. |
+| Either the timekeepers or a majority of all nodes | Up to six nodes, three dead timekeepers leave no majority of all, so writes stop just when they are promised to go on. From seven on, three timekeepers and the rest share no node, so the order is not kept. |
 | The timekeepers while they answer, and the margin otherwise | A pair that stays cut off falls back on its clocks, so this closes only partitions that are shorter than its patience. |
 
 Every such scheme must stop one side of a partition, and that side cannot tell it from the other's death. The choice is between this order and ranges that depend only on their own replicas.

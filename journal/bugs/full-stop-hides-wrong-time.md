@@ -25,11 +25,29 @@
 | Two nodes of four were dead, and there was no doubt after a restart. | Only a majority was noted. | So are two or more clocks that all disagree, if too few answer to tell. | `TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime` |
 | `ebb clock step` during an upgrade left no doubt. | Nodes watched their clocks only from cluster version 3. | They always do, and keep the note until it can be recorded. | `TestStepDuringAnUpgradeLeavesADoubt` |
 
-Such a note stays open until the upgrade has ended, so all dates from it until then are refused, for good. Two cut-off nodes whose clocks are both wrong now leave a doubt too.
+Such a note stays open until the upgrade has ended, so all dates from it until then are refused, for good. [Two cut-off nodes](cut-off-pair-leaves-a-doubt.md) whose clocks are both wrong make a provisional one.
 
-**What is left.** A write is held only by a node whose own wall clock disagrees. So a full stop within a second of the other clocks' step still hides it. So does a later one, if no majority is up and one of the clocks that are up agrees.
-Closing the first needs a reading of most clocks for every write. In the second, the clocks that would decide are switched off. `TestFullStopHidesAStepOfOtherNodesClocks` shows both.
+**When the writer's own clock was not stepped,** nothing held the write, so a full stop within a second still hid the others' step. So did a later one, if no majority was up and one clock agreed.
+I had thought that this needed a reading of most clocks for every write. But a write already waits for word from all nodes but one.
 
-**Tests.** `TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind`, with two planted faults, and `TestOneWrongClockLeavesNoDoubtAfterAFullStop`.
+| Option | Verdict |
+|---|---|
+| At the start, doubt the outage if any clock disagrees | It misses the likeliest case, in which the time service reaches the last clock too. |
+| A node holds its answer to an announcement until it has asked the others | Built, from four nodes on. |
+| Three nodes make no announcements, so hold the packets instead | A slow disk or a silent node would cost leases. |
+| Mark the packets, and have their receiver ask before it acknowledges | Built, for three nodes. Among 300, every neighbour would ask all. |
 
-**Cost.** One reading of the wall clock for each acknowledgement. When a node's wall clock is stepped by over a second, its acknowledgements wait once for a majority of the clocks, for up to a second.
+If too few answer within 100 ms and any of those disagrees, the node makes a provisional note, which refuses no date by itself. It is dropped once enough clocks answer and some node's time has been steady since. A node inherits that from the one that gives it the time, so rolling restarts leave no doubt.
+
+**A first try** made no note at a node that heard only itself. One seed in twelve had a dead relay just then, and the write was acknowledged without it.
+
+**A lead that repeated.** Nodes with wrong clocks joined and made those the majority, and a write and a full stop followed at once. The same fix covers it.
+
+**What is left.** The stepped clocks must belong to nodes that the write does not wait for: those that are off or out of reach, or the one that it may pass over. They must stop before they have asked the others and synced the note, or be off already.
+Every disk and clock is then as after a longer outage, so the only fixes are to refuse the dates of every outage, or to stop writes without a majority of all nodes. `TestFullStopHidesAStepOfClocksOutOfReach` shows it.
+
+**Tests.** `TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind`, `TestFullStopHidesNoStepOfOtherNodesClocks` and `TestFullStopHidesNoWrongClocksThatHaveJoined`, with four planted faults.
+`TestOneWrongClockLeavesNoDoubtAfterAFullStop` and `TestOneWrongClockBesideADeadNodeRefusesNoDate` hold the other side.
+
+**Cost.** One reading of the wall clock for each acknowledgement, announcement and packet. When a node's wall clock is stepped by over a second, writes wait once for a majority of the clocks: as a rule a round trip, and beside dead nodes 100 ms and a sync.
+A full stop or a step while a note is provisional leaves a doubt, though the one wrong clock may have been all that was wrong.

@@ -9,7 +9,7 @@ A cut-off node also accepted a date that the others had on record as in doubt.
 
 **Fix.** Both ask a node that knows the time, and it reads the others' clocks. If it hears no majority, the client asks up to eight of those that it missed. If none does better:
 
-- Dates are refused from 6 s before the meta leader last steered that node. A leader that hears no majority steers nobody.
+- Dates are refused from the last confirmation of which the meta leader told that node as it steered it. A leader that hears no majority steers nobody.
 - Ages are refused if most nodes are silent, since those may have stepped or slewed the time.
 
 The new `Ago` does this for ages. Pins at "now", `import` and `activity` use `Clock`. The console's pages and `ebb retention` only show the time, and use `NodeClock`, which is the old `Clock`.
@@ -20,8 +20,9 @@ The new `Ago` does this for ages. Pins at "now", `import` and `activity` use `Cl
 | Accept ages from two nodes whose wall clocks agree | Most nodes can slew away from such a pair. |
 | A node that is alone refuses | `Clock` is promised to work on the last survivor, and `TestWithoutAMajorityNothingSucceeds` failed. |
 
-**What is left** needs a client that reaches only a minority, while the other nodes' wall clocks go wrong and the minority's do not. If all of the minority restart, they accept dates up to their stop, since they keep no record of when they were last steered.
-`TestRestartedMinorityVouchesForADate` shows it.
+**After a restart** of all of such a minority, it accepted dates up to its stop, since it kept no record of when it was last steered. Each node now stores that time in the file `vouched`, after the doubts that it knows.
+The time of the steering less 6 s would have refused dates from 9 s before any full stop, so the leader sends its last confirmation along. A file that is stale or missing only refuses more.
+It costs each node a small write and two syncs every 3 s. `TestRestartedMinorityVouchesForNoDate` shows it.
 
 **Tests.** `TestAgesDoNotCountFromANodeThatIsStarting`, `TestAgesDoNotCountFromANodeThatMissedAStep`, `TestNodesThatAreCutOffVouchForNoDate`, `TestMinorityWithTheMetaRangeVouchesForNoDate` and `TestDateIsCheckedBeyondAPairThatIsCutOff`.
 

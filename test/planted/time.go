@@ -7,7 +7,7 @@ var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.t
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
 
 // withoutNotes is likewise part of those that a node's own note of wrong time would make up for.
-var withoutNotes = edit{"cluster/node/walls.go", "if walls.Refute() || !decided(walls) &&", "if false &&"}
+var withoutNotes = edit{"cluster/node/walls.go", "func (m *member) keepNote(note *pb.Doubt, provisional bool) {", "$0\nif true {\nreturn\n}"}
 
 func init() {
 	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
@@ -56,6 +56,9 @@ func init() {
 		{name: "order: slewing away from a silent quorum", scenario: "TestTimeIsNotSlewedAwayFromASilentPair", edits: []edit{
 			{"cluster/node/clock.go", "if m.control.MayServe(silent) {", "if m.control.MayServe(silent) && false {"},
 		}},
+		{name: "order: slewing back from two silent nodes", scenario: "TestTimeIsNotSlewedBackFromSeveralSilentNodes", edits: []edit{
+			{"cluster/node/clock.go", "return quartzSlew, longestSlew", "return longestSlew, longestSlew"},
+		}},
 		{name: "order: stepping beside two silent nodes", scenario: "TestStepIsRefusedBesideTwoSilentNodes", edits: []edit{
 			{"cluster/node/clock.go", "walls.Asked-len(walls.Ahead) > 1", "false"},
 		}},
@@ -92,16 +95,31 @@ func init() {
 			{"cluster/meta/doubts.go", "recorded.At < asked", "recorded.At > 0"},
 		}},
 		{name: "dates: noting only a majority", scenario: "TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime", edits: []edit{
-			{"cluster/node/walls.go", "len(walls.Ahead) > 1", "false"},
+			{"cluster/node/walls.go", "case decided(r.Walls):", "case true:"},
+		}},
+		{name: "dates: answering an announcement before the note", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
+			{"cluster/node/order.go", "func(resp *pb.Response) { m.afterWalls(resp, reply) }", "reply"},
+		}},
+		{name: "dates: ignoring a neighbour's wall clock among three", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
+			{"cluster/node/walls.go", "if !m.announcer.Announces() {", "if false {"},
+		}},
+		{name: "dates: dropping a note though the time has leapt", scenario: "TestCutOffPairWithWrongTimeLeavesADoubt", edits: []edit{
+			{"cluster/node/walls.go", "if steady > final.From {", "if false {"},
+		}},
+		{name: "dates: sparing an age across a step", scenario: "TestOpenDoubtHidesNoEarlierStep", edits: []edit{
+			{"../client/clocks.go", "c.steady > at &&", "false &&"},
+		}},
+		{name: "dates: counting an age across a pause", scenario: "TestAgeDoesNotCountFromWrongTime", edits: []edit{
+			{"../client/clocks.go", "walls.Correction() != 0 &&", "false &&"},
 		}},
 		{name: "dates: vouching while cut off", scenario: "TestNodesThatAreCutOffVouchForNoDate", edits: []edit{
-			{"cluster/node/clock.go", "steered != 0 || r.guessed == 0", "false"},
+			{"cluster/node/clock.go", "get.GetUntilAgreed() && !most {", "!most && false {"},
 		}},
 		{name: "dates: steering a minority", scenario: "TestMinorityWithTheMetaRangeVouchesForNoDate", edits: []edit{
 			{"cluster/node/clock.go", "walls.Bounds(); !heard {", "walls.Bounds(); !heard && false {"},
 		}},
-		{name: "dates: acknowledging before the note", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{
-			{"cluster/node/order.go", "m.afterWalls(resp, reply)", "reply(resp)"},
+		{name: "dates: acknowledging before the note", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
+			{"cluster/node/order.go", "m.afterWalls(resp, reply)\n", "reply(resp)\n"},
 		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{

@@ -123,7 +123,9 @@ type Clocks struct {
 	Nodes []*Clocks_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Asked uint32         `protobuf:"varint,3,opt,name=asked,proto3" json:"asked,omitempty"`
 	// All that those nodes know of, in order.
-	Doubts        []*Doubt `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts []*Doubt `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The earliest of those nodes' ClockReading.steady, or 0 if none says.
+	Steady        int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Clocks) GetDoubts() []*Doubt {
 		return x.Doubts
 	}
 	return nil
+}
+
+func (x *Clocks) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
+	}
+	return 0
 }
 
 // Doubt is a span of cluster time in which it may have been wrong, so that a date there may name other history.
@@ -290,7 +299,9 @@ type ReadClock struct {
 	// The sender's cluster time, or 0 if it does not know it yet.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	// From the meta range's leader, the time by the wall clocks of the whole cluster. Otherwise 0.
-	Reference     int64 `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference int64 `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// With that, when most wall clocks last bore the time out, or 0. It came with cluster version 3.
+	Confirmed     int64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +350,13 @@ func (x *ReadClock) GetReference() int64 {
 	return 0
 }
 
+func (x *ReadClock) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
 type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadClock.
@@ -349,7 +367,9 @@ type ClockReading struct {
 	// Since when its time has rested on too few wall clocks, or 0.
 	Guessed int64 `protobuf:"varint,4,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// How many nodes it knows to have ever joined. It came with cluster version 3.
-	Joined        uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
+	// Since when its time has run on without a leap or a full stop, or 0. It came with cluster version 3.
+	Steady        int64 `protobuf:"varint,6,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +435,13 @@ func (x *ClockReading) GetGuessed() int64 {
 func (x *ClockReading) GetJoined() uint32 {
 	if x != nil {
 		return x.Joined
+	}
+	return 0
+}
+
+func (x *ClockReading) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
 	}
 	return 0
 }
@@ -626,12 +653,13 @@ const file_clock_proto_rawDesc = "" +
 	"\tGetClocks\x12!\n" +
 	"\funtil_agreed\x18\x01 \x01(\bR\vuntilAgreed\"\x1b\n" +
 	"\tStepClock\x12\x0e\n" +
-	"\x02by\x18\x01 \x01(\x03R\x02by\"\xb0\x01\n" +
+	"\x02by\x18\x01 \x01(\x03R\x02by\"\xc8\x01\n" +
 	"\x06Clocks\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.ebb.v1.Clocks.NodeR\x05nodes\x12\x14\n" +
 	"\x05asked\x18\x03 \x01(\rR\x05asked\x12%\n" +
-	"\x06doubts\x18\x04 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x1a,\n" +
+	"\x06doubts\x18\x04 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x16\n" +
+	"\x06steady\x18\x05 \x01(\x03R\x06steady\x1a,\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\x03R\x05ahead\"+\n" +
@@ -639,16 +667,18 @@ const file_clock_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"-\n" +
 	"\x06Doubts\x12#\n" +
-	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"E\n" +
+	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"c\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\x03R\treference\"\x97\x01\n" +
+	"\treference\x18\x02 \x01(\x03R\treference\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\"\xaf\x01\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
 	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
 	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
-	"\x06joined\x18\x05 \x01(\rR\x06joined\"f\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joined\x12\x16\n" +
+	"\x06steady\x18\x06 \x01(\x03R\x06steady\"f\n" +
 	"\bAnnounce\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
 	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +

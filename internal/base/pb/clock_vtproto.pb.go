@@ -78,6 +78,7 @@ func (m *Clocks) CloneVT() *Clocks {
 	r := new(Clocks)
 	r.Now = m.Now
 	r.Asked = m.Asked
+	r.Steady = m.Steady
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Clocks_Node, len(rhs))
 		for k, v := range rhs {
@@ -151,6 +152,7 @@ func (m *ReadClock) CloneVT() *ReadClock {
 	r := new(ReadClock)
 	r.Physical = m.Physical
 	r.Reference = m.Reference
+	r.Confirmed = m.Confirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -171,6 +173,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	r.Wall = m.Wall
 	r.Guessed = m.Guessed
 	r.Joined = m.Joined
+	r.Steady = m.Steady
 	if rhs := m.Doubts; rhs != nil {
 		tmpContainer := make([]*Doubt, len(rhs))
 		for k, v := range rhs {
@@ -383,6 +386,11 @@ func (m *Clocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Steady != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steady))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Doubts) > 0 {
 		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Doubts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -538,6 +546,11 @@ func (m *ReadClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Confirmed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmed))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reference != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reference))
 		i--
@@ -580,6 +593,11 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Steady != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steady))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Joined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
@@ -798,6 +816,9 @@ func (m *Clocks) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Steady != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steady))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -846,6 +867,9 @@ func (m *ReadClock) SizeVT() (n int) {
 	if m.Reference != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reference))
 	}
+	if m.Confirmed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -873,6 +897,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	}
 	if m.Joined != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Joined))
+	}
+	if m.Steady != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steady))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1287,6 +1314,25 @@ func (m *Clocks) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			m.Steady = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steady |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1550,6 +1596,25 @@ func (m *ReadClock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			m.Confirmed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Confirmed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1707,6 +1772,25 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Joined |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			m.Steady = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steady |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2354,6 +2438,25 @@ func (m *Clocks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			m.Steady = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steady |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2617,6 +2720,25 @@ func (m *ReadClock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			m.Confirmed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Confirmed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2774,6 +2896,25 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Joined |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
+			}
+			m.Steady = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Steady |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -167,7 +167,9 @@ type Packet struct {
 	Echo     uint64 `protobuf:"varint,12,opt,name=echo,proto3" json:"echo,omitempty"`
 	Epoch    uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Asks for a packet in return, at once.
-	Ping          bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The sender's wall clock has left cluster time, and it has yet to ask the others. Builds before Version3 pass over it.
+	Astray        bool `protobuf:"varint,15,opt,name=astray,proto3" json:"astray,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *Packet) GetEpoch() uint64 {
 func (x *Packet) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *Packet) GetAstray() bool {
+	if x != nil {
+		return x.Astray
 	}
 	return false
 }
@@ -1523,7 +1532,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\"\x81\x03\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\"\x99\x03\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1539,7 +1548,8 @@ const file_replication_proto_rawDesc = "" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04ping\"\xc2\x04\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\x12\x16\n" +
+	"\x06astray\x18\x0f \x01(\bR\x06astray\"\xc2\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +

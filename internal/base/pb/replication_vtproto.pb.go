@@ -40,6 +40,7 @@ func (m *Packet) CloneVT() *Packet {
 	r.Echo = m.Echo
 	r.Epoch = m.Epoch
 	r.Ping = m.Ping
+	r.Astray = m.Astray
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RangeMessage, len(rhs))
 		for k, v := range rhs {
@@ -421,6 +422,16 @@ func (m *Packet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Astray {
+		i--
+		if m.Astray {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Ping {
 		i--
@@ -1686,6 +1697,9 @@ func (m *Packet) SizeVT() (n int) {
 	if m.Ping {
 		n += 2
 	}
+	if m.Astray {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2456,6 +2470,26 @@ func (m *Packet) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ping = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Astray", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Astray = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5641,6 +5675,26 @@ func (m *Packet) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ping = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Astray", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Astray = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,6 +104,12 @@ func (a *Announcer) After(at int64, done func(passed int64, err error)) {
 	}
 }
 
+// Announces reports whether the cluster is large enough for announcements.
+func (a *Announcer) Announces() bool {
+	size, _ := a.place()
+	return size > needless
+}
+
 // Hear notes that a packet has come from a node.
 func (a *Announcer) Hear(node uint32) { a.heard.Store(node) }
 

@@ -37,7 +37,7 @@ func (m *member) keepTime() {
 	m.setClock()
 	// reference is the time by the wall clocks less the monotonic clock, or 0.
 	var reference int64
-	disagreed, most := false, longestSlew
+	disagreed, back, forth := false, longestSlew, longestSlew
 	for sched.Sleep(m.ctx, m.rt, steerEvery) {
 		if m.guess.from.Load() != 0 {
 			_ = m.settleGuess(m.readClocks(m.ctx, m.activeNodes(), 0, nil).Walls) // it is tried again
@@ -48,12 +48,13 @@ func (m *member) keepTime() {
 		}
 		if reference != 0 {
 			now := m.clock.Read()
-			reference = min(max(reference+m.rt.Mono().Microseconds(), now-most.Microseconds()), now+most.Microseconds())
+			reference = min(max(reference+m.rt.Mono().Microseconds(), now-back.Microseconds()), now+forth.Microseconds())
 		}
 		asked := m.clock.Read()
 		r := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
 		walls := r.Walls
-		reference, most = walls.At+walls.Correction().Microseconds()-m.rt.Mono().Microseconds(), m.mostSlew(r)
+		reference = walls.At + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
+		back, forth = m.mostSlew(r)
 		if _, _, heard := walls.Bounds(); !heard { // nodes that are steered take themselves to be in touch with the cluster
 			reference = 0
 		}
@@ -66,18 +67,20 @@ func (m *member) keepTime() {
 }
 
 // mostSlew bounds the next slew. Silent nodes would not follow, so it is next to nothing while they may be taking writes.
-func (m *member) mostSlew(r readings) time.Duration {
-	if r.Asked-len(r.ids) > 1 {
-		ids := slices.Sorted(slices.Values(r.ids))
-		silent := func(id uint32) bool {
-			_, answered := slices.BinarySearch(ids, id)
-			return !answered
-		}
-		if m.control.MayServe(silent) {
-			return quartzSlew
-		}
+// A slew back would leave any two with the same lead, which the margin misses if they then make up most of one side of a partition.
+func (m *member) mostSlew(r readings) (back, forth time.Duration) {
+	if r.Asked-len(r.ids) <= 1 {
+		return longestSlew, longestSlew
 	}
-	return longestSlew
+	ids := slices.Sorted(slices.Values(r.ids))
+	silent := func(id uint32) bool {
+		_, answered := slices.BinarySearch(ids, id)
+		return !answered
+	}
+	if m.control.MayServe(silent) {
+		return quartzSlew, quartzSlew
+	}
+	return quartzSlew, longestSlew
 }
 
 // setClock returns once the node knows the time: from any node that does, or else from the wall clocks.
@@ -162,6 +165,8 @@ type readings struct {
 	doubts []*pb.Doubt
 	// guessed is the earliest timestamp since which one's time has been a guess, or 0.
 	guessed int64
+	// steady is the earliest since which one's time has run on by itself, or 0.
+	steady int64
 }
 
 // readClocks exchanges physical time with nodes, and reads their wall clocks until enough, if given, is satisfied.
@@ -179,6 +184,9 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		return walls
 	}
 	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
+	if reference != 0 && m.keepsOrder() {
+		ask.Confirmed = m.walls.vouch.until.Load()
+	}
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
 		if all {
@@ -192,20 +200,22 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 			if !m.clock.IsSet() {
 				physical = onArrival(physical, waited, own)
 			}
-			m.clock.Set(physical)
+			m.clock.SetBy(physical, reading.Steady)
 			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
 			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
 			wall += min(m.clock.Read()-reading.Physical, waited)
 		}
 		r.ids, leads = append(r.ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
-		if r.doubts = pb.MergeDoubts(r.doubts, reading.GetDoubts()); reading.GetGuessed() != 0 {
-			r.guessed = min(cmp.Or(r.guessed, reading.Guessed), reading.Guessed)
-		}
+		r.doubts = pb.MergeDoubts(r.doubts, reading.GetDoubts())
+		r.guessed, r.steady = earlier(r.guessed, reading.GetGuessed()), earlier(r.steady, reading.GetSteady())
 		return enough != nil && enough(read())
 	})
 	r.Walls = read()
 	return r
 }
+
+// earlier returns the lower of two timestamps, where 0 stands for none.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // onArrival returns what a clock reads now, given what it read at some moment of a wait. This node's own wall clock says
 // how much of that wait came after the reading. If that clock is far ahead none is counted, since time never steps back.
@@ -231,11 +241,13 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	if ask.GetReference() != 0 {
 		// Both of the sender's times are equally late, so their difference is not.
 		most := longestSlew.Microseconds()
-		m.walls.steered.Store(ask.Physical)
+		// A leader that steers heard most nodes in its last round, and has recorded any doubt that began in the round before.
+		m.vouchUntil(max(ask.Confirmed, ask.Physical-2*steerEvery.Microseconds()))
 		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
 	}
 	reading := &pb.ClockReading{
 		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
+		Steady: m.clock.Steady(),
 	}
 	if d := m.unrecorded(); d != nil {
 		reading.Doubts = pb.MergeDoubts(reading.Doubts, []*pb.Doubt{d})
@@ -268,15 +280,13 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 		r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: r.guessed}})
 	}
 	if r.Refute() && !slices.ContainsFunc(r.doubts, func(d *pb.Doubt) bool { return d.To == 0 }) {
-		r.doubts = []*pb.Doubt{{}} // since when is not on record yet
+		r.doubts = slices.Insert(r.doubts, 0, &pb.Doubt{}) // since when is not on record yet; merged, it would hide those that have ended
 	}
 	if _, _, most := r.Bounds(); get.GetUntilAgreed() && !most {
 		// The others may have recorded a doubt since the meta range's leader was last heard.
-		if steered := m.walls.steered.Load(); steered != 0 || r.guessed == 0 {
-			r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: max(0, steered-2*steerEvery.Microseconds())}})
-		}
+		r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: m.walls.vouch.until.Load()}})
 	}
-	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: r.doubts}
+	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: r.doubts, Steady: r.steady}
 	for i, id := range r.ids {
 		clocks.Nodes = append(clocks.Nodes, &pb.Clocks_Node{Id: id, Ahead: r.Ahead[i].Microseconds()})
 	}

@@ -39,8 +39,8 @@ func (m *member) loadGuess() {
 
 // noteGuess must come before the clock is set to a time that has been a guess since from.
 func (m *member) noteGuess(from, physical int64) {
-	if earlier := m.guess.from.Load(); earlier != 0 {
-		from = min(from, earlier)
+	if old := m.guess.from.Load(); old != 0 {
+		from = min(from, old)
 	} else {
 		m.guess.base = physical - m.rt.Mono().Microseconds()
 	}
@@ -75,7 +75,10 @@ func (m *member) judgeTime(asked int64, walls hlc.Walls) error {
 	switch {
 	case m.policy().ClusterVersion() < pb.Version3:
 	case walls.Confirm():
-		return m.records.ConfirmTime(ctx, asked, walls.At)
+		if err := m.records.ConfirmTime(ctx, asked, walls.At); err != nil {
+			return err
+		}
+		m.vouchUntil(asked)
 	case walls.Refute():
 		return m.records.DoubtTime(ctx, 0, 0)
 	}

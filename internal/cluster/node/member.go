@@ -159,6 +159,7 @@ func (m *member) run() {
 	beside := sched.NewGroup(m.rt)
 	beside.Go(m.keepTime)
 	beside.Go(m.watchWall)
+	beside.Go(m.saveVouches)
 	beside.Go(func() { m.announcer.Run(m.ctx) })
 	beside.Go(m.keepUsersChecked)
 	beside.Go(m.accountForOthers)
@@ -208,6 +209,7 @@ func (m *member) peer(id uint32) *pb.Node {
 func (m *member) send(p *pb.Packet) {
 	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
 	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
+		p.Astray = m.astray()
 		m.node.cfg.SendPacket(peer.Address, p)
 	}
 }

@@ -123,7 +123,9 @@ func Start(cfg Config) (*Node, error) {
 // Deliver takes a packet from a neighbour. It never blocks.
 func (n *Node) Deliver(p *pb.Packet) {
 	if m := n.member.Load(); m != nil && m.accepts(p) {
-		m.announcer.Hear(p.From)
+		if m.announcer.Hear(p.From); p.Astray {
+			m.hearAstray()
+		}
 		m.store.Deliver(p)
 	}
 }

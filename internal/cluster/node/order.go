@@ -10,6 +10,8 @@ func (m *member) keepsOrder() bool { return m.policy().ClusterVersion() >= pb.Ve
 func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
 	switch req.Op.(type) {
 	case *pb.Request_Txn, *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind:
+	case *pb.Request_Announce:
+		return func(resp *pb.Response) { m.afterWalls(resp, reply) }
 	default:
 		return reply
 	}

@@ -16,15 +16,19 @@ import (
 
 // A start after a full stop takes all that the wall clocks are ahead for the length of the stop. If they were ahead before it,
 // that must be on some disk, and the meta range's leader may be down or yet to look. So a node whose own wall clock leaves cluster time
-// asks the others. If most agree, it keeps a note until the doubt is on record. It acknowledges no write in between.
+// asks the others. If most agree, it keeps a note until the doubt is on record. In between it acknowledges no write and answers no
+// announcement. A cluster of three makes none, so there its packets have the others ask too.
+//
+// If too few answer to tell, the note is provisional. It is dropped when most clocks bear out a time that has run on by itself since.
 
 const (
 	// doubtFile holds that note.
 	doubtFile = "doubted"
 	// watchEvery is how often a node that acknowledges nothing looks at its wall clock.
 	watchEvery = time.Second
-	// judgeLimit bounds the wait for the others' clocks.
+	// judgeLimit bounds the wait for the others' clocks. A first look is shorter than an announcement is waited for.
 	judgeLimit = time.Second
+	firstLook  = judgeLimit / 5
 )
 
 var errStopping = pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")
@@ -32,11 +36,15 @@ var errStopping = pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping")
 type wallWatch struct {
 	// judged is how far the wall clock was ahead when the others were last asked, in microseconds.
 	judged atomic.Int64
-	// steered is when the meta range's leader last steered this node's clock, or 0.
-	steered atomic.Int64
-	// note is from when the wall clock last agreed to when most were seen not to, or nil.
+	// warned counts the packets from neighbours with such news, and heeded those before the others were last asked.
+	warned, heeded atomic.Int64
+	// note is from when the wall clock last agreed to when most were seen not to, or all of several that answered.
+	// Its To is 0 if fewer did. It is nil if there is none.
 	note atomic.Pointer[pb.Doubt]
-	wake sched.Signal
+	// provisional is the watcher's own.
+	provisional bool
+	vouch       vouch
+	wake        sched.Signal
 
 	mu      sync.Mutex
 	held    []heldReply
@@ -51,9 +59,11 @@ type heldReply struct {
 // loadWallWatch takes up a note that an earlier life did not get on record.
 func (m *member) loadWallWatch() {
 	m.walls.wake = m.rt.NewSignal()
+	m.loadVouch()
 	d := &pb.Doubt{}
 	if err := m.node.folder.read(doubtFile, d); err == nil {
 		m.walls.note.Store(d)
+		m.walls.provisional = d.To == 0
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		m.log.Warn("cannot read since when the time has been in doubt, so all earlier dates are refused", "error", err)
 		m.walls.note.Store(&pb.Doubt{From: 1, To: 1})
@@ -64,15 +74,35 @@ func (m *member) loadWallWatch() {
 // the others have yet to be asked about it.
 func (m *member) wallAhead(physical int64) (ahead int64, news bool) {
 	ahead = m.rt.Wall().UnixMicro() - physical
-	if (time.Duration(ahead) * time.Microsecond).Abs() <= hlc.DateError {
+	if agrees(time.Duration(ahead) * time.Microsecond) {
 		return 0, false
 	}
 	return ahead, (time.Duration(ahead-m.walls.judged.Load()) * time.Microsecond).Abs() > hlc.DateError/2
 }
 
-// afterWalls sends the news of a commit, as a rule inline, once a full stop cannot hide that the wall clocks disagree with the time.
+// astray reports whether the wall clock has such news, and then wakes the watcher.
+func (m *member) astray() bool {
+	if _, news := m.wallAhead(m.clock.Physical()); !news || !m.clock.IsSet() {
+		return false
+	}
+	_, news := m.wallAhead(m.clock.Read()) // the last tick may be long ago
+	if news {
+		m.walls.wake.Notify()
+	}
+	return news
+}
+
+// hearAstray takes the same news of a neighbour, whose word on a write may be all that is waited for.
+func (m *member) hearAstray() {
+	if !m.announcer.Announces() {
+		m.walls.warned.Add(1)
+		m.walls.wake.Notify()
+	}
+}
+
+// afterWalls sends an answer, as a rule inline, once a full stop cannot hide that the wall clocks disagree with the time.
 func (m *member) afterWalls(resp *pb.Response, reply func(*pb.Response)) {
-	if _, news := m.wallAhead(m.clock.Physical()); !news {
+	if !m.astray() && m.walls.heeded.Load() == m.walls.warned.Load() {
 		reply(resp)
 		return
 	}
@@ -99,12 +129,23 @@ func (m *member) watchWall() {
 		w.held, w.stopped = nil, stopped
 		w.mu.Unlock()
 		if now := m.clock.Read(); m.clock.IsSet() {
-			since = cmp.Or(since, now-watchEvery.Microseconds())
+			since = cmp.Or(since, max(now-watchEvery.Microseconds(), m.clock.Steady()))
 			ahead, news := m.wallAhead(now)
-			if undecided = (news || undecided && ahead != 0) && !m.judgeWalls(since); !undecided {
+			warned := w.warned.Load()
+			switch {
+			case news || warned != w.heeded.Load():
+				if undecided = !m.judgeWalls(since, firstLook); undecided && w.note.Load() == nil {
+					undecided = !m.judgeWalls(since, judgeLimit)
+				}
+			case undecided && ahead != 0 || w.provisional:
+				undecided = !m.judgeWalls(since, judgeLimit)
+			default:
+				undecided = false
+			}
+			if !undecided {
 				since = now
 			}
-			if news || ahead == 0 {
+			if w.heeded.Store(warned); news || ahead == 0 {
 				w.judged.Store(ahead)
 			}
 		}
@@ -121,36 +162,66 @@ func (m *member) watchWall() {
 	}
 }
 
-// judgeWalls makes the note if most wall clocks disagree with the time, or too few answer to tell and those all do.
-// It reports whether enough have answered.
-func (m *member) judgeWalls(since int64) bool {
-	ctx, cancel := m.rt.WithTimeout(m.ctx, judgeLimit)
+// judgeWalls asks for the others' clocks, and makes, keeps or drops the note. It reports whether enough have answered.
+func (m *member) judgeWalls(since int64, limit time.Duration) bool {
+	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
 	defer cancel()
 	decided := func(walls hlc.Walls) bool {
 		return walls.Confirm() || walls.Refute() || len(walls.Ahead) == walls.Asked
 	}
-	var walls hlc.Walls
-	for again := true; again; again = !decided(walls) && sched.Sleep(ctx, m.rt, judgeLimit/4) {
-		walls = m.readClocks(ctx, m.activeNodes(), 0, decided).Walls
+	var r readings
+	for again := true; again; again = !decided(r.Walls) && limit > firstLook && sched.Sleep(ctx, m.rt, judgeLimit/4) {
+		r = m.readClocks(ctx, m.activeNodes(), 0, decided)
 	}
-	agrees := func(ahead time.Duration) bool { return ahead.Abs() <= hlc.DateError }
-	if walls.Refute() || !decided(walls) && len(walls.Ahead) > 1 && !slices.ContainsFunc(walls.Ahead, agrees) {
-		note := &pb.Doubt{From: cmp.Or(m.walls.note.Load().GetFrom(), since), To: walls.At}
-		m.walls.note.Store(note)
-		if err := m.write(doubtFile, note); err != nil {
-			m.log.Warn("cannot record that the time is in doubt", "error", err)
-		}
+	w, old := &m.walls, m.walls.note.Load()
+	note := &pb.Doubt{From: cmp.Or(old.GetFrom(), since), To: r.At}
+	switch wrong := len(slices.DeleteFunc(slices.Clone(r.Ahead), agrees)); {
+	case r.Refute():
+		m.keepNote(note, false)
+	case decided(r.Walls) && w.provisional:
+		m.settleNote(note, r.steady)
+	case decided(r.Walls):
+	case wrong == len(r.Ahead) && wrong > 1:
+		m.keepNote(note, old == nil || w.provisional)
+	case wrong > 0 && old == nil:
+		m.keepNote(&pb.Doubt{From: since}, true)
 	}
-	return decided(walls)
+	return decided(r.Walls)
+}
+
+func agrees(ahead time.Duration) bool { return ahead.Abs() <= hlc.DateError }
+
+func (m *member) keepNote(note *pb.Doubt, provisional bool) {
+	m.walls.note.Store(note)
+	m.walls.provisional = provisional
+	if err := m.write(doubtFile, note); err != nil {
+		m.log.Warn("cannot record that the time is in doubt", "error", err)
+	}
+}
+
+// settleNote drops a provisional note, or replaces it with final, now that most wall clocks do not contradict the time.
+// Any node's steady time shows that no full stop has come between. But if all the clocks in reach disagreed, this
+// node's own time may have been wrong.
+func (m *member) settleNote(final *pb.Doubt, steady int64) {
+	if m.walls.note.Load().To != 0 || steady == 0 {
+		steady = m.clock.Steady()
+	}
+	if steady > final.From {
+		m.keepNote(final, false)
+	} else if m.node.folder.remove(doubtFile) == nil {
+		m.walls.note.Store(nil)
+		m.walls.provisional = false
+	}
 }
 
 // unrecorded returns the note as a doubt that has yet to end, or nil if there is none or the cluster's record covers it.
+// A few wrong clocks are no reason for one while the node's time runs on by itself.
 func (m *member) unrecorded() *pb.Doubt {
 	note := m.walls.note.Load()
 	covers := func(d *pb.Doubt) bool {
-		return d.From <= note.From+watchEvery.Microseconds() && (d.To == 0 || d.To > note.To)
+		return d.From <= note.From+watchEvery.Microseconds() && (d.To == 0 || note.To != 0 && d.To > note.To)
 	}
-	if note == nil || slices.ContainsFunc(m.policy().GetDoubts(), covers) {
+	if note == nil || note.To == 0 && m.clock.IsSet() && m.clock.Steady() <= note.From || slices.ContainsFunc(m.policy().GetDoubts(), covers) {
 		return nil
 	}
 	return &pb.Doubt{From: note.From}
@@ -158,7 +229,7 @@ func (m *member) unrecorded() *pb.Doubt {
 
 // recordNote hands the note over to the meta range, whose leader ends the doubt once the wall clocks bear the time out.
 func (m *member) recordNote() error {
-	if m.walls.note.Load() == nil || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
+	if m.walls.note.Load() == nil || m.walls.provisional || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
 		return nil
 	}
 	if d := m.unrecorded(); d != nil {

@@ -2,12 +2,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func (a *actor) checkAge(age time.Duration) error {
@@ -43,24 +43,160 @@ func TestAgeStaysRefusedWhileHalfOfTheNodesAreDown(t *testing.T) {
 		c.stepAfterAWhile()
 		c.driver.Sleep(4 * time.Second)
 		defer c.onAll(c.machines[2:], c.powerOff)()
-		if err := c.askingFirst(c.machines[0]).checkAge(20 * time.Second); !errors.Is(err, client.ErrClocksDisagree) || !strings.Contains(err.Error(), "2 of 4 nodes") {
+		a := c.askingFirst(c.machines[0])
+		if err := a.checkAge(20 * time.Second); !errors.Is(err, client.ErrClocksDisagree) {
 			c.fail("wrong time", "an age that the step has skipped gives %v", err)
+		}
+		if err := a.checkAge(time.Millisecond); !errors.Is(err, client.ErrClocksDisagree) || !strings.Contains(err.Error(), "2 of 4 nodes") {
+			c.fail("wrong time", "a recent age gives %v", err)
+		}
+	})
+}
+
+// The second doubt begins where the first has ended, so the two are one on record.
+func TestOpenDoubtHidesNoEarlierStep(t *testing.T) {
+	for _, wait := range []time.Duration{0, 10 * time.Second} {
+		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				c.stepAfterAWhile()
+				c.driver.Sleep(wait)
+				c.stepEach(c.machines, 2*time.Minute)
+				for since := wait; since < wait+10*time.Second; since += time.Second {
+					if err := c.admin.checkAge(since + 6*time.Second); !errors.Is(err, client.ErrClocksDisagree) {
+						c.fail("wrong time", "%v after the step, an age that it has skipped gives %v", since, err)
+					}
+					c.driver.Sleep(time.Second)
+				}
+				if err := c.admin.checkAge(5 * time.Second); err != nil {
+					c.fail("scenario", "an age since the step gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The age lands where the time was right, but counts from where it is not.
+func TestAgeDoesNotCountFromWrongTime(t *testing.T) {
+	follow := func(how func(*cluster)) func(*cluster) {
+		return func(c *cluster) {
+			mend := c.stepEach(c.machines, time.Minute)
+			c.driver.Sleep(4 * time.Second)
+			how(c)
+			c.driver.Sleep(12 * time.Second)
+			mend()
+		}
+	}
+	for name, trouble := range map[string]func(*cluster){
+		"after a step":      follow(func(c *cluster) { c.eventually("the step", func() error { return c.stepClock(time.Minute) }) }),
+		"after a full stop": follow(func(c *cluster) { c.during(c.onAll(c.machines, c.powerOff), time.Second) }),
+		"after a pause": func(c *cluster) {
+			c.during(c.onAll(c.machines, c.freezeMachine), time.Minute)
+			for _, m := range c.machines {
+				m.clock.Missed = 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				c.driver.Sleep(70 * time.Second) // so that an age which is a minute early still lands after the start
+				wanted := c.world.Now()
+				c.driver.Sleep(70 * time.Second)
+				c.mislead()
+				trouble(c)
+				for range 8 {
+					if err := c.admin.checkAge(c.world.Now() - wanted); !errors.Is(err, client.ErrClocksDisagree) {
+						c.fail("wrong time", "an age that is a minute off gives %v", err)
+					}
+					c.driver.Sleep(time.Second)
+				}
+				if err := c.admin.checkAge(2 * time.Second); err != nil {
+					c.fail("scenario", "an age since then gives %v", err)
+				}
+			})
+		})
+	}
+}
+
+// One clock bears the time out, so it does not follow the others.
+func TestAgesWorkBesideASteppedMajority(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.driver.Sleep(30 * time.Second)
+		c.mislead()
+		defer c.stepEach(c.machines[1:], time.Hour)()
+		c.driver.Sleep(10 * time.Second)
+		if err := c.admin.checkAge(30 * time.Second); err != nil {
+			c.fail("scenario", "an age gives %v", err)
 		}
 	})
 }
 
 // Cluster time and most wall clocks are right throughout.
-func TestCutOffPairWithWrongClocksLeavesADoubt(t *testing.T) {
+func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
+	for name, test := range map[string]struct {
+		wrong   int
+		restart bool
+	}{"both": {2, false}, "one": {1, false}, "one, and all restart in turn": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(5), func(c *cluster) {
+				c.dateBeforeTrouble()
+				pair := c.machines[:2]
+				heal := c.separate(c.others(c.except(pair)...), c.others(pair...))
+				c.driver.Sleep(5 * time.Second)
+				c.during(c.stepEach(pair[:test.wrong], 3*time.Second), 5*time.Second)
+				c.driver.Sleep(8 * time.Second)
+				date := c.dateNow()
+				c.driver.Sleep(5 * time.Second)
+				if test.restart {
+					c.onAll(pair, c.powerOff)
+					for _, m := range c.except(pair) {
+						c.during(c.powerOff(m), time.Second)
+						c.driver.Sleep(3 * time.Second)
+					}
+				}
+				heal()
+				c.startAll()
+				c.driver.Sleep(15 * time.Second)
+				if err := c.checkDate(date); err != nil {
+					c.fail("scenario", "a sound date is refused: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The pair sees what it would if its wall clocks were wrong, until the others lift its time.
+func TestCutOffPairWithWrongTimeLeavesADoubt(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
 		c.dateBeforeTrouble()
-		heal := c.separate(c.others(c.machines[2:]...), c.others(c.machines[:2]...))
-		c.driver.Sleep(5 * time.Second)
-		c.during(c.stepEach(c.machines[:2], 3*time.Second), 5*time.Second)
-		c.driver.Sleep(8 * time.Second)
-		date := c.dateNow()
+		pair := c.replicasOf("a")[:2]
+		heal := c.separate(c.others(c.except(pair)...), c.others(pair...))
+		c.mislead()
+		c.during(c.onAll(pair, c.freezeMachine), 20*time.Second)
+		date := c.dateNow() - 10_000_000
+		for _, m := range pair {
+			m.clock.Missed = 0
+		}
 		c.driver.Sleep(5 * time.Second)
 		heal()
-		c.driver.Sleep(15 * time.Second)
-		knownbug.Shows(t, "do not bear out", c.checkDate(date))
+		c.driver.Sleep(10 * time.Second)
+		c.awaitAccepted(c.dateNow)
+		c.requireRefused("once they are back", date)
+	})
+}
+
+// Two of three nodes are up, and cannot tell which of their clocks is right.
+func TestOneWrongClockBesideADeadNodeRefusesNoDate(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		start := c.powerOff(c.machines[0])
+		defer c.step(c.machines[1], 20*time.Second)()
+		c.driver.Sleep(5 * time.Second)
+		date := c.write("a")
+		c.awaitAccepted(fixed(date))
+		start()
+		c.driver.Sleep(10 * time.Second)
+		c.during(c.onAll(c.machines, c.powerOff), time.Second)
+		c.driver.Sleep(10 * time.Second)
+		c.awaitAccepted(fixed(date))
 	})
 }

@@ -115,8 +115,14 @@ func TestDateIsCheckedBeyondAPairThatIsCutOff(t *testing.T) {
 	})
 }
 
+func (a *actor) checkDate(date int64) error {
+	ctx, cancel := a.context()
+	defer cancel()
+	return a.client.CheckDate(ctx, client.Timestamp(date))
+}
+
 // checkAmong cuts a few machines and a client off, has the other wall clocks go wrong, and returns an error if the few then accept a date.
-func (c *cluster) checkAmong(few []*machine, meanwhile func()) error {
+func (c *cluster) checkAmong(few []*machine, meanwhile func(*actor)) error {
 	c.dateBeforeTrouble()
 	most := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(few, m) })
 	a := c.askingFirst(few[0])
@@ -126,10 +132,8 @@ func (c *cluster) checkAmong(few []*machine, meanwhile func()) error {
 	c.driver.Sleep(5 * time.Second)
 	date := c.dateNow()
 	c.driver.Sleep(20 * time.Second)
-	meanwhile()
-	ctx, cancel := a.context()
-	defer cancel()
-	if a.client.CheckDate(ctx, client.Timestamp(date)) == nil {
+	meanwhile(a)
+	if a.checkDate(date) == nil {
 		return errors.New("a date is accepted that most nodes have in doubt")
 	}
 	return nil
@@ -139,27 +143,33 @@ func TestMinorityWithTheMetaRangeVouchesForNoDate(t *testing.T) {
 	play(t, steady(8), func(c *cluster) {
 		meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
 		few := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })[:3]
-		if err := c.checkAmong(few, func() {}); err != nil {
+		if err := c.checkAmong(few, func(*actor) {}); err != nil {
 			c.fail("wrong time", "%v", err)
 		}
 	})
 }
 
-// They no longer know since when they have been cut off.
-func TestRestartedMinorityVouchesForADate(t *testing.T) {
+func TestRestartedMinorityVouchesForNoDate(t *testing.T) {
 	play(t, steady(8), func(c *cluster) {
-		few := c.replicasOf("a")
-		knownbug.Shows(t, "is accepted", c.checkAmong(few, func() {
+		few, before := c.replicasOf("a"), c.dateBeforeTrouble()()
+		if err := c.checkAmong(few, func(a *actor) {
 			c.during(c.onAll(few, c.powerOff), time.Second)
 			c.driver.Sleep(10 * time.Second)
-		}))
+			if err := a.checkDate(before); err != nil {
+				c.fail("scenario", "a date from before the cut gives %v", err)
+			}
+		}); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
 	})
 }
 
 // hideByAFullStop writes just after most wall clocks have gone 30 s ahead, restarts every node, and returns a date from between the stamp and those clocks.
-func (c *cluster) hideByAFullStop(key string) (date int64) {
+// The late ones follow during the stop.
+func (c *cluster) hideByAFullStop(key string, late ...*machine) (date int64) {
 	date = c.write(key) + 15_000_000
 	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil }), c.powerOff)
+	c.stepEach(late, 30*time.Second)
 	c.driver.Sleep(time.Second)
 	c.startAll()
 	c.driver.Sleep(10 * time.Second)
@@ -205,27 +215,81 @@ func TestLateConfirmationEndsNoNewDoubt(t *testing.T) {
 	})
 }
 
-// No node that acknowledges the write sees anything wrong with its own wall clock.
-func TestFullStopHidesAStepOfOtherNodesClocks(t *testing.T) {
+// except returns the machines but for some.
+func (c *cluster) except(some []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(some, m) })
+}
+
+// The node that acknowledges the write sees nothing wrong with its own wall clock, which is stepped only once it is off.
+func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodes int
 		sound func(*cluster) []*machine
 	}{
-		"within a second":         {7, func(c *cluster) []*machine { return c.replicasOf("a") }},
+		"of three":                {3, func(c *cluster) []*machine { return c.replicasOf("a")[:1] }},
+		"of five":                 {5, func(c *cluster) []*machine { return c.replicasOf("a")[:2] }},
+		"of seven":                {7, func(c *cluster) []*machine { return c.replicasOf("a") }},
 		"while half of them rest": {4, func(c *cluster) []*machine { return c.leaveHalf("a")[:1] }},
+		"while the third rests": {3, func(c *cluster) []*machine {
+			leader := c.replicasOf("a")[:1]
+			c.powerOff(c.except(leader)[0])
+			return leader
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(test.nodes), func(c *cluster) {
-				c.dateBeforeTrouble()
+				before := c.dateBeforeTrouble()
 				sound := test.sound(c)
-				c.mislead()
-				c.stepEach(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(sound, m) }), 30*time.Second)
-				var err error
-				if c.checkDate(c.hideByAFullStop("a")) == nil {
-					err = errors.New("a date from before the write is accepted")
+				c.network.Sturdy = true
+				c.network.Divert = func(_, _ string, message any) (time.Duration, bool) { // so that a write that did not wait would come first
+					if req, _ := message.(*pb.Request); req.GetReadClock() != nil {
+						return 50 * time.Millisecond, false
+					}
+					return 0, false
 				}
-				knownbug.Shows(t, "is accepted", err)
+				c.mislead()
+				c.stepEach(c.except(sound), 30*time.Second)
+				c.requireRefused("after the restart", c.hideByAFullStop("a", sound...))
+				c.awaitAccepted(func() int64 { return c.dateNow() + 30_000_000 })
+				c.awaitAccepted(before)
 			})
 		})
 	}
+}
+
+// No clock is stepped as the wrong ones become the majority.
+func TestFullStopHidesNoWrongClocksThatHaveJoined(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.mislead()
+		c.step(c.replicasOf("a")[1], 30*time.Second)
+		c.dateBeforeTrouble()
+		for range 2 {
+			m := c.addMachine()
+			c.step(m, 30*time.Second)
+			c.start(m)
+			c.eventually("the node to know the time", func() error {
+				if c.admin.ask(m, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: &pb.ReadClock{}}}).GetClockReading().GetPhysical() == 0 {
+					return errors.New("it does not")
+				}
+				return nil
+			})
+		}
+		c.requireRefused("after the restart", c.hideByAFullStop("a"))
+	})
+}
+
+// To every node this is just like an outage that was 30 s longer, in which three clocks fell behind.
+func TestFullStopHidesAStepOfClocksOutOfReach(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		c.dateBeforeTrouble()
+		sound := c.replicasOf("a")
+		c.onAll(c.except(sound), c.powerOff)
+		c.mislead()
+		c.stepEach(c.except(sound), 30*time.Second)
+		var err error
+		if c.checkDate(c.hideByAFullStop("a")) == nil {
+			err = errors.New("a date from before the write is accepted")
+		}
+		knownbug.Shows(t, "is accepted", err)
+	})
 }

@@ -264,6 +264,36 @@ func TestTimeIsSlewedBesideDeadNodesThatShareNoRange(t *testing.T) {
 	})
 }
 
+// Two nodes that share no range are cut off while the wall clocks call for a slew back. They then meet each other and a third,
+// just as that is cut off too. Most of that side would have a lead, and have made no leap.
+func TestTimeIsNotSlewedBackFromSeveralSilentNodes(t *testing.T) {
+	s := steady(12)
+	s.splitKeys = keySpace[1:2]
+	play(t, s, func(c *cluster) {
+		first, second := c.writers()
+		c.driver.Sleep(30 * time.Second) // until the replicas have been spread
+		fast, slow := c.replicasOf(keySpace[0]), c.replicasOf(keySpace[1])
+		own := slices.DeleteFunc(slices.Clone(fast), func(m *machine) bool { return slices.Contains(slow, m) })
+		if len(own) < 2 {
+			c.fail("scenario", "the ranges share two nodes")
+		}
+		ahead := []*machine{own[0], c.except(slices.Concat(fast, slow))[0]}
+		rejoin := c.onAll(ahead, c.isolate)
+		c.driver.Sleep(4 * time.Second)
+		defer c.stepWalls(c.machines, -900*time.Millisecond)()
+		c.driver.Sleep(25 * time.Second)
+		side := slices.Concat(ahead, own[1:2])
+		defer c.separate(c.others(c.except(side)...), c.others(side...))()
+		rejoin()
+		c.driver.Sleep(5 * time.Second)
+		for range 5 {
+			if err := reversal(c.mustPut(first, keySpace[0]), c.mustPut(second, keySpace[1])); err != nil {
+				c.fail("stamps reversed", "%v", err)
+			}
+		}
+	})
+}
+
 // setDrift restarts every machine with another rate, one for the deaf and one for the rest.
 func (k *skew) setDrift(deaf, rest int64) {
 	start := k.onAll(k.machines, k.powerOff)
