@@ -21,7 +21,8 @@ So the 10 s still count from when the caller was last there. The attempt and its
 
 The finder's script now commits in 27 s at 10 Mbit/s, in six runs of six, in 18 s at 15 and in 14 s at 20. At 5 Mbit/s it took 135 and 233 s. Over TLS at 30 Mbit/s in all, the Go client took 18 s and etcd's 23.
 
-**Cost.** A new request, which nodes of the second release refuse without harm. Clients of that release renew nothing, and so still fail.
+**Cost.** A new request, which is sent only at cluster version 3 (`TestNothingIsRenewedBelowVersion3`). A sender asks the try's node for the version in place of its first renewal,
+since the meta range may lie behind the same crowded links. During an upgrade such a transaction still fails, as it does from a client of the second release.
 A large attempt that is stuck may hold its locks for 2 s a MiB, and up to eight times that in later tries, where it had a quarter of a second. It loses that while one of its ranges has no leader.
 
 **What is left.** A saturated link still makes its sender look slow. It hands its leaderships over, which can waste a try.

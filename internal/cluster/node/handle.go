@@ -74,7 +74,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	case *pb.Request_Hello:
 		if m != nil {
 			n.clock.Observe(req.Clock)
-			reply(&pb.Response{Result: &pb.Response_Hello{Hello: n.hello()}})
+			reply(&pb.Response{ClusterVersion: m.policy().ClusterVersion(), Result: &pb.Response_Hello{Hello: n.hello()}})
 		} else {
 			done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
 		}

@@ -12,12 +12,15 @@ import (
 type copying struct {
 	*fake
 	takes    time.Duration
+	version  uint32
 	tries    []*pb.Txn
 	renewals []*pb.Renew
 }
 
 func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	switch {
+	case req.GetHello() != nil:
+		done(&pb.Response{Clock: n.now(), ClusterVersion: n.version})
 	case req.GetRenew() != nil:
 		n.renewals = append(n.renewals, req.GetRenew())
 		done(&pb.Response{Clock: n.now()})
@@ -33,7 +36,11 @@ func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response))
 }
 
 func (f *fake) copyLarge(ctx context.Context, takes time.Duration) (*copying, error) {
-	n := &copying{fake: f, takes: takes}
+	return f.copyLargeAt(ctx, pb.Version3, takes)
+}
+
+func (f *fake) copyLargeAt(ctx context.Context, version uint32, takes time.Duration) (*copying, error) {
+	n := &copying{fake: f, takes: takes, version: version}
 	f.r = New(Config{Runtime: f.rt, Network: n, Seeds: []string{"n1"}})
 	_, err := f.r.Txn(ctx, &pb.Txn{Then: []*pb.Write{{Key: key(1), Value: make([]byte, LargeTxn)}}})
 	return n, err
@@ -49,6 +56,14 @@ func TestLargeTryIsRenewedOnlyWhileItsSenderWaits(t *testing.T) {
 		last, try := n.renewals[len(n.renewals)-1], n.tries[0]
 		f.require(last.Client == try.Client && last.Sequence == try.Sequence && last.Attempt == 0, "%v is for another try", last)
 		f.require(last.Sent <= ended && last.Sent > ended-4*renewEvery.Microseconds(), "the last date is %d µs before the call ended", ended-last.Sent)
+	})
+}
+
+func TestNothingIsRenewedBelowVersion3(t *testing.T) {
+	run(t, 1, 3, func(f *fake) {
+		n, err := f.copyLargeAt(f.within(time.Minute), pb.Version3-1, TryLife/2)
+		f.succeeds(err)
+		f.require(len(n.renewals) == 0, "there are %d renewals", len(n.renewals))
 	})
 }
 
