@@ -16,3 +16,6 @@ If the client, the node and the meta leader are all of the second release, no ne
 **Cost.** One status for each such change. An administrator who takes its own right or token away through an old node cannot ask for it, and is told that the outcome is unknown.
 
 **Test.** `TestARemovalNamesAnOldNodeThatHasNotHeard` and `TestARemovalThatAnOldNodeTakesNamesANodeThatHasNotHeard`, with real nodes of that release.
+
+**The wrong node was sometimes named,** and the first test then failed. The client repeats the command until its time is up, and showed the last answer. That try has a few milliseconds, in which even the nodes that are up cannot confirm.
+Of 240 removals with timeouts of under a second, 119 did not name the node that was down. Asking every node also after an old leader's refusal left 18. The client now keeps the answer before a try that was cut short, which left none (`TestLastTryDoesNotHideTheCauseBeforeIt`).

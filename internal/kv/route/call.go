@@ -431,7 +431,7 @@ func (c *call) needsReceipt() bool {
 func (c *call) note(from target, e *pb.Error) {
 	if i := slices.IndexFunc(c.causes, func(old cause) bool { return old.from == from }); i >= 0 {
 		// A last try that was cut short says less than the answer before it.
-		if e.Code == pb.Code_INTERRUPTED && c.timeLeft() < lastTry {
+		if (e.Code == pb.Code_INTERRUPTED || e.Code == pb.Code_UNKNOWN_OUTCOME) && c.timeLeft() < lastTry {
 			return
 		}
 		c.causes = slices.Delete(c.causes, i, i+1)
