@@ -50,6 +50,21 @@ Most of the mix is reads, so the p99 is roughly that of writes. Neither fix was 
 
 The ladder's spread is too wide to show a change in the peak. Nine nodes cost what they did at `e526428`, so these two fixes add nothing that shows.
 
+### The last fixes
+
+`8e72c30` adds a reading of the wall clock for each packet, a small synced file every 3 s, and pages of span deletes. The drills are the same, after one warm-up. The last run of `8e72c30` waited for its processors.
+
+| | `07d86dc` | `8e72c30` |
+|---|---|---|
+| Nine nodes at 60,000: p99, ms | 9.7, 8.8, 8.8 | 11, 11, 17 |
+| Thousand operations a CPU-second | 9.5, 9.6, 9.4 | 6.0, 5.9, 5.2 |
+| The filtered drill: preview, ms | 219, 233, 249 | 269, 268, 287 |
+| Repair, ms | 154, 170, 191 | 194, 192, 214 |
+| Longest stall, ms | 35, 37, 48 | 49, 54, 61 |
+
+So all the fixes together cost nine busy nodes about 60% more CPU, and a repair about 15% more time. These last ones add little or nothing to that, but for ranges with very many span deletes.
+An independent model's test of the paging took 4.7 s in place of 1.3 past 200,000 of them, and 16 s in place of 7 past 600,000, on a crowded machine.
+
 Not measured: a cluster of one, which syncs twice for each write; an undo that asks other ranges; a confirmed plain rewind's extra round trip in its fence;
 etcd's calls; copying large answers in the client; and a pin without a time, which reads all pins. One test that added 2,000 of those went from 0.4 s to 16.
 
