@@ -8,10 +8,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// copying is a network on which a transaction is answered only after a time. It keeps the renewals.
+// copying is a network on which a transaction's first try is answered only after a time, and the others after again. It keeps the renewals.
 type copying struct {
 	*fake
 	takes    time.Duration
+	again    time.Duration
+	users    []string // of the renewals
 	version  uint32
 	tries    []*pb.Txn
 	renewals []*pb.Renew
@@ -22,14 +24,14 @@ func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response))
 	case req.GetHello() != nil:
 		done(&pb.Response{Clock: n.now(), ClusterVersion: n.version})
 	case req.GetRenew() != nil:
-		n.renewals = append(n.renewals, req.GetRenew())
+		n.renewals, n.users = append(n.renewals, req.GetRenew()), append(n.users, req.User)
 		done(&pb.Response{Clock: n.now()})
 	case req.GetTxn() != nil && len(n.tries) == 0:
 		n.tries = append(n.tries, req.GetTxn())
 		n.rt.After(n.takes, func() { n.fake.Send(address, req, done) })
 	case req.GetTxn() != nil:
 		n.tries = append(n.tries, req.GetTxn())
-		fallthrough
+		n.rt.After(n.again, func() { n.fake.Send(address, req, done) })
 	default:
 		n.fake.Send(address, req, done)
 	}
@@ -84,5 +86,18 @@ func TestLateRefusalEndsTheRenewalOfATry(t *testing.T) {
 		n, err := f.copyLarge(f.within(time.Minute), 2*TryLife)
 		f.succeeds(err)
 		f.require(len(n.tries) == 2 && n.tries[1].Attempt == 1, "the next try could renew the first")
+	})
+}
+
+// The node renews only the try that has the same number and user.
+func TestRenewalNamesALaterTryAndItsUser(t *testing.T) {
+	run(t, 1, 3, func(f *fake) {
+		n := &copying{fake: f, takes: 2 * TryLife, again: 3 * renewEvery / 2, version: pb.Version3}
+		f.r = New(Config{Runtime: f.rt, Network: n, Seeds: []string{"n1"}})
+		_, err := f.r.Txn(f.within(time.Minute), &pb.Txn{User: "ann", Then: []*pb.Write{{Key: key(1), Value: make([]byte, LargeTxn)}}})
+		f.succeeds(err)
+		f.require(len(n.tries) == 2 && len(n.renewals) > 0, "there are %d tries and %d renewals", len(n.tries), len(n.renewals))
+		last := len(n.renewals) - 1
+		f.require(n.renewals[last].Attempt == 1 && n.users[last] == "ann", "the last renewal is %v, from %q", n.renewals[last], n.users[last])
 	})
 }

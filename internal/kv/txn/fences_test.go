@@ -3,8 +3,9 @@ package txn
 import (
 	"context"
 	"log/slog"
-	"sync"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -35,13 +36,28 @@ func TestOverdueFencesShareOneChase(t *testing.T) {
 		},
 	})
 	defer c.Close()
-	var pushing sync.WaitGroup
+	pushed := make(chan struct{}, 3)
+	push := func(key string) {
+		c.Push(&pb.Lock{Id: pb.FenceID(1, 1), Fence: &pb.Fence{Job: 1, Attempt: 1}, Spans: []*pb.Span{keys.Point([]byte(key))}}, false, func() { pushed <- struct{}{} })
+	}
+	want := func(pushes, questions int, all ...string) {
+		t.Helper()
+		for range pushes {
+			select {
+			case <-pushed:
+			case <-time.After(time.Minute):
+				t.Fatal("a push does not end")
+			}
+		}
+		if asked != questions || !slices.Equal(resolved, all) {
+			t.Fatalf("the meta range was asked %d times, and %q were resolved", asked, resolved)
+		}
+	}
 	for _, key := range []string{"c", "a", "b"} {
-		pushing.Add(1)
-		c.Push(&pb.Lock{Id: pb.FenceID(1, 1), Fence: &pb.Fence{Job: 1, Attempt: 1}, Spans: []*pb.Span{keys.Point([]byte(key))}}, false, pushing.Done)
+		push(key)
 	}
 	close(allJoined)
-	if pushing.Wait(); asked != 1 || len(resolved) != 3 {
-		t.Errorf("the meta range was asked %d times, and %q were resolved", asked, resolved)
-	}
+	want(3, 1, "a", "b", "c")
+	push("d") // too late for that chase
+	want(1, 2, "a", "b", "c", "d")
 }
