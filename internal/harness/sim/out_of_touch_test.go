@@ -257,6 +257,24 @@ func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 	}
 }
 
+// Here the sound clocks are never stepped, so they are still a minority after the stop.
+func TestFullStopHidesNoStepBesideClocksThatStaySound(t *testing.T) {
+	for nodes, sound := range map[int]func(*cluster) []*machine{
+		7: func(c *cluster) []*machine { return c.replicasOf("a") },
+		4: func(c *cluster) []*machine { return c.leaveHalf("a")[:1] },
+	} {
+		t.Run(fmt.Sprint("of ", nodes), func(t *testing.T) {
+			play(t, steady(nodes), func(c *cluster) {
+				c.dateBeforeTrouble()
+				wrong := c.except(sound(c))
+				c.mislead()
+				c.stepEach(wrong, 30*time.Second)
+				c.requireRefused("after the restart", c.hideByAFullStop("a"))
+			})
+		})
+	}
+}
+
 // No clock is stepped as the wrong ones become the majority.
 func TestFullStopHidesNoWrongClocksThatHaveJoined(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
