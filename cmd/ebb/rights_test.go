@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
@@ -90,6 +92,36 @@ func TestAPinAtAnothersListedRewindTakesInNoOtherKeys(t *testing.T) {
 	s.run("ebb put a/100002 bad; seq -f a/%%.0f 100000 2 300002 >keys")
 	at := s.run("ebb rewind --keys-from keys --to %s --yes --timeout 1m --json | tail -1", before).field("at")
 	s.run("ebb pin add mine --key a/100002 --at %s --token-file token", at).says("Pinned key a/100002")
+}
+
+// undoListPinnedBy has root rewind a long list, and a user with some rights pin each of its keys at the commit.
+// It returns the refusal of the undo past the window, if any.
+func undoListPinnedBy(t *testing.T, rights string) error {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u %s --prefix a/", rights)
+	before := s.now()
+	s.run("ebb put a/100002 paid; seq -f a/%%.0f 100000 2 300002 >keys; split -n l/2 keys half")
+	at := s.run("ebb rewind --keys-from keys --to %s --yes --timeout 1m --json | tail -1", before).field("at")
+	s.run("for half in half*; do ebb pin add $half --keys-from $half --at %s --token-file token; done", at)
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	if said := s.run("ebb undo 1 --yes --timeout 1m 2>&1 || true").stdout; strings.Contains(said, "older than") {
+		return errors.New(said)
+	}
+	s.run("ebb get a/100002").prints("paid\n")
+	return nil
+}
+
+func TestAdministratorsPinsKeepTheUndoOfAListedRewind(t *testing.T) {
+	if err := undoListPinnedBy(t, "admin"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnothersPinsLoseTheUndoOfAListedRewind(t *testing.T) {
+	knownbug.Shows(t, "older than", undoListPinnedBy(t, "history"))
 }
 
 func TestScanOfManySpansIsPinnedWithinTheRights(t *testing.T) {

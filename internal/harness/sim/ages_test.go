@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func (a *actor) checkAge(age time.Duration) error {
@@ -117,6 +118,47 @@ func TestAgeDoesNotCountFromWrongTime(t *testing.T) {
 	}
 }
 
+// Every wall clock is an hour ahead throughout, so the time runs fast to follow them, and none of them can measure the age.
+func TestAgeInsideAnOpenDoubtIsOff(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(*cluster)
+		symptom   string
+	}{
+		"by the slew": {func(c *cluster) { c.driver.Sleep(100 * time.Second) }, `lands [45]s after`},
+		"by a pause":  {func(c *cluster) { c.during(c.onAll(c.machines, c.freezeMachine), 40*time.Second) }, `lands (39|40)s before`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				c.dateBeforeTrouble()
+				c.mislead()
+				defer c.stepEach(c.machines, time.Hour)()
+				c.driver.Sleep(time.Minute)
+				written, then := c.write("a"), c.world.Now()
+				test.meanwhile(c)
+				c.driver.Sleep(5 * time.Second)
+				knownbug.Shows(t, test.symptom, c.admin.checkAgeOf(written, c.world.Now()-then))
+			})
+		})
+	}
+}
+
+// checkAgeOf returns an error unless the true age of a timestamp is refused, or names it to a second.
+func (a *actor) checkAgeOf(written int64, age time.Duration) error {
+	ctx, cancel := a.context()
+	defer cancel()
+	at, err := a.client.Ago(ctx, age)
+	switch off := time.Duration(int64(at)-written) * time.Microsecond; {
+	case errors.Is(err, client.ErrClocksDisagree):
+		return nil
+	case err != nil || off.Abs() <= time.Second:
+		return err
+	case off > 0:
+		return fmt.Errorf("the age lands %v after the write", off.Round(time.Second))
+	default:
+		return fmt.Errorf("the age lands %v before the write", -off.Round(time.Second))
+	}
+}
+
 // One clock bears the time out, so it does not follow the others.
 func TestAgesWorkBesideASteppedMajority(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
@@ -130,7 +172,24 @@ func TestAgesWorkBesideASteppedMajority(t *testing.T) {
 	})
 }
 
+// checkAfterACutOffPair has some of a cut-off pair's wall clocks go wrong for a while, and checks a later date once the pair is back.
 // Cluster time and most wall clocks are right throughout.
+func (c *cluster) checkAfterACutOffPair(wrong int, meanwhile func(pair []*machine)) error {
+	c.dateBeforeTrouble()
+	pair := c.machines[:2]
+	heal := c.separate(c.others(c.except(pair)...), c.others(pair...))
+	c.driver.Sleep(5 * time.Second)
+	c.during(c.stepEach(pair[:wrong], 3*time.Second), 5*time.Second)
+	c.driver.Sleep(8 * time.Second)
+	date := c.dateNow()
+	c.driver.Sleep(5 * time.Second)
+	meanwhile(pair)
+	heal()
+	c.startAll()
+	c.driver.Sleep(15 * time.Second)
+	return c.checkDate(date)
+}
+
 func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 	for name, test := range map[string]struct {
 		wrong   int
@@ -138,30 +197,27 @@ func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 	}{"both": {2, false}, "one": {1, false}, "one, and all restart in turn": {1, true}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(5), func(c *cluster) {
-				c.dateBeforeTrouble()
-				pair := c.machines[:2]
-				heal := c.separate(c.others(c.except(pair)...), c.others(pair...))
-				c.driver.Sleep(5 * time.Second)
-				c.during(c.stepEach(pair[:test.wrong], 3*time.Second), 5*time.Second)
-				c.driver.Sleep(8 * time.Second)
-				date := c.dateNow()
-				c.driver.Sleep(5 * time.Second)
-				if test.restart {
-					c.onAll(pair, c.powerOff)
-					for _, m := range c.except(pair) {
-						c.during(c.powerOff(m), time.Second)
-						c.driver.Sleep(3 * time.Second)
+				if err := c.checkAfterACutOffPair(test.wrong, func(pair []*machine) {
+					if test.restart {
+						c.onAll(pair, c.powerOff)
+						for _, m := range c.except(pair) {
+							c.during(c.powerOff(m), time.Second)
+							c.driver.Sleep(3 * time.Second)
+						}
 					}
-				}
-				heal()
-				c.startAll()
-				c.driver.Sleep(15 * time.Second)
-				if err := c.checkDate(date); err != nil {
+				}); err != nil {
 					c.fail("scenario", "a sound date is refused: %v", err)
 				}
 			})
 		})
 	}
+}
+
+// The node has lost the time that it stamped by, and cannot tell whether that or its wall clock was wrong.
+func TestRestartInACutOffPairWithWrongClocksLeavesADoubt(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		knownbug.Shows(t, "do not bear out", c.checkAfterACutOffPair(2, func(pair []*machine) { c.powerOff(pair[0]) }))
+	})
 }
 
 // The pair sees what it would if its wall clocks were wrong, until the others lift its time.
