@@ -21,3 +21,5 @@ If the time is following those clocks, it is also refused if it reaches to befor
 **Cost.** When every wall clock is stepped, ages from before that are refused until the clocks are mended or the time is stepped. No node can tell that from a pause of every machine.
 
 **What an age still rests on.** Inside an open doubt it counts cluster time, which may be running 5% fast or slow, and misses a pause that falls inside that doubt.
+`TestAgeInsideAnOpenDoubtIsOff` is expected to fail: an age of 105 s lands 5 s late, and one across a pause of 40 s lands that much early.
+Refusing every age while the time follows the clocks would close it. That takes ages away just when dates are refused too, and the second release promised them then. It has not been tried.

@@ -17,3 +17,4 @@
 **Tests.** `TestCutOffPairWithWrongClocksLeavesNoDoubt`. `TestCutOffPairWithWrongTimeLeavesADoubt` holds the other side, with a planted fault.
 
 **What still leaves a doubt.** One of the pair restarts before it has heard the rest. It has then lost the time that it stamped by, and nothing shows whether that or its wall clock was wrong.
+`TestRestartInACutOffPairWithWrongClocksLeavesADoubt` is expected to fail.
