@@ -108,7 +108,7 @@ var faults = []fault{
 	{name: "a current read passes a prepared transaction", edits: []edit{
 		{"kv/replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
 	}},
-	{name: "a current read picks its timestamp before waiting", script: true, edits: []edit{
+	{name: "a current read picks its timestamp before waiting", scenario: "TestCurrentReadSeesTheTransactionThatItWaitedFor", edits: []edit{
 		{"kv/replica/read.go", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{

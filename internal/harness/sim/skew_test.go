@@ -111,18 +111,32 @@ func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
 	playSkewed(t, func(k *skew) { k.readAcross(600 * time.Millisecond) })
 }
 
-// A transaction commits, and is acknowledged, above the clock of a range that has only prepared it.
+// commitAboveSlow has a transaction commit, and be acknowledged, above the clock of a range that has only prepared it.
+func (k *skew) commitAboveSlow() {
+	k.deaf = k.deaf[:1] // an acknowledgement waits for all nodes but one
+	k.delay = func(message any) time.Duration {
+		if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
+			k.driver.Go(k.dragAhead)
+			return 10 * time.Millisecond
+		}
+		return 0
+	}
+	k.write(k.fastKey, k.slowKey)
+}
+
+// The read arrives below the commit, so it must take its timestamp after it has waited.
+func TestCurrentReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
+	playSkewed(t, func(k *skew) {
+		reader := k.newActor()
+		reader.scan(0, 0) // learns the routes
+		k.commitAboveSlow()
+		reader.get(0, k.slowKey)
+	})
+}
+
 func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
 	playSkewed(t, func(k *skew) {
-		k.deaf = k.deaf[:1] // an acknowledgement waits for all nodes but one
-		k.delay = func(message any) time.Duration {
-			if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
-				k.driver.Go(k.dragAhead)
-				return 10 * time.Millisecond
-			}
-			return 0
-		}
-		k.write(k.fastKey, k.slowKey)
+		k.commitAboveSlow()
 		a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
 		a.begin(&now.Call)
 		resp := a.ask(k.slow, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.Point([]byte(k.slowKey))}}}})

@@ -52,9 +52,9 @@ func TestLargeTryIsRenewedOnlyWhileItsSenderWaits(t *testing.T) {
 	run(t, 1, 3, func(f *fake) {
 		n, err := f.copyLarge(f.within(20*time.Second), time.Minute)
 		f.fails(err, pb.Code_UNKNOWN_OUTCOME)
-		ended := f.now()
+		ended, renewed := f.now(), len(n.renewals)
 		f.rt.Sleep(time.Minute)
-		f.require(len(n.renewals) > 0, "it was not renewed")
+		f.require(renewed > 0 && len(n.renewals) == renewed, "it was renewed %d times, and %d after the call", renewed, len(n.renewals)-renewed)
 		last, try := n.renewals[len(n.renewals)-1], n.tries[0]
 		f.require(last.Client == try.Client && last.Sequence == try.Sequence && last.Attempt == 0, "%v is for another try", last)
 		f.require(last.Sent <= ended && last.Sent > ended-4*renewEvery.Microseconds(), "the last date is %d µs before the call ended", ended-last.Sent)

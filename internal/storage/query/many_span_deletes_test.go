@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -34,6 +35,34 @@ func TestTooManySpanDeletesForAPlanCanStillBeSearched(t *testing.T) {
 	}
 	if _, err := r.SpanDeletes([]*pb.Span{keys.All()}, 0, last); !pb.Is(err, pb.Code_LIMIT) {
 		t.Errorf("holding them gave %v", err)
+	}
+	if err := errors.Join(r.Close(), engine.Close()); err != nil {
+		t.Error(err)
+	}
+}
+
+// The range has no key, so only its span deletes can end a page.
+func TestManySpanDeletesEndAPage(t *testing.T) {
+	const last = 1000
+	engine, err := mvcc.Open(mvcc.Options{Dir: t.TempDir(), Memory: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := engine.NewBatch()
+	for at := int64(2); at <= last; at++ {
+		b.NoteSpanDelete(2, keys.Point(fmt.Appendf(nil, "%04d", at)), at, mvcc.Stored{Tag: "good"})
+	}
+	committed := b.Commit()
+	r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All()})
+	if err := errors.Join(committed, err); err != nil {
+		t.Fatal(err)
+	}
+	chains := &pb.ChainsQuery{To: 1, Rule: &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}}}
+	for bytes, more := range map[int]bool{1 << 10: true, 1 << 20: false} {
+		page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: last, Query: &pb.Page_Chains{Chains: chains}}, query.Limits{Bytes: bytes, Work: 60_000})
+		if err != nil || page.More != more {
+			t.Errorf("a page of %d bytes gave %v, %v", bytes, page, err)
+		}
 	}
 	if err := errors.Join(r.Close(), engine.Close()); err != nil {
 		t.Error(err)
