@@ -82,3 +82,34 @@ func TestASplitKeepsWhatIsMislaid(t *testing.T) {
 		}
 	})
 }
+
+func TestSettlingKeepsWhatIsMislaid(t *testing.T) {
+	left := &pb.Range{Span: &pb.Span{End: item(1000)}}
+	for _, shares := range []bool{false, true} {
+		for _, nth := range []int{2, 100} { // more pieces than SharedSpans, and fewer
+			f := newFixture(t)
+			f.storeRecord(0, recordOf(string(item(0)), string(item(2000)), 15, 16))
+			f.view.Span = left.Span
+			for i, spans := range [][]*pb.Span{everyNth(nth, 1000), everyNth(3, 1000), {left.Span}} {
+				f.view.Markers = []*pb.Marker{{Spans: spans, At: int64(20 + i), To: 5, Rule: &pb.Rule{}}}
+				f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) {
+					if shares {
+						r.ShareSpans(SharedSpans)
+					}
+					return r.Settle(from, 100)
+				}, func() {})
+				f.view.Markers = nil
+				f.read(func(r *Reader) {
+					found, err := r.Mislaid(left)
+					if f.must(err); len(found) != 1 || found[0].String() != recordOf(string(item(1000)), string(item(2000)), 15, 16).String() {
+						t.Errorf("with shared sets %t, after rewind %d, from every %dth key, what is mislaid is %v", shares, i, nth, found)
+					}
+					own, err := r.SpanDeletes(spans, 0, latest)
+					if f.must(err); len(own) == 0 || slices.ContainsFunc(own, func(d SpanDelete) bool { return d.Writes[0].On }) {
+						t.Errorf("with shared sets %t, rewind %d has not switched the range's own keys", shares, i)
+					}
+				})
+			}
+		}
+	}
+}

@@ -68,13 +68,20 @@ type cutSet struct {
 	by  *pb.Marker
 }
 
-// partsOf returns the parts of a record that has been read.
+// partsOf returns the parts of a record that has been read. What a split has mislaid past the range's end is a part by itself,
+// which no marker meets. A set would cut it off.
 func (r *Reader) partsOf(d *pb.SpanDelete, changed int64) (parts []part, err error) {
 	for _, stored := range d.Parts {
 		p := part{bounds: stored.Spans, switched: stored.Switched, backTo: stored.BackTo}
 		if stored.Within != 0 {
 			if p.set, err = r.loadSet(storedSet{changed, stored.Within}); err != nil {
 				return nil, err
+			}
+		} else if end := r.view.Span.GetEnd(); len(end) > 0 && keys.Overlap(keys.Hull(p.bounds), &pb.Span{Start: end}) {
+			past := p
+			past.bounds = keys.Clip(p.bounds, &pb.Span{Start: end})
+			if parts, p.bounds = append(parts, past), keys.Subtract(p.bounds, past.bounds); len(p.bounds) == 0 {
+				continue
 			}
 		}
 		parts = append(parts, p)
