@@ -20,6 +20,7 @@ const (
 	engineFolder  = "data"
 	logFolder     = "raft"
 	ballastFolder = "ballast"
+	mislaidFile   = "mislaid"
 )
 
 // roomRetry is the pause between tries of a write for which the disk has no room.

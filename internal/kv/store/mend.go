@@ -23,14 +23,14 @@ const (
 // have their keys. It does so after each start, until the records have been collected.
 func (s *Store) mendSpanDeletes() {
 	// During an upgrade, a replica that has some may leave or be replaced. And older nodes may mislay more.
-	batches := s.findMislaid()
+	batches := s.keepMislaid(s.findMislaid())
 	if s.version.Load() < pb.Version3 {
 		for s.version.Load() < pb.Version3 {
 			if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 				return
 			}
 		}
-		batches = append(batches, s.findMislaid()...)
+		batches = s.keepMislaid(append(batches, s.findMislaid()...))
 	}
 	for len(batches) > 0 && !s.doubt(slices.Concat(batches...)) {
 		if !sched.Sleep(s.ctx, s.rt, mendEvery) {
@@ -40,6 +40,7 @@ func (s *Store) mendSpanDeletes() {
 	for len(batches) > 0 {
 		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
 			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
+			s.forgetMislaid()
 		} else if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 			return
 		}

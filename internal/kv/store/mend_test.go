@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
+	alone(t, pb.Version2, func(l *lone) {
+		var sent []*pb.SpanDelete
+		cfg := l.cfg
+		cfg.Abandoned = func() []*pb.Span { return []*pb.Span{keys.All()} } // so that there is nobody to wait for
+		cfg.DoubtMislaid = func(_ context.Context, records []*pb.SpanDelete) error {
+			sent = append(sent, records...)
+			return nil
+		}
+		restart := func() {
+			l.process.Sleep(time.Second)
+			l.check(l.Close())
+			l.open(cfg)
+			l.process.Sleep(3 * time.Second)
+		}
+		l.do(func() {
+			l.replicas.byID[2].Submit(&replica.Request{
+				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
+				Done: func(*pb.Response) {},
+			})
+		})
+		l.process.Sleep(time.Second)
+		l.do(func() { l.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })
+		restart()
+		restart()
+		l.do(func() {
+			r := l.replicas.byID[2]
+			host{l.Store}.Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
+		})
+		if restart(); len(l.findMislaid()) > 0 {
+			l.check(errors.New("a replica still has the record"))
+		}
+		l.version = pb.Version3
+		for range 2 { // the second start has nothing left to mend
+			if restart(); len(sent) != 1 || string(sent[0].Parts[0].Spans[0].Start) != "m" || !l.mended.Load() {
+				t.Errorf("it has mended %v, and whether it has finished is %t", sent, l.mended.Load())
+			}
+		}
+	})
+}
