@@ -7,6 +7,6 @@
 **Cause.** Telling an undo from another rewind takes each switch's T. A key's versions have that, and the record of a span delete had only the commits. The model left span deletes out for the same reason.
 
 **Fix.** From cluster version 3 the record has each T too. A range sends the planner an overruled span delete as a chain without a key, which makes its transaction an exception. The model has lost its special case.
-A record that was switched before that version is treated as before.
+A record that was switched before that version is [judged by the planner](undo-reverses-a-rewind-of-an-old-span-delete.md).
 
 **Test.** `TestARepeatedUndoLeavesASpanDeleteThatFoundNoKey`.

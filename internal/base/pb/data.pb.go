@@ -2357,7 +2357,9 @@ type ChainsQuery struct {
 	// It also wants the summary that the rewind would have if the only exceptions were those that each key shows by itself.
 	Summary bool `protobuf:"varint,8,opt,name=summary,proto3" json:"summary,omitempty"`
 	// With tally, a range that has lost the history back to to tells of the writes that it still has. It needs cluster version 3.
-	Remains       bool `protobuf:"varint,9,opt,name=remains,proto3" json:"remains,omitempty"`
+	Remains bool `protobuf:"varint,9,opt,name=remains,proto3" json:"remains,omitempty"`
+	// The planner has the records of the rewinds, and so can judge an Undated. It needs cluster version 3.
+	Dates         bool `protobuf:"varint,10,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2455,6 +2457,68 @@ func (x *ChainsQuery) GetRemains() bool {
 	return false
 }
 
+func (x *ChainsQuery) GetDates() bool {
+	if x != nil {
+		return x.Dates
+	}
+	return false
+}
+
+// Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
+// since it stored some switch without the time that its rewind went back to.
+type Undated struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Switched []int64                `protobuf:"varint,1,rep,packed,name=switched,proto3" json:"switched,omitempty"`
+	// What the page's chains lack if it is overruled.
+	Chain         []byte `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undated) Reset() {
+	*x = Undated{}
+	mi := &file_data_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undated) ProtoMessage() {}
+
+func (x *Undated) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undated.ProtoReflect.Descriptor instead.
+func (*Undated) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Undated) GetSwitched() []int64 {
+	if x != nil {
+		return x.Switched
+	}
+	return nil
+}
+
+func (x *Undated) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 // Census is the writes of a page that count towards a rewind's transactions.
 type Census struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2472,7 +2536,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2548,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2561,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -2550,7 +2614,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2626,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2639,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2631,14 +2695,16 @@ type PageResult struct {
 	// For a history: the time at which the range would have ended it. For what remains of chains: where history starts.
 	Earliest int64 `protobuf:"varint,50,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	// With ChosenQuery.held_after, the keys whose value rests on writes from before the history kept whose writers are not known.
-	Unattributed  uint64 `protobuf:"varint,51,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
+	Unattributed uint64 `protobuf:"varint,51,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
+	// With ChainsQuery.dates.
+	Undated       []*Undated `protobuf:"bytes,52,rep,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2716,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2729,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2785,6 +2851,13 @@ func (x *PageResult) GetUnattributed() uint64 {
 	return 0
 }
 
+func (x *PageResult) GetUndated() []*Undated {
+	if x != nil {
+		return x.Undated
+	}
+	return nil
+}
+
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2809,7 +2882,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2894,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2907,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Change) GetKey() []byte {
@@ -2928,7 +3001,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3013,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3026,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -3022,7 +3095,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3107,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3120,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -3085,7 +3158,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3170,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3183,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -3180,7 +3253,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3265,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3278,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3279,7 +3352,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3364,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3377,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3539,7 +3612,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\xe1\x01\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\xf7\x01\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3549,7 +3622,12 @@ const file_data_proto_rawDesc = "" +
 	"\x04skip\x18\x06 \x01(\x04R\x04skip\x12\x16\n" +
 	"\x06locate\x18\a \x01(\bR\x06locate\x12\x18\n" +
 	"\asummary\x18\b \x01(\bR\asummary\x12\x18\n" +
-	"\aremains\x18\t \x01(\bR\aremains\"\x93\x01\n" +
+	"\aremains\x18\t \x01(\bR\aremains\x12\x14\n" +
+	"\x05dates\x18\n" +
+	" \x01(\bR\x05dates\";\n" +
+	"\aUndated\x12\x1a\n" +
+	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x93\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
@@ -3561,7 +3639,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xb3\x04\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xde\x04\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3581,7 +3659,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06census\x18\x18 \x01(\v2\x0e.ebb.v1.CensusR\x06census\x12)\n" +
 	"\x10format1_revivals\x18\x1e \x01(\x04R\x0fformat1Revivals\x12\x1a\n" +
 	"\bearliest\x182 \x01(\x03R\bearliest\x12\"\n" +
-	"\funattributed\x183 \x01(\x04R\funattributed\"\xd1\x02\n" +
+	"\funattributed\x183 \x01(\x04R\funattributed\x12)\n" +
+	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -3679,7 +3758,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -3711,18 +3790,19 @@ var file_data_proto_goTypes = []any{
 	(*ChosenQuery)(nil),       // 27: ebb.v1.ChosenQuery
 	(*VacantQuery)(nil),       // 28: ebb.v1.VacantQuery
 	(*ChainsQuery)(nil),       // 29: ebb.v1.ChainsQuery
-	(*Census)(nil),            // 30: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 31: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 32: ebb.v1.PageResult
-	(*Change)(nil),            // 33: ebb.v1.Change
-	(*ListedWrite)(nil),       // 34: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 35: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 36: ebb.v1.Summary
-	(*TagSummary)(nil),        // 37: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 38: ebb.v1.Bucket
-	(*Rule)(nil),              // 39: ebb.v1.Rule
-	(*Exceptions)(nil),        // 40: ebb.v1.Exceptions
-	(*Filter)(nil),            // 41: ebb.v1.Filter
+	(*Undated)(nil),           // 30: ebb.v1.Undated
+	(*Census)(nil),            // 31: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 32: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 33: ebb.v1.PageResult
+	(*Change)(nil),            // 34: ebb.v1.Change
+	(*ListedWrite)(nil),       // 35: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 36: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 37: ebb.v1.Summary
+	(*TagSummary)(nil),        // 38: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 39: ebb.v1.Bucket
+	(*Rule)(nil),              // 40: ebb.v1.Rule
+	(*Exceptions)(nil),        // 41: ebb.v1.Exceptions
+	(*Filter)(nil),            // 42: ebb.v1.Filter
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3746,39 +3826,40 @@ var file_data_proto_depIdxs = []int32{
 	23, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
 	24, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
 	25, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	31, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	32, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
 	27, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
 	28, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	29, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	39, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	40, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	40, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	41, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
 	26, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
 	4,  // 28: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	41, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	39, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	42, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	40, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
 	11, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	33, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	36, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	38, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	34, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	30, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	11, // 37: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 38: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 39: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 40: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 41: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 42: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	37, // 43: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	33, // 44: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	35, // 45: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	35, // 46: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	35, // 47: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	35, // 48: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	34, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	37, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	39, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	35, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	31, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	30, // 37: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	11, // 38: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 39: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 40: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 41: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 42: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 43: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	38, // 44: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	34, // 45: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	36, // 46: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	36, // 47: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	36, // 48: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	36, // 49: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3804,7 +3885,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

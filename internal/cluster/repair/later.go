@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -35,6 +36,8 @@ type later struct {
 	sought bool
 	// switchedGone says that what some rewind has switched cannot be seen any more.
 	switchedGone bool
+	// dates are the last that judgeUndated has read.
+	dates atomic.Pointer[dates]
 }
 
 // elsewherePatience is how long an undo waits for all the ranges, of which hardly any matter to it.

@@ -28,6 +28,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 		Plan: p, at: r.At,
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
+			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil && p.env.version() >= pb.Version3
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
 					query.Known = append(query.Known, l.key)
@@ -41,6 +42,9 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			}
 			if q.Remains && page.Earliest != 0 {
 				p.leftGone.Store(true)
+			}
+			if err := p.judgeUndated(ctx, page); err != nil {
+				return err
 			}
 			return p.takePage(ctx, covered, q, page, take)
 		},

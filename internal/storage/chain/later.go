@@ -18,8 +18,7 @@ import (
 // Overrule follows Assign. It sets Moved on each write that an undo sets out to switch, and whose state has another author by now.
 func (c *Chain) Overrule(r *pb.Rule) {
 	undone := c.switchAt(r.GetUndoes())
-	// A span delete that was switched below cluster version 3 has no To, and so cannot tell an undo from another rewind.
-	if undone < 0 || undone == len(c.Switches)-1 || c.Switches[undone].To == 0 {
+	if undone < 0 || undone == len(c.Switches)-1 || c.Undated(r) {
 		return
 	}
 	// replaced has, for each of flips, the author of the state before it.
@@ -46,6 +45,13 @@ func (c *Chain) Overrule(r *pb.Rule) {
 			w.Moved = authors[i] != then[i]
 		}
 	}
+}
+
+// Undated reports whether Overrule lacks what it needs. A span delete that was ever switched below cluster version 3
+// has no To in any switch, and so cannot tell an undo from another rewind.
+func (c *Chain) Undated(r *pb.Rule) bool {
+	undone := c.switchAt(r.GetUndoes())
+	return 0 <= undone && undone < len(c.Switches)-1 && c.Switches[undone].To == 0
 }
 
 // Overruled reports whether Overrule has found the write, which makes its transaction an exception.

@@ -84,11 +84,24 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 			continue
 		}
 		c.count(d.Writes)
-		if d.Overrule(q.Rule); d.Writes[0].Overruled() { // it may be in no key's chain
-			c.pack(0, &chain.Chain{Writes: d.Writes})
-		}
+		c.overrule(d)
 	}
 	return err
+}
+
+// overrule tells the planner of a span delete that a later rewind has overruled, or may have. It may be in no key's chain.
+func (c *chainsPage) overrule(d mvcc.SpanDelete) {
+	q := c.query
+	if d.Overrule(q.Rule); d.Writes[0].Overruled() {
+		c.pack(0, &chain.Chain{Writes: d.Writes})
+	} else if w := d.Writes[0]; q.Dates && w.Role.Open() && d.Undated(q.Rule) {
+		w.Moved = true
+		u := &pb.Undated{Chain: chain.Append(nil, 0, nil, chain.Value{}, []chain.Write{w}, q.To)}
+		for _, s := range d.Switches {
+			u.Switched = append(u.Switched, s.At)
+		}
+		c.result.Undated, c.size = append(c.result.Undated, u), c.size+u.SizeVT()
+	}
 }
 
 // expired reports whether the page tells only of the writes that remain.

@@ -1,0 +1,102 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// settleAt stores what the markers of a store's only range make, as a replica does at a cluster version.
+func (s *store) settleAt(version uint32) {
+	for v := &s.views[0]; len(v.Markers) > 0; v.Markers = v.Markers[1:] {
+		for from, first := []byte(nil), true; first || from != nil; first = false {
+			reader, err := s.engine.NewReader(*v)
+			if s.must(err); version >= pb.Version3 {
+				reader.StoreBackTo()
+			}
+			var edits *mvcc.Edits
+			edits, from, err = reader.Settle(from, 1000)
+			s.must(err)
+			s.must(reader.Close())
+			s.batch.Apply(edits)
+			s.must(s.batch.Commit())
+		}
+	}
+}
+
+// Each story is of plain rewinds, repairs and undos of one span delete that found no key.
+func TestAnUndoTreatsASpanDeleteAlikeWhicheverBuildSwitchedIt(t *testing.T) {
+	const rewinds = 9
+	play := func(seed uint64, upgrade int) (kept []uint64) {
+		s, random := newStore(t), rand.New(rand.NewPCG(seed, 0))
+		before := s.now
+		s.clear("erasure", keys.Prefix([]byte("cart/")))
+		after := s.now
+		var jobs []*pb.Job
+		for i := range rewinds {
+			spec := Spec{Spans: everything, To: before, Rule: &pb.Rule{}}
+			switch n := random.IntN(8); {
+			case i > 0 && n > 2:
+				spec = undoOf(jobs[random.IntN(i)].At)
+			case n == 0:
+				spec.To = after
+			case n == 1:
+				spec.Rule = byTag("erasure", pb.Rule_KEEP)
+			}
+			spec.Later = func(_ context.Context, after, upTo int64) ([]*pb.Job, error) {
+				return slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At <= after || job.At > upTo }), nil
+			}
+			p := s.planOf(spec)
+			p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version3}} }
+			s.now += 10
+			s.round(p, uint64(i+1))
+			s.mark(p, uint64(i+1))
+			jobs = append(jobs, &pb.Job{Id: uint64(i + 1), Spans: everything, At: s.now, To: spec.To, Rule: spec.Rule})
+			if kept = append(kept, p.Account().Kept); i < upgrade {
+				s.settleAt(pb.Version2)
+			} else {
+				s.settleAt(pb.Version3)
+			}
+		}
+		return kept
+	}
+	overruled := 0
+	for seed := range uint64(60) {
+		want := play(seed, 0)
+		if slices.Max(want) > 0 {
+			overruled++
+		}
+		for _, upgrade := range []int{1, 4, rewinds} {
+			if got := play(seed, upgrade); !slices.Equal(got, want) {
+				t.Errorf("in story %d, with an upgrade after %d rewinds, they keep %v, and without one %v", seed, upgrade, got, want)
+			}
+		}
+	}
+	if overruled < 5 {
+		t.Errorf("only %d stories have an undo that is overruled", overruled)
+	}
+}
+
+// Until cluster version 3 a range is not asked for its undated span deletes, since it may run the second release.
+func TestRepeatedUndoReversesALaterRewindDuringTheUpgrade(t *testing.T) {
+	s := newStore(t)
+	repair := Spec{Spans: everything, To: s.now, Rule: byTag("wipe", pb.Rule_KEEP)}
+	s.clear("wipe", keys.Prefix([]byte("cart/")))
+	s.apply(1, repair)
+	undo := undoOf(s.now)
+	s.apply(2, undo)
+	s.apply(3, repair)
+	s.settleAt(pb.Version2)
+	var verdict error
+	if s.apply(4, undo).Account().Undone > 0 {
+		verdict = errors.New("the second repair is reversed")
+	}
+	knownbug.Shows(t, "is reversed", verdict)
+}
