@@ -41,7 +41,7 @@ func TestStrayMarksWidenNoRange(t *testing.T) {
 	s.write("rows", "key,value\n[a,1\n[b]c,2\nk\u200b,3\n")
 	rewind := s.run("ebb import rows").suggested("ebb rewind")
 	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "\ty..zz", "a..\vb", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602",
-		"\x1b[0my..zz", "\by..zz", "y..z\t# note", "y..z ", "y ..z", "y..z\u00a0"} {
+		"\x1b[0my..zz", "\by..zz", "y..z\t# note", "y..z ", "y ..z", "y..z\u00a0", "y..\ufe0fz", "y..\u3164z", "y..\u034fz", "y..\u2800z"} {
 		s.exits(2, "ebb scan --range '%s'", typed).says("remove it")
 		s.write("spans", "range "+typed+"\n")
 		s.exits(2, "ebb scan --spans-from spans").says("line 1", "remove it")

@@ -177,3 +177,11 @@ func TestEveryListingReadsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusKeepsANodesCountOfFurtherProblems(t *testing.T) {
+	problems := slices.Repeat([]client.Problem{{Kind: "under_replicated", Message: "a range"}}, 5)
+	problems = append(problems, client.Problem{Kind: "under_replicated", Message: "and 22 more like these"})
+	if out := printed(func(a *app) { a.printProblems(problems) }); !strings.Contains(out, "22 more") || strings.Contains(out, "--json") {
+		t.Errorf("status prints:\n%s", out)
+	}
+}

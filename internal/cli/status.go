@@ -21,7 +21,7 @@ func init() { register(groupCluster, statusCommand) }
 
 // Whatever the size of the cluster, status fits on a screen or two.
 const (
-	shownProblems = 5 // of each kind
+	shownProblems = 6 // of each kind: the five that a node spells out, and its count of the rest
 	shownNodes    = 12
 )
 

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -110,6 +111,14 @@ type subject struct {
 	node    uint32
 }
 
+// listed returns how many problems of a kind are spelled out. Nothing else names the keys that are lost for good.
+func listed(kind pb.Problem_Kind) int {
+	if kind == pb.Problem_RANGE_ABANDONED {
+		return math.MaxInt
+	}
+	return problemsOfAKind
+}
+
 func (d *diagnosis) add(p *pb.Problem) {
 	about := subject{kind: p.Kind, rangeID: p.Range}
 	if p.Range == 0 {
@@ -119,14 +128,14 @@ func (d *diagnosis) add(p *pb.Problem) {
 		return
 	}
 	d.told[about] = true
-	if d.counts[p.Kind]++; d.counts[p.Kind] <= problemsOfAKind {
+	if d.counts[p.Kind]++; d.counts[p.Kind] <= listed(p.Kind) {
 		d.status.Problems = append(d.status.Problems, p)
 	}
 }
 
 func (d *diagnosis) addf(kind pb.Problem_Kind, rangeID uint64, node uint32, format string, args ...any) {
 	p := &pb.Problem{Kind: kind, Range: rangeID, Node: node}
-	if d.counts[kind] < problemsOfAKind {
+	if d.counts[kind] < listed(kind) {
 		p.Message = fmt.Sprintf(format, args...)
 	}
 	d.add(p)
@@ -134,7 +143,7 @@ func (d *diagnosis) addf(kind pb.Problem_Kind, rangeID uint64, node uint32, form
 
 func (d *diagnosis) finish() {
 	for kind := range pb.Problem_Kind(len(pb.Problem_Kind_name)) {
-		if more := d.counts[kind] - problemsOfAKind; more > 0 {
+		if more := d.counts[kind] - listed(kind); more > 0 {
 			d.status.Problems = append(d.status.Problems, &pb.Problem{Kind: kind, Message: fmt.Sprintf("and %d more like these", more)})
 		}
 	}

@@ -31,3 +31,13 @@ func TestMetaRangeOfTwoVotersIsNotHealthy(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesAllKeysThatAreLostForGood(t *testing.T) {
+	d := diagnosis{status: &pb.Status{}, counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}}
+	for i := range 24 {
+		d.addf(pb.Problem_RANGE_ABANDONED, 0, 0, "span %d", i)
+	}
+	if d.finish(); len(d.status.Problems) != 24 || d.status.Problems[23].Message != "span 23" {
+		t.Errorf("the status is %v", d.status)
+	}
+}

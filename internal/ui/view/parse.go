@@ -89,9 +89,14 @@ func strayMark(bound string) string {
 		return "starts with a bracket that it does not close"
 	case unicode.IsSpace(first) || unicode.IsSpace(last):
 		return "starts or ends with a space"
-	case strings.ContainsFunc(bound, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Cf) }):
+	case strings.ContainsFunc(bound, isInvisible):
 		return "has an invisible character"
 	default:
 		return ""
 	}
+}
+
+func isInvisible(r rune) bool {
+	const brailleBlank = '\u2800'
+	return r == brailleBlank || unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 }
