@@ -1432,7 +1432,7 @@ func (x *Txn) GetAge() int64 {
 }
 
 // Renew tells the node that has an attempt of a large transaction that its sender still waits for it. The attempt
-// then counts as sent at a later time. A node of cluster version 2 refuses it, which does no harm.
+// then counts as sent at a later time. It needs cluster version 3.
 type Renew struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Txn. Request.user must be the transaction's too.
