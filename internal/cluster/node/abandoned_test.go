@@ -79,6 +79,27 @@ func TestAbandonedRangeHoldsNoLossBack(t *testing.T) {
 	})
 }
 
+// The record excuses only its own keys.
+func TestLossOfASoundRangeIsRefusedBesideAnAbandonedOne(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(9, client.Settings{}, alphabet()...)
+		ranges := l.ranges(c)[1:]
+		dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+		l.abandon(c, machines, dead.Voters[:2])
+		l.passesCheck(c, "can never be read")
+		nodes, ranges := l.status(c).Nodes, l.ranges(c)[1:]
+		sound := ranges[slices.IndexFunc(ranges, func(r client.Range) bool {
+			return slices.Max(r.Voters) > 3 && !slices.ContainsFunc(r.Voters, func(id uint32) bool { return !nodes[id-1].Live })
+		})]
+		voters := slices.Sorted(slices.Values(sound.Voters))
+		l.stop(machines[voters[1]-1], machines[voters[2]-1])
+		l.refused(l.lose(machines[voters[0]-1], voters[2]), client.ErrConflict)
+		l.start(machines[voters[1]-1])
+		l.driver.Sleep(5 * time.Second)
+		l.must(l.lose(machines[voters[0]-1], voters[2]))
+	})
+}
+
 // abandonARange gives up some of the voters of a range, in a cluster of nine. It returns a node that had no part in it, and a client.
 func (l *lab) abandonARange(replicas int) (*machine, uint32, *client.Client) {
 	machines, c := l.cluster(9, client.Settings{})
