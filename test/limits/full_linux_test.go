@@ -25,15 +25,20 @@ func onSmallDisks(t *testing.T, size int) *ledger {
 }
 
 func onSmallDisksSplitAt(t *testing.T, size int, splits [][]byte) *ledger {
+	return newRig(t, devcluster.Options{Dir: smallDisks(t, 3, size), SplitKeys: splits}).newLedger()
+}
+
+// smallDisks returns a cluster's folder, with a file system for each node.
+func smallDisks(t *testing.T, nodes, size int) string {
 	dir := t.TempDir()
-	for i := range 3 {
+	for i := range nodes {
 		disk := filepath.Join(dir, fmt.Sprint("n", i))
 		if err := errors.Join(os.Mkdir(disk, 0o700), unix.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", size))); err != nil {
 			t.Skipf("cannot mount a tmpfs: %v", err)
 		}
 		t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
 	}
-	return newRig(t, devcluster.Options{Dir: dir, SplitKeys: splits}).newLedger()
+	return dir
 }
 
 // crowd is another program, which takes every free byte of some nodes' disks until the result is called.

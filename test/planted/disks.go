@@ -28,6 +28,9 @@ func init() {
 		{name: "a deletion waits for the rewind that waits for it", unit: "TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt", edits: []edit{
 			{"kv/replica/deletion.go", " && r.now() >= d.awaitedUntil", ""},
 		}},
+		{name: "any deletion in a range lets a large one begin", unit: "TestOtherDeletionsInARangeLetNoLargeOneBegin", edits: []edit{
+			{"kv/replica/deletion.go", "r.deleted.largeAt < l.Stamp", "!r.uncollected()"},
+		}},
 		{name: "settling takes the last of the disk", scenario: "TestSettlingWaitsForRoom", edits: []edit{
 			{"kv/store/room.go", "case !r.short():", "case true:"},
 		}},

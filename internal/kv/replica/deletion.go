@@ -112,8 +112,8 @@ type deleting struct {
 	// left has the keys that no logged step has covered.
 	left []*pb.Span
 	busy bool
-	// large says that the transaction deletes more in all its ranges than a home may list, if their keys are like those found here.
-	large bool
+	// large is judged by the first keys found, so that a deletion does not stop half way for a few long ones.
+	judged, large bool
 	// awaitedUntil is how long a rewind will wait for the lock.
 	awaitedUntil time.Duration
 }
@@ -144,7 +144,7 @@ type deleter struct {
 // hasRoomToDelete reports whether a lock may take a step. A deletion takes room until it is collected, which its range's lock
 // holds up. So a disk that is short finishes one range at a time, and one that is spent waits for those to be collected.
 func (r *Replica) hasRoomToDelete(l *lock) bool {
-	if r.group.Room() == pb.Room_SPENT || r.holdsBack(&l.deleting) {
+	if r.group.Room() == pb.Room_SPENT || r.holdsBack(l) {
 		return false
 	}
 	if d := r.env.deleter; r.env.Settling.short() && d.l != nil && d.l != l && d.goesOn() {
@@ -156,8 +156,22 @@ func (r *Replica) hasRoomToDelete(l *lock) bool {
 
 // holdsBack reports whether a deletion must wait for earlier ones to give their room back. A small one takes no more than it could without
 // a lock. One that a rewind waits for would wait for ever, since the rewind's pin keeps that room from coming back.
-func (r *Replica) holdsBack(d *deleting) bool {
-	return d.large && r.now() >= d.awaitedUntil && !r.uncollected() && !r.mayBeginDeleting()
+// So would one whose own lock does that, since it or another large one has begun in the range.
+func (r *Replica) holdsBack(l *lock) bool {
+	d := &l.deleting
+	return d.large && r.now() >= d.awaitedUntil && r.deleted.largeAt < l.Stamp && !r.mayBeginDeleting()
+}
+
+// isLarge reports whether a transaction deletes more in all its ranges than a home may list, if its keys are like some of them.
+func (r *Replica) isLarge(outcome *pb.Outcome, some [][]byte) bool {
+	return len(some) > 0 && outcome.Count*(sizeOfKeys(some)/uint64(len(some))) > uint64(r.env.FoundBytes)
+}
+
+func sizeOfKeys(all [][]byte) (bytes uint64) {
+	for _, key := range all {
+		bytes += uint64(len(key))
+	}
+	return bytes
 }
 
 // mayBeginDeleting keeps a deletion from taking the room that earlier ones need for their collection and compactions.
@@ -169,16 +183,16 @@ func (r *Replica) mayBeginDeleting() bool {
 func (d deleter) goesOn() bool {
 	r, progress := d.r, &d.l.deleting
 	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() &&
-		r.group.Room() != pb.Room_SPENT && !r.holdsBack(progress)
+		r.group.Room() != pb.Room_SPENT && !r.holdsBack(d.l)
 }
 
 // deleted is what the steps of deletions have written in a replica. A restart forgets it.
 type deleted struct {
 	// cramped is the part of bytes that came while the disk was so.
 	bytes, cramped uint64
-	// at is their highest timestamp, and stepped is when the last was applied.
-	at      int64
-	stepped time.Duration
+	// at is their highest timestamp, largeAt that of the large ones, and stepped is when the last was applied.
+	at, largeAt int64
+	stepped     time.Duration
 }
 
 func (r *Replica) uncollected() bool { return !r.stopped && r.deleted.at > r.applied.Collected }
@@ -254,9 +268,11 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 			rest = keys.Clip(left, &pb.Span{Start: keys.Next(live[len(live)-1])})
 		}
 		return func() {
-			d.large = len(live) > 0 && outcome.Count*uint64(size/len(live)-writeOverhead) > uint64(r.env.FoundBytes)
+			if !d.judged && found.err == nil {
+				d.judged, d.large = true, r.isLarge(outcome, live)
+			}
 			// A split replaces a lock with its parts.
-			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() || r.holdsBack(d) {
+			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() || r.holdsBack(l) {
 				end(nil)
 			} else if d.left = rest; len(live) == 0 {
 				end(nil)
@@ -281,10 +297,11 @@ func (r *Replica) applyDeletion(d *pb.Deletion) {
 	}
 	s := writeSetOfPart(l.Txn, d.Outcome)
 	s.writes = make([]*pb.Write, len(d.Keys))
-	var bytes uint64
 	for i, key := range d.Keys {
-		s.writes[i], bytes = &pb.Write{Kind: pb.Write_DELETE, Key: key}, bytes+uint64(len(key))
+		s.writes[i] = &pb.Write{Kind: pb.Write_DELETE, Key: key}
 	}
-	r.noteDeleted(bytes, d.Outcome.At)
+	if r.noteDeleted(sizeOfKeys(d.Keys), d.Outcome.At); r.isLarge(d.Outcome, d.Keys) {
+		r.deleted.largeAt = max(r.deleted.largeAt, d.Outcome.At)
+	}
 	r.write(s)
 }

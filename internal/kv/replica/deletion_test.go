@@ -167,8 +167,9 @@ func TestCrampedDiskHoldsNoSmallDeletionBack(t *testing.T) {
 func TestDeletionThatIsHeldBackHoldsNoOtherUp(t *testing.T) {
 	h := newDeletions(t)
 	h.env.Settling, h.env.Cramped = SettleNone, true
-	h.replicas[1].noteDeleted(1, h.env.Clock.Stamp())
 	h.commitBoth()
+	h.replicas[1].noteDeleted(1, h.env.Clock.Stamp())
+	h.replicas[1].deleted.largeAt = h.env.Clock.Stamp()
 	if h.run(1000); h.left() != [2]int{100, 0} {
 		t.Errorf("only the second range has begun, and %v are left", h.left())
 	}
@@ -206,7 +207,27 @@ func TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt(t *testing.T) {
 		t.Fatalf("on a spent disk, %v are left", h.left())
 	}
 	h.env.Room, h.replicas[0].locks[0].deleting.awaitedUntil = pb.Room_FULL, 0
-	if !h.replicas[0].holdsBack(&h.replicas[0].locks[0].deleting) {
+	if !h.replicas[0].holdsBack(h.replicas[0].locks[0]) {
 		t.Error("a deletion goes on for a rewind that no longer waits")
+	}
+}
+
+func TestOtherDeletionsInARangeLetNoLargeOneBegin(t *testing.T) {
+	h := newDeletions(t)
+	r := h.replicas[0]
+	commit := func(id, count uint64, from, to string) {
+		span := &pb.Span{Start: []byte(from), End: []byte(to)}
+		h.Fatal(h.prepareSpan(r, id, span))
+		outcome := &pb.Outcome{At: h.env.Clock.Stamp(), Succeeded: true, Count: count}
+		h.submit(r, &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: &pb.LockID{Low: id}, Spans: []*pb.Span{span}, Outcome: outcome}}})
+		h.run(500)
+	}
+	commit(1, 10, "a", "a020")
+	h.env.Settling, h.env.Cramped = SettleNone, true
+	if commit(2, 50, "a100", "b"); h.left()[0] != 90 {
+		t.Fatalf("after an earlier large deletion, %v are left", h.left())
+	}
+	if commit(3, 5, "a020", "a030"); h.left()[0] != 85 {
+		t.Errorf("after a later small deletion, %v are left", h.left())
 	}
 }
