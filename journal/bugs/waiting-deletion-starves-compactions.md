@@ -21,4 +21,4 @@ On real processes, one deletion over 52 ranges ended about half a minute after t
 
 **Cost.** A deletion waits, with its keys locked, from half a reserve down and not from a quarter. More deletions are refused on a full disk.
 
-**Not tried.** Small deletions, which list their keys, still go on down to a quarter of the reserve. Nothing bounds the size of a compaction by the room that is left then.
+**Not fixed.** Small deletions still go on down to a quarter of the reserve, and [can leave a compaction too little](scattered-deletes-starve-compactions.md).

@@ -49,6 +49,7 @@ func TestScatteredDeletesOnAFullDiskFreeNothing(t *testing.T) {
 	retain(time.Hour)
 	l.fillUp(0)
 	l.eventually(10*time.Second, l.refused)
+	before := l.node(0).DiskFree
 
 	order, deleted := rand.New(rand.NewPCG(1, 1)).Perm(count), 0
 	for deleted < count && send(func(i int) client.Write { return client.Delete(key(order[deleted+i])) }) == nil {
@@ -56,16 +57,21 @@ func TestScatteredDeletesOnAFullDiskFreeNothing(t *testing.T) {
 	}
 	t.Logf("%d of %d keys were deleted", deleted, count)
 	retain(5 * time.Second)
-	probe := func() error { return l.write(100, "probe") }
-	for end := time.Now().Add(time.Minute); probe() != nil && time.Now().Before(end); {
+	freed := func() error {
+		if free := l.node(0).DiskFree; free < before+uint64(deleted*keyBytes/4) {
+			return fmt.Errorf("%d MiB were free before the deletes, and %d are after them", before/mib, free/mib)
+		}
+		return nil
+	}
+	for end := time.Now().Add(time.Minute); freed() != nil && time.Now().Before(end); {
 		time.Sleep(time.Second)
 	}
-	knownbug.Shows(t, "is full", probe())
+	knownbug.Shows(t, "free before the deletes", freed())
 
 	fillers, err := filepath.Glob(filepath.Join(l.DataDir(0), "filler*"))
 	l.must(err)
 	l.must(os.Remove(fillers[0]))
-	l.eventually(2*time.Minute, probe)
+	l.eventually(2*time.Minute, func() error { return l.write(100, "probe") })
 	left, _, err := l.Count(t.Context(), []client.Span{client.Prefix([]byte("k/"))}, 0)
 	if l.must(err); left != uint64(count-deleted) {
 		t.Errorf("%d keys are left", left)
