@@ -131,11 +131,14 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 }
 
 // keepWithinPins cuts a start's spans down to the pins that hold all of its list, if any do. The keys between those may have lost
-// their history, or lose it before an undo, which later pins are enough for.
+// their history, or lose it before an undo, which later pins are enough for. A preview's pin stands for those that have been released.
 func (c *Client) keepWithinPins(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	for _, at := range []int64{start.To, math.MaxInt64} {
-		pinned := keys.Common(start.Spans, keys.PinnedByName(resp.GetPolicy().GetPins(), at))
+	pins := resp.GetPolicy().GetPins()
+	for _, held := range [][]*pb.Span{
+		keys.PinnedByName(pins, start.To), keys.PinnedByName(pins, math.MaxInt64), keys.Pinned(pins, start.To, keys.NamedPin, keys.PreviewPin),
+	} {
+		pinned := keys.Common(start.Spans, held)
 		lacks := func(key []byte) bool { return !keys.Has(pinned, key) && !keys.Has(start.Leave, key) }
 		if len(keys.Subtract(pinned, start.Leave)) > 0 && len(pinned) <= keys.MaxRewindSpans && !slices.ContainsFunc(l.keys, lacks) {
 			start.Spans = pinned

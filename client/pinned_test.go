@@ -218,3 +218,22 @@ func TestPinningEachListedKeyIsEnoughToRewindThem(t *testing.T) {
 	s.ok(s.Unpin(ctx, "half0"))
 	s.same(s.rewind(plan).ID, done.ID)
 }
+
+func TestAPreviewHoldsAPinnedList(t *testing.T) {
+	s, _ := ownCluster(t, nil)
+	plan := client.RewindPlan{To: s.txn("app", s.putOf(0, "due")), Spans: []client.Span{client.Key(s.key(0))}}
+	for i := range client.MaxRewindSpans + 1 {
+		plan.Spans = append(plan.Spans, client.Key(fmt.Appendf(s.key(0), "/%06d", 2*i)))
+	}
+	for i, half := range slices.Collect(slices.Chunk(plan.Spans, len(plan.Spans)/2)) {
+		_, err := s.Pin(ctx, fmt.Sprint("half", i), half, plan.To, time.Hour)
+		s.ok(err)
+	}
+	s.outliveWindow(s.key(1), s.txn("app", s.putOf(0, "paid")))
+	p, err := s.Preview(ctx, plan)
+	s.ok(err)
+	defer p.Close()
+	s.ok(s.Unpin(ctx, "half0"))
+	s.rewind(p.Confirmed())
+	s.same(s.rows(client.Current), "[0=due]")
+}

@@ -182,23 +182,49 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 		plan.Spans, record.Spans = given, given
 	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
-	// If the pin is refused, the ranges decide whether the history can be read.
-	all := keys.Normalize(slices.Concat(meant.Spans, meant.Leave))
-	if p.pin, err = c.router.Hold(ctx, "preview", all, meant.To); pb.Is(err, pb.Code_TOO_OLD) && len(meant.Leave) > 0 {
-		p.holdUnderPins(ctx, all)
-	}
+	p.hold(ctx)
 	return p, nil
 }
 
-// holdUnderPins pins what people's pins hold of some keys, if that is all but left ones. The rewind can do without the history of those.
-func (p *Preview) holdUnderPins(ctx context.Context, all []*pb.Span) {
+// hold pins the history that the rewind needs. If no pin is granted, the ranges decide whether it can be read.
+//
+// An undo looks for the rest of its transactions in whatever people have pinned, and so does a rewind whose own keys have not all
+// kept their history: those that it leaves, or those between the keys of its list. The preview then holds all that those pins do.
+func (p *Preview) hold(ctx context.Context) {
 	c, meant := p.client, p.meant
-	resp, _ := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}}) // without it there is no pin, as after any refusal
-	held := keys.Common(all, keys.PinnedFor(resp.GetPolicy().GetPins(), meant.switched, meant.Leave, meant.To))
-	if len(held) > 0 && len(keys.Subtract(meant.switched, held)) == 0 {
-		p.pin.Release()
-		p.pin, _ = c.router.Hold(ctx, "preview", held, meant.To)
+	own := keys.Normalize(slices.Concat(meant.Spans, meant.Leave))
+	var err error
+	p.pin, err = c.router.Hold(ctx, keys.PreviewPin, own, meant.To)
+	partly := pb.Is(err, pb.Code_TOO_OLD) && (len(meant.Leave) > 0 || meant.list != nil)
+	if !partly && (err != nil || meant.Undoes == 0) {
+		return
 	}
+	resp, _ := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}}) // without it there is no other pin, as after any refusal
+	pinned := keys.PinnedFor(resp.GetPolicy().GetPins(), meant.switched, meant.Leave, meant.To)
+	tries := [][]*pb.Span{pinned, keys.Common(own, pinned)}
+	switch {
+	case !partly && len(pinned) > 0:
+		tries = [][]*pb.Span{keys.Normalize(slices.Concat(own, pinned))}
+	case !partly, !meant.within(pinned):
+		return
+	}
+	for _, spans := range tries {
+		pin, err := c.router.Hold(ctx, keys.PreviewPin, spans, meant.To)
+		if err == nil || !p.pin.Held() {
+			pin, p.pin = p.pin, pin
+		}
+		if pin.Release(); err == nil {
+			return
+		}
+	}
+}
+
+// within reports whether some spans have all the keys that a rewind switches.
+func (r rewinding) within(spans []*pb.Span) bool {
+	if r.list != nil {
+		return len(spans) > 0 && !slices.ContainsFunc(r.list.keys, func(key []byte) bool { return !keys.Has(spans, key) })
+	}
+	return len(spans) > 0 && len(keys.Subtract(r.switched, spans)) == 0
 }
 
 func (p *Preview) compute(ctx context.Context) error {

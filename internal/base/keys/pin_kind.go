@@ -24,14 +24,28 @@ func PinKind(name string) string {
 }
 
 // PinnedByName returns the keys that people's pins keep readable at a timestamp. The other kinds may let go at any moment.
-func PinnedByName(pins []*pb.Pin, at int64) []*pb.Span {
+func PinnedByName(pins []*pb.Pin, at int64) []*pb.Span { return Pinned(pins, at, NamedPin) }
+
+// Pinned returns the keys that pins of some kinds keep readable at a timestamp.
+func Pinned(pins []*pb.Pin, at int64, kinds ...string) []*pb.Span {
 	var spans []*pb.Span
 	for _, pin := range pins {
-		if pin.At <= at && PinKind(pin.Name) == NamedPin {
+		if pin.At <= at && slices.Contains(kinds, PinKind(pin.Name)) {
 			spans = append(spans, pin.Spans...)
 		}
 	}
 	return Normalize(spans)
+}
+
+// KeptByName returns the earliest KeptFrom of a pin and of the people's pins that hold some of its keys at its time.
+func KeptByName(pins []*pb.Pin, of *pb.Pin) int64 {
+	from := KeptFrom(of)
+	for _, pin := range pins {
+		if pin.At <= of.At && KeptFrom(pin) < from && PinKind(pin.Name) == NamedPin && Meet(pin.Spans, of.Spans) {
+			from = KeptFrom(pin)
+		}
+	}
+	return from
 }
 
 // PinnedFor is PinnedByName for a rewind that switches some spans and leaves others. A job or a preview that could not pin its

@@ -125,13 +125,13 @@ func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin
 	return stored, err
 }
 
-// KeepUnderPin lowers the KeepsFrom of a pin, if it is still there and meets some spans. It needs pb.Version3.
-func (db *DB) KeepUnderPin(ctx context.Context, name string, spans []*pb.Span, from int64) error {
+// KeepUnderPin lowers the KeepsFrom of a pin, if it is still there and starts no later. It needs pb.Version3.
+func (db *DB) KeepUnderPin(ctx context.Context, pin *pb.Pin, from int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
-		r, err := tx.pinToChange(name, nil)
-		if err == nil && r != nil && from < keys.KeptFrom(r.Pin) && keys.Meet(r.Pin.Spans, spans) {
+		r, err := tx.pinToChange(pin.Name, nil)
+		if err == nil && r != nil && from < keys.KeptFrom(r.Pin) && r.Pin.At <= pin.At {
 			r.Pin.KeepsFrom = from
-			tx.PutMessage(pinPrefix+name, r)
+			tx.PutMessage(pinPrefix+pin.Name, r)
 		}
 		return err
 	})

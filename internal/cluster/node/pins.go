@@ -44,6 +44,9 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	if err := cmp.Or(checkPinName(pin.Name), checkRoomForPin(m.known.Load().Policy.Pins, pin)); err != nil {
 		return nil, err
 	}
+	if policy := m.known.Load().Policy; keys.PinKind(pin.Name) == keys.PreviewPin && policy.ClusterVersion() >= pb.Version3 {
+		pin.KeepsFrom = keys.KeptByName(policy.Pins, pin) // it stands for those pins once they are released
+	}
 	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
 	// A reader's pin has a name that is used once, and expires, so it needs no receipt.
 	if put.NoWait {
@@ -60,7 +63,7 @@ func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pi
 		return nil, err
 	}
 	put := func(held *pb.Pin) (*pb.Pin, error) {
-		wanted := &pb.Pin{Name: pin.Name, Spans: held.Spans, At: held.At, Owner: pin.Owner, KeepsFrom: needs.KeepsFrom}
+		wanted := &pb.Pin{Name: pin.Name, Spans: held.Spans, At: held.At, Owner: pin.Owner, KeepsFrom: cmp.Or(needs.KeepsFrom, pin.KeepsFrom)}
 		return records.PutPin(ctx, wanted, ttl, rights, needs.Outlines...)
 	}
 	for _, held := range needs.Instead {

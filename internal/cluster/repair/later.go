@@ -129,7 +129,7 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 	if answered {
 		return err
 	}
-	pinned := keys.Common(p.extent, p.pinned())
+	pinned := keys.Common(p.extent, p.searchable())
 	if p.sought = true; !pb.Is(err, pb.Code_TOO_OLD) {
 		hurried, cancel := p.env.Runtime.WithTimeout(ctx, locatePatience)
 		_ = p.locate(hurried, pinned, p.extent) // the undo can still wait for the ranges

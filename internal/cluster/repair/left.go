@@ -98,3 +98,11 @@ func (p *Plan) pinned() []*pb.Span {
 	}
 	return keys.PinnedFor(p.env.Policy().GetPins(), p.Spans, p.Leave, p.To)
 }
+
+// searchable is pinned for an undo's search, which believes only what it finds. So it may also try the pins that can let go at any moment.
+func (p *Plan) searchable() []*pb.Span {
+	if p.env.Policy == nil {
+		return nil
+	}
+	return keys.Pinned(p.env.Policy().GetPins(), p.To, keys.NamedPin, keys.PreviewPin, keys.RewindPin)
+}

@@ -73,6 +73,7 @@ type Jobs struct {
 	maxRunning, maxUploads int
 	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
 	crowded, swept atomic.Int64
+	keeping        keeping
 
 	mu sync.Mutex
 	// unclaimed has when this node first saw each list that awaits its start. It is replaced, never changed.
@@ -185,8 +186,9 @@ func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.J
 	})
 }
 
-// Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck.
+// Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck. It also sees to what pins keep for undos.
 func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
+	j.keepIfDue()
 	beats, err := j.cfg.Meta.List(ctx, beatPrefix)
 	if err != nil {
 		return nil, err

@@ -63,7 +63,7 @@ func (c *coordinator) prepare() bool {
 		c.giveUp(attempt, err)
 		return false
 	}
-	c.keepUnderPins(c.job, c.asked)
+	c.keepFor(c.job)
 	return true
 }
 

@@ -41,20 +41,38 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
 		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
 	}
-	pin := &pb.Pin{Name: pinName(job.Id), Spans: pinned, At: job.To, Owner: job.User}
-	if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 {
+	pins, switched := j.cfg.Policy().GetPins(), keys.Subtract(plan.Spans, job.Leave)
+	previewed, keepsFrom := heldByPreviews(pins, job, switched)
+	put := func(spans []*pb.Span) error {
+		pin := &pb.Pin{Name: pinName(job.Id), At: job.To, Owner: job.User, KeepsFrom: keepsFrom}
+		if len(previewed) > 0 {
+			if pin.Spans = keys.Normalize(slices.Concat(spans, previewed)); tx.PutPin(pin) == nil {
+				return nil
+			}
+		}
+		pin.Spans = spans
+		return tx.PutPin(pin)
+	}
+	if err = put(pinned); pb.Is(err, pb.Code_TOO_OLD) && len(job.Leave) > 0 {
 		// Someone who has pinned the keys to rewind can do without the history of those left.
-		switched := keys.Subtract(plan.Spans, job.Leave)
-		named := keys.PinnedFor(j.cfg.Policy().GetPins(), switched, job.Leave, job.To)
-		if len(keys.Subtract(switched, named)) == 0 {
-			pin.Spans = keys.Common(pinned, named)
-			if err = tx.PutPin(pin); pb.Is(err, pb.Code_TOO_OLD) { // the policy may still have a pin of left keys that has been released
-				pin.Spans = switched
-				err = tx.PutPin(pin)
+		if named := keys.PinnedFor(pins, switched, job.Leave, job.To); len(keys.Subtract(switched, named)) == 0 {
+			if err = put(keys.Common(pinned, named)); pb.Is(err, pb.Code_TOO_OLD) { // the policy may still have a pin of left keys that has been released
+				err = put(switched)
 			}
 		}
 	}
 	return job, err
+}
+
+// heldByPreviews returns what a job's previews hold, if it may look for its transactions in other keys. They are closed once it has started.
+func heldByPreviews(pins []*pb.Pin, job *pb.Job, switched []*pb.Span) (spans []*pb.Span, keepsFrom int64) {
+	keepsFrom = job.To
+	for _, pin := range pins {
+		if (job.Undoes != 0 || len(job.Leave) > 0) && keys.PinKind(pin.Name) == keys.PreviewPin && pin.At == job.To && len(keys.Subtract(switched, pin.Spans)) == 0 {
+			spans, keepsFrom = append(spans, pin.Spans...), min(keepsFrom, keys.KeptFrom(pin))
+		}
+	}
+	return spans, keepsFrom
 }
 
 // countRunning counts the jobs of this node, or those of the cluster as of about a second ago if they are more.

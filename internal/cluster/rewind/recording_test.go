@@ -1,10 +1,13 @@
 package rewind
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 func TestPinnedRepairStartsThoughAPinOfLeftKeysHasJustGone(t *testing.T) {
@@ -20,5 +23,28 @@ func TestPinnedRepairStartsThoughAPinOfLeftKeysHasJustGone(t *testing.T) {
 		job, err := c.try(0, &pb.StartRewind{Spans: span(0, 1), Leave: span(1, 3), To: to, OnlyTag: "bad"})
 		c.check(err == nil, "starting: %v", err)
 		c.wantEnd(job.Id, pb.Job_DONE)
+	})
+}
+
+func TestAJobTakesOverWhatItsPreviewHolds(t *testing.T) {
+	simulate(t, 1, 3, func(c *cluster) {
+		jobs, to := c.nodes[0].jobs, c.epoch-time.Hour.Microseconds()
+		preview := &pb.Pin{Name: "preview/mine", Spans: slices.Concat(span(0, 1), span(2, 3)), At: to, KeepsFrom: to - 5}
+		db := c.meta.Seeded(t)
+		_, err := db.PutPin(t.Context(), preview, 0, nil)
+		c.check(err == nil, "pinning: %v", err)
+		err = db.Configure(t.Context(), &pb.Configure{Settings: &pb.Settings{Retention: time.Minute.Microseconds()}})
+		c.check(err == nil, "shortening the retention: %v", err)
+		jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Pins: []*pb.Pin{preview}} }
+		err = db.Update(t.Context(), func(tx *meta.Tx) error {
+			_, err := jobs.record(t.Context(), tx, &pb.Job{Spans: span(0, 1), Leave: span(1, 2), To: to}, func() (uint64, error) { return 1, nil })
+			return err
+		})
+		c.check(err == nil, "recording: %v", err)
+		records, err := db.Snapshot(t.Context())
+		c.check(err == nil, "reading: %v", err)
+		c.check(slices.ContainsFunc(records.Policy.Pins, func(pin *pb.Pin) bool {
+			return pin.Name == pinName(1) && pin.KeepsFrom == to-5 && len(keys.Subtract(preview.Spans, pin.Spans)) == 0
+		}), "the pins are %v", records.Policy.Pins)
 	})
 }

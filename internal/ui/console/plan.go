@@ -142,11 +142,18 @@ func (v *visit) hold(p *client.Preview) *moment {
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
 	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), slices.Concat(p.Spans, p.Plan.Leave), p.To, previewLife)
-	if errors.Is(err, client.ErrTooOld) && len(p.Plan.Leave) > 0 { // the preview has done without the left keys' history
+	partly := errors.Is(err, client.ErrTooOld) && len(p.Plan.Leave) > 0
+	if partly { // the preview has done without the left keys' history
 		pin, err = v.db.Pin(ctx, v.pinName(p.Plan), view.Without(p.Spans, p.Plan.Leave), p.To, previewLife)
 	}
 	if err != nil {
 		return nil
+	}
+	if partly || p.Plan.Undo != 0 { // these look for the rest of their transactions in whatever people have pinned
+		policy, _ := v.db.Policy(ctx)
+		if pinned := view.PinnedByName(policy.Pins, p.To); len(pinned) > 0 {
+			_, _ = v.db.Pin(ctx, pin.Name, pinned, p.To, previewLife) // the rewind's own keys stay pinned if this fails
+		}
 	}
 	return v.moment(pin.Expires)
 }

@@ -126,6 +126,16 @@ func Without(these, those []client.Span) (rest []client.Span) {
 	return rest
 }
 
+// PinnedByName returns the spans that people's pins keep readable at a timestamp. They may overlap.
+func PinnedByName(pins []client.Pin, at client.Timestamp) (spans []client.Span) {
+	for _, pin := range pins {
+		if pin.At <= at && keys.PinKind(pin.Name) == keys.NamedPin {
+			spans = append(spans, pin.Spans...)
+		}
+	}
+	return spans
+}
+
 func wireSpans(spans []client.Span) []*pb.Span {
 	set := make([]*pb.Span, len(spans))
 	for i, s := range spans {

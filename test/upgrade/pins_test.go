@@ -1,0 +1,33 @@
+package upgrade
+
+import (
+	"testing"
+	"time"
+)
+
+// The pin and the rewind are both the last release's, so neither tells the pin to keep the transaction.
+func TestAnOldPinKeepsItsUndoAfterTheUpgrade(t *testing.T) {
+	cluster, programs := startReleased(t)
+	old, current := programs[0], programs[1]
+	old.run("put", "b/x", "1")
+	before := old.run("now")
+	old.run("txn", "put", "a/invoice", "30", "put", "a/account", "30")
+	old.run("put", "a/account", "31")
+	old.run("pin", "add", "incident", "--prefix", "a/", "--at", old.run("now"))
+	old.run("rewind", "--key", "a/invoice", "--to", before, "--yes")
+	for i := range nodes {
+		cluster.Terminate(i)
+		check(t, cluster.Restart(i))
+		current.awaitHealth(i == nodes-1)
+	}
+	current.run("put", "b/x", "2")
+	current.run("rewind", "--prefix", "b/", "--to", before, "--yes")
+	current.run("retention", "3s", "--yes")
+	// Until collection has come by, the undo would find what it needs anyway.
+	for range 15 {
+		current.run("txn", "put", "a/other", "1", "put", "b/other", "1")
+		time.Sleep(time.Second)
+	}
+	current.run("undo", "1", "--yes")
+	current.want("30", "get", "a/invoice")
+}
