@@ -15,8 +15,8 @@ To record where a plain rewind's transactions wrote, or that it cut none, the re
 **One span can cost the others their time.** An independent model's test of the fixes to repairs suspected this, and it repeats. If one of a pin's spans has lost the earlier time, all start a microsecond before the commit.
 The undo was then refused in the same way, once the pin that held the rest was released. So it was under a pin from between the transactions and the commit, whether that came before the rewind or after.
 
-A pin now has a second time, `keeps_from`: the earliest that a rewind of its keys, from its time on, went back to. That only holds thresholds back. They never fall, so it claims nothing, and each key keeps what it still has.
-A new pin finds the time in the rewinds' records, and a coordinator gives it to the pins that were there first. Nothing waits for that, so a node that dies in that moment may leave them without it.
+A pin now has a second time, `keeps_from`: the earliest that a rewind, from its time on, went back to. That only holds thresholds back. They never fall, so it claims nothing, and each key keeps what it still has.
+A new pin finds the time in the rewinds' records, and a coordinator gives it to the pins that were there first. The meta leader [makes up for what both miss](pins-of-other-keys-lose-the-undo.md).
 
 | Option | Why not |
 |---|---|

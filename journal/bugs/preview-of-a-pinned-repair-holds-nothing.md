@@ -8,6 +8,12 @@
 
 **Fix.** Both then pin what can be held. Such a pin stands for the named one when the job is recorded and planned, as the job's own already did.
 
-**Test.** `TestAPreviewHoldsAPinnedRepairThatLeavesKeys`.
+**Three more forms.** An independent model's test of the fixes to pins lost a list of over 100,000 keys, an undo of part of a transaction, and a repair that left every unpinned key, in the same way.
+The list's preview asked for its whole outline and got no pin. The other two search pinned keys that are not their own, which their previews did not hold.
+Such a preview now holds all that people's pins hold at its time, and keeps as much as they do. An undo's or a repair's job takes that over.
 
-**Cost.** Two more requests for such a preview.
+**A wrong guess.** Holding the history was not enough for the undo: its search tried only the keys of named pins.
+
+**Tests.** `TestAPreviewHoldsAPinnedRepairThatLeavesKeys`, `TestAPreviewHoldsThePinsThatItSearches`, `TestAPreviewHoldsAPinnedList` and `TestAJobTakesOverWhatItsPreviewHolds`.
+
+**Cost.** Up to three more requests for such a preview, and one at least for every undo's. A released pin's history stays until those previews and their jobs end.
