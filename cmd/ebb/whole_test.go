@@ -151,13 +151,13 @@ func TestPinKeepsTheTransactionsThatAnUndoNeeds(t *testing.T) {
 		},
 		"one for each key": func(s *shell) {
 			before, commit := s.rewindBesideATenant()
-			s.run("for k in invoice account; do ebb pin add $k --key a/$k --at $((%s - 1)); done", commit)
+			s.run("for k in invoice account; do ebb pin add $k --prefix a/$k --at $((%s - 1)); done", commit)
 			s.outliveOtherTenant(before)
 		},
 		"one for each key, added before the rewind": func(s *shell) {
 			before := s.now()
 			s.run("ebb txn put a/invoice 30 put a/account 30; ebb put a/account 31; ebb put b/x 1")
-			s.run("for k in invoice account; do ebb pin add $k --key a/$k --at %s; done; ebb rewind --prefix a/invoice --to %s --yes", s.now(), before)
+			s.run("for k in invoice account; do ebb pin add $k --prefix a/$k --at %s; done; ebb rewind --prefix a/invoice --to %s --yes", s.now(), before)
 			s.outliveOtherTenant(before)
 		},
 		"extended from other keys": func(s *shell) {
