@@ -93,6 +93,8 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		p.native.Serve(tcp, conn.secure, seat)
 	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(seat) != nil: // there are no logins to wait for
 		_ = raw.Close()
+	case string(conn.head) == http2Preface && conn.tls != nil && p.warnIfFull(seat.greet()) != nil:
+		_ = raw.Close()
 	case string(conn.head) == http2Preface && conn.tls != nil && seat.park():
 		go p.awaitCall(conn) // without the stack that TLS has grown
 	case string(conn.head) == http2Preface:
@@ -103,8 +105,9 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 }
 
 // logInRPC gives an etcd client a user's seat, if there is one.
-func (p *port) logInRPC(seat *seat) error {
-	err := seat.rpcLoggedIn()
+func (p *port) logInRPC(seat *seat) error { return p.warnIfFull(seat.rpcLoggedIn()) }
+
+func (p *port) warnIfFull(err error) error {
 	if errors.Is(err, errPortFull) {
 		p.warn("refusing an etcd client: too many are connected for the node's --memory or its descriptors", "limit", min(p.seats.rpcLimit, p.seats.userLimit))
 	}

@@ -46,6 +46,8 @@ type seats struct {
 	waiting map[netip.Addr]*list.List
 	// parked has the seats of idle etcd clients, oldest first. They are taken, but do not count as strangers'.
 	parked list.List
+	// greeted has the seats of the etcd clients that have yet to log in. It is empty while there is no room for them to.
+	greeted map[*seat]struct{}
 }
 
 // newSeats returns seats for a node that may have so many connections, and has so much memory for requests.
@@ -53,6 +55,7 @@ func newSeats(connections int, memory int64) *seats {
 	return &seats{
 		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
 		parkedLimit: int(memory / parkedBytes), rpcLimit: int(memory / rpcShare), waiting: map[netip.Addr]*list.List{},
+		greeted: map[*seat]struct{}{},
 	}
 }
 
@@ -164,6 +167,25 @@ func (s *seats) victimOf(newcomer netip.Addr) *seat {
 	return victim
 }
 
+// greet refuses an etcd client that could not log in. One that is greeted takes the node for a good one, and would lose a call there.
+func (t *seat) greet() error {
+	s := t.seats
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case t.left:
+		return errEvicted
+	case s.fullForRPCs():
+		return errPortFull
+	}
+	s.greeted[t] = struct{}{}
+	return nil
+}
+
+func (s *seats) fullForUsers() bool { return s.taken-s.strangers-s.parked.Len() >= s.userLimit }
+
+func (s *seats) fullForRPCs() bool { return s.fullForUsers() || s.rpcs >= s.rpcLimit }
+
 func (t *seat) LoggedIn(node bool) error { return t.logIn(node, false) }
 
 // rpcLoggedIn is LoggedIn for an etcd client.
@@ -174,12 +196,18 @@ func (t *seat) logIn(node, rpc bool) error {
 		return nil
 	}
 	s := t.seats
+	var late []*seat
+	defer func() {
+		for _, other := range late {
+			_ = other.conn.Close()
+		}
+	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case t.left:
 		return errEvicted
-	case t.place != nil && !node && s.taken-s.strangers-s.parked.Len() >= s.userLimit:
+	case t.place != nil && !node && s.fullForUsers():
 		return errPortFull
 	case rpc && !t.rpc && s.rpcs >= s.rpcLimit:
 		return errPortFull
@@ -188,6 +216,12 @@ func (t *seat) logIn(node, rpc bool) error {
 	}
 	t.stopWaiting()
 	t.known.Store(true)
+	if delete(s.greeted, t); s.fullForRPCs() {
+		for other := range s.greeted {
+			other.free()
+			late = append(late, other)
+		}
+	}
 	return nil
 }
 
@@ -201,6 +235,7 @@ func (t *seat) Leave() {
 }
 
 func (t *seat) free() {
+	delete(t.seats.greeted, t)
 	if !t.left {
 		t.stopWaiting()
 		t.left = true

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -63,6 +64,48 @@ func TestWhoGetsASeat(t *testing.T) {
 			t.Errorf("after %d users there is no room for a node", users)
 		}
 	})
+}
+
+// A client that is connected sends calls, so none may be where it cannot log in.
+func TestFullNodeKeepsNoEtcdClientWaiting(t *testing.T) {
+	ours := issue(t)
+	f := startFront(t, ours.certs)
+	f.port.seats.mu.Lock()
+	f.port.seats.rpcLimit = 1
+	f.port.seats.mu.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	settled := func(conn *grpc.ClientConn) connectivity.State {
+		for conn.Connect(); ; {
+			state := conn.GetState()
+			if state == connectivity.Ready || state == connectivity.TransientFailure || !conn.WaitForStateChange(ctx, state) {
+				return state
+			}
+		}
+	}
+	connect := func() *grpc.ClientConn {
+		conn := must(grpc.NewClient(f.address, grpc.WithTransportCredentials(credentials.NewTLS(ours.client))))
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	early, last := connect(), connect()
+	if state := settled(early); state != connectivity.Ready {
+		t.Fatalf("while there is room a client is %v", state)
+	}
+	// The stub has joined no cluster, which the service says once the caller has its seat.
+	_, err := etcd.NewKVClient(last).Range(metadata.AppendToOutgoingContext(ctx, "token", "reader"), &etcd.RangeRequest{Key: []byte("a/1")})
+	if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Fatal(err)
+	}
+	if state := settled(connect()); state != connectivity.TransientFailure {
+		t.Errorf("a new client is %v", state)
+	}
+	if !early.WaitForStateChange(ctx, connectivity.Ready) {
+		t.Error("a client that can no longer log in stays connected")
+	}
+	if state := last.GetState(); state != connectivity.Ready {
+		t.Errorf("the client that has the seat is %v", state)
+	}
 }
 
 func TestIdleStrangersAreFewAndKeepNobodyOut(t *testing.T) {
