@@ -43,17 +43,22 @@ func (r *Replica) inForce(f *pb.Freeze) bool {
 // mayStillCommit reports whether a write that f chooses was admitted before f applied, and is prepared or in flight.
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
-	chosen := func(t *pb.Txn) bool { return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil }
-	prepared := func(l *lock) bool {
-		return l.Stamp < f.Expires && !r.stranded(l) && slices.ContainsFunc(transactions(l.Lock), chosen)
-	}
+	prepared := func(l *lock) bool { return !r.stranded(l) && choosesLock(f, l.Lock) }
 	return slices.ContainsFunc(r.locks, prepared) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 			if l := p.command.Lock; l != nil {
-				return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l), chosen)
+				return choosesLock(f, l)
 			}
-			return p.request != nil && p.command.Stamp < f.Expires && chosen(p.request.txn())
+			return p.request != nil && p.command.Stamp < f.Expires && choosesTxn(f, p.request.txn())
 		})
+}
+
+func choosesTxn(f *pb.Freeze, t *pb.Txn) bool {
+	return frozenWrite(f, t, t.GetThen(), t.GetOtherwise()) != nil
+}
+
+func choosesLock(f *pb.Freeze, l *pb.Lock) bool {
+	return l.Stamp < f.Expires && slices.ContainsFunc(transactions(l), func(t *pb.Txn) bool { return choosesTxn(f, t) })
 }
 
 // checkFrozen refuses a transaction if a freeze chooses a write in any of the branches that it may take.

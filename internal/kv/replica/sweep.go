@@ -17,6 +17,8 @@ const (
 	pushEvery = 100 * time.Millisecond
 	// pushAfter is how long, in microseconds, a transaction's lock stands before its anchor is asked.
 	pushAfter = 500_000
+	// repairPatience is how long a lock may stand in the way of a repair. Only a large transaction asks for more.
+	repairPatience = 5 * time.Second
 )
 
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
@@ -57,7 +59,7 @@ func (r *Replica) mayLog() bool {
 }
 
 // overdue reports whether to stop waiting for a lock's coordinator. Asking early is always safe:
-// at worst it aborts an attempt that would have committed. Only a waiting fence leaves no room for patience.
+// at worst it aborts an attempt that would have committed. A waiting fence leaves no room for patience, and a repair little.
 func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 	now := r.env.Clock.Now()
 	if l.Fence != nil {
@@ -69,7 +71,16 @@ func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 		// A group's coordinator need not be at its home, to be asked. It asks for time by its deadline.
 		due = max(due, l.Stamp+(l.Deadline-l.Stamp)/4)
 	}
-	return fenced || now >= due, !fenced
+	urgent := fenced || r.ageOf(l) >= repairPatience && slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.repairAwaits(l) })
+	return urgent || now >= due, !urgent
+}
+
+// repairAwaits reports whether a request is a freeze, or the arming of a rewind, that must see a lock end.
+func (q *Request) repairAwaits(l *lock) bool {
+	if f := q.GetFreeze(); f != nil {
+		return !f.Released && choosesLock(f, l.Lock)
+	}
+	return q.GetProbe().GetArm() != 0 && keys.Meet(q.keys(), l.Spans)
 }
 
 // sweepDecisions drops the decisions that no commit can contradict and no lock can need.

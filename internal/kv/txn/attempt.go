@@ -53,7 +53,7 @@ func (c *Coordinator) runAlone(m *member) {
 			},
 		}
 		began := c.rt.Mono()
-		spare := reprieve{until: began + allowed/4}
+		spare := reprieve{until: began + allowed/4, sent: sent}
 		if sent != nil {
 			spare.copiesTo, a.decision.KeepUntil = others, c.clock.Now()+max(allowed, m.deadline-began).Microseconds()
 		}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // How long a large transaction takes to copy follows the links between nodes, which no lifetime foresees. So its attempts
@@ -22,6 +23,11 @@ func (c *Coordinator) renewable(t *pb.Txn) (sent *atomic.Int64, stop func()) {
 	sent.Store(t.Sent)
 	c.renewals.Store(name, sent)
 	return sent, func() { c.renewals.CompareAndDelete(name, sent) }
+}
+
+// mayCommit reports whether a try's date is recent enough for its home.
+func (c *Coordinator) mayCommit(sent int64) bool {
+	return c.clock.Now()-sent <= route.TryLife.Microseconds()
 }
 
 // Renew raises the date of a user's try, if it is running here. It never blocks.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -49,15 +50,17 @@ func (c *Coordinator) CheckDecide(d *pb.Decide) error {
 	if !d.Patient || !running {
 		return nil
 	}
-	if r := found.(reprieve); c.rt.Mono() < r.until || r.copiesTo != nil && !c.router.Leaderless(r.copiesTo) {
+	if r := found.(reprieve); c.rt.Mono() < r.until || r.sent != nil && c.mayCommit(r.sent.Load()) && !c.router.Leaderless(r.copiesTo) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")
 	}
 	return nil
 }
 
-// reprieve says how long others leave an attempt alone: until a time, and a large one for as long as the ranges that it copies to have leaders.
+// reprieve says how long others leave an attempt alone: until a time, and a large one for as long as
+// its date lets it commit and the ranges that it copies to have leaders.
 type reprieve struct {
 	until    time.Duration
+	sent     *atomic.Int64
 	copiesTo []*pb.Span
 }
 
