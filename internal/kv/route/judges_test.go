@@ -1,0 +1,52 @@
+package route
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Node 6 is upgraded, and the client reaches it only through a relay.
+func TestAnOldRelayIsNotAskedToAbandonRanges(t *testing.T) {
+	for seed := range seeds(20) {
+		run(t, seed, 1, func(f *fake) {
+			f.succeeds(f.get(f.ctx, key(0))) // it learns of the nodes
+			f.cut = map[uint32]bool{6: true}
+			upgraded := map[string]bool{"n6": true}
+			isUpgraded := func(to target) bool { return upgraded[f.r.addressOf(to)] }
+			f.before = func(node uint32, req *pb.Request) *pb.Response {
+				switch {
+				case req.GetHello() != nil && isUpgraded(target{node: node}):
+					return &pb.Response{Result: &pb.Response_Hello{Hello: &pb.HelloResult{Versions: &pb.Versions{Newest: pb.Version3}}}}
+				case req.GetSetNode() == nil:
+					return nil
+				case req.GetSetNode().AbandonRanges && req.Relay && !isUpgraded(f.r.relayTo(node)):
+					return refuse(pb.Code_INVALID)
+				}
+				f.require(isUpgraded(target{node: node}), "node %d judges the loss", node)
+				return &pb.Response{}
+			}
+			lose := func(abandon bool) error {
+				set := &pb.SetNode{Node: 9, State: pb.Node_LOST, AbandonRanges: abandon}
+				_, err := f.r.Any(f.within(5*time.Second), &pb.Request{Op: &pb.Request_SetNode{SetNode: set}})
+				return err
+			}
+			f.succeeds(lose(false))
+			err := lose(true)
+			f.fails(err, pb.Code_UNAVAILABLE)
+			f.require(strings.Contains(err.Error(), "upgrade one node that this client reaches"), "%v", err)
+
+			upgraded["n5"] = true
+			f.succeeds(lose(true))
+
+			for _, n := range f.nodes {
+				upgraded[n.Address] = true
+			}
+			f.r.favourite.Store(&target{node: 6})
+			f.succeeds(lose(true))
+			f.require(f.delivered[len(f.delivered)-1].Relay, "an upgraded relay is passed over")
+		})
+	}
+}
