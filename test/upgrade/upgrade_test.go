@@ -100,13 +100,18 @@ func (p program) wantLines(want int, args ...string) {
 
 // awaitHealth waits until it is safe to restart the next node, and after the last for the new cluster version.
 func (p program) awaitHealth(last bool) {
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(200 * time.Millisecond) {
+	p.Helper()
+	check(p.T, p.checkWithin(time.Minute, last))
+}
+
+func (p program) checkWithin(limit time.Duration, last bool) error {
+	for deadline := time.Now().Add(limit); ; time.Sleep(200 * time.Millisecond) {
 		out, err := p.command("status", "--check").CombinedOutput()
 		if err == nil && (!last || strings.Contains(string(out), fmt.Sprint("cluster version ", pb.Version3))) {
-			return
+			return nil
 		}
 		if time.Now().After(deadline) {
-			p.Fatalf("status: %v\n%s", err, out)
+			return fmt.Errorf("the check does not pass:\n%s", out)
 		}
 	}
 }
