@@ -188,11 +188,25 @@ func (d deleter) goesOn() bool {
 
 // deleted is what the steps of deletions have written in a replica. A restart forgets it.
 type deleted struct {
+	tally
+	// earlier is the part that came up to some timestamp. It is taken off once that is collected, so that later deletions do not keep it counted.
+	earlier tally
+	// largeAt is the highest timestamp of the large ones, and stepped is when the last step was applied.
+	largeAt int64
+	stepped time.Duration
+}
+
+type tally struct {
 	// cramped is the part of bytes that came while the disk was so.
 	bytes, cramped uint64
-	// at is their highest timestamp, largeAt that of the large ones, and stepped is when the last was applied.
-	at, largeAt int64
-	stepped     time.Duration
+	// at is the highest timestamp.
+	at int64
+}
+
+func (d *deleted) forget(collected int64) {
+	if d.earlier.at <= collected {
+		d.bytes, d.cramped, d.earlier = d.bytes-d.earlier.bytes, d.cramped-d.earlier.cramped, tally{}
+	}
 }
 
 func (r *Replica) uncollected() bool { return !r.stopped && r.deleted.at > r.applied.Collected }
@@ -203,6 +217,9 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 		r.deleted = deleted{}
 	}
 	d := &r.deleted
+	if d.forget(r.applied.Collected); d.earlier.at == 0 && at > d.at {
+		d.earlier = d.tally
+	}
 	if d.bytes, d.at, d.stepped = d.bytes+bytes, max(d.at, at), r.now(); r.env.Cramped {
 		d.cramped += bytes
 	}
@@ -213,6 +230,7 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 // What was deleted while there was room took none from compactions, and counts only once its collection is due.
 func (e *Env) uncollectedBytes() (sum uint64) {
 	for _, r := range e.deletedIn {
+		r.deleted.forget(r.applied.Collected)
 		stalled := r.now()-r.deleted.stepped > stalledAfter && slices.ContainsFunc(r.locks, func(l *lock) bool { return l.unlisted })
 		switch {
 		case !r.uncollected() || stalled:

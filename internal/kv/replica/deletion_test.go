@@ -231,3 +231,23 @@ func TestOtherDeletionsInARangeLetNoLargeOneBegin(t *testing.T) {
 		t.Errorf("after a later small deletion, %v are left", h.left())
 	}
 }
+
+func TestSteadyDeletionsDoNotKeepACollectedOneCounted(t *testing.T) {
+	h := newDeletions(t)
+	r := h.replicas[0]
+	h.env.Cramped = true
+	const purge, trim, window = 1_000_000, 10, 5
+	began := h.env.Clock.Stamp()
+	r.noteDeleted(purge, began)
+	for i := int64(1); i < 10*window; i++ {
+		r.noteDeleted(trim, began+i)
+		r.applied.Collected = began + i - window
+		least, most := trim*min(i, window), int64(2*window*trim)
+		if i < window {
+			least, most = least+purge, least+purge
+		}
+		if counted := int64(h.env.uncollectedBytes()); counted < least || counted > most {
+			t.Fatalf("after %d trims, %d bytes count, and not %d to %d", i, counted, least, most)
+		}
+	}
+}
