@@ -102,7 +102,7 @@ func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
 	return clocks.Check()
 }
 
-// Ago returns the timestamp of an age before the call. It fails if cluster time may have gone wrong since, or been put right,
+// Ago returns the timestamp of an age before the call. It fails if cluster time may have been wrong then or may be wrong now,
 // and while most nodes are out of reach, since they may have corrected it.
 func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
 	began := c.rt.Mono()
@@ -121,17 +121,13 @@ func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) 
 }
 
 // upsets reports whether a doubt may have made cluster time a wrong measure of how long ago a timestamp was.
+// No node can tell stepped wall clocks from a pause of every machine, so one that lasts upsets every age while the time is disputed.
 func (c Clocks) upsets(d Doubt, at Timestamp) bool {
-	switch walls := c.walls(); {
-	case d.To != 0: // it may have ended by following clocks that were wrong
-		return d.Has(at) || d.To > at && walls.Refute()
-	case c.steady > at && !walls.Confirm():
-		return true
-	case !walls.Refute(): // a doubt is ended some time after the correction
+	if d.To != 0 || c.walls().Confirm() { // a doubt is ended some time after the correction
 		return d.Has(at)
-	default: // unless the clocks are taken to have been stepped, it may have begun with a pause
-		return walls.Correction() != 0 && (d.From == 0 || !d.Has(at))
 	}
+	disputed := slices.ContainsFunc(c.Nodes, func(w WallClock) bool { return w.Ahead.Abs() > hlc.DateError })
+	return d.Has(at) || disputed || c.steady > d.From
 }
 
 const (

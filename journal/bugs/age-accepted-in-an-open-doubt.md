@@ -8,7 +8,7 @@ That second form was new with the fix before.
 **Cause.** An age was refused only in a doubt that had ended, since time that is wrong and uncorrected still measures ages rightly. But a doubt ends some time after the correction,
 and a node without a majority adds an open one, which swallows the ended ones that it reaches.
 
-**Fix.** An open doubt spares an age only while most wall clocks still contradict the time, and [not always then](age-counted-from-wrong-time.md).
+**Fix.** An open doubt spares no age that lands in it, and [few others](age-counted-from-wrong-time.md).
 
 **Cost.** With half of the nodes down, recent ages are refused, as dates are. So are those since a step during an upgrade, until it ends.
 

@@ -13,13 +13,26 @@
 **Cause.** `Ago` asked only whether the result lay in a doubt, and excused an open one while the time was seen to be wrong. But an age also needs the present to be right, or else time to have run evenly since.
 And an open doubt hid an ended one: the two merged on record, and a node that had no record of the open one yet left the others out.
 
-**Fix.** Nodes say since when their time has been steady, with no leap and no full stop. While most clocks contradict the time, an age is refused if it reaches past that, or past an ended doubt.
-If the time is following those clocks, it is also refused if it reaches to before the open doubt, which may have begun with a pause.
+**A first fix** spared some ages while the time was wrong: those inside the open doubt, and all of them beside a majority that was taken to have been stepped.
+An independent model's test of that fix found that ages still missed a pause of every machine in three ways, by 20 s each. An age inside the doubt could also be 5% off, while the time slewed.
 
-**Tests.** `TestAgeDoesNotCountFromWrongTime` and `TestOpenDoubtHidesNoEarlierStep`, with planted faults. `TestAgesWorkBesideASteppedMajority` holds the other side.
+| Form | Why it was spared |
+|---|---|
+| The age landed in the 3 s before the pause. | A doubt begins at the last confirmation, so the pause is always inside it. |
+| One wall clock of three had yet to be put right. | That looks just like a stepped majority. |
+| Two nodes of four were dead. | Half of the clocks cannot refute the time, which was taken for a correction. |
 
-**Cost.** When every wall clock is stepped, ages from before that are refused until the clocks are mended or the time is stepped. No node can tell that from a pause of every machine.
+| Option | Verdict |
+|---|---|
+| Spare an age from when the time was first seen to be wrong | It needs a new record, and leaves the slew, a second pause and the second form. |
+| Spare none while a doubt is open and any clock in reach disputes the time | Built. |
 
-**What an age still rests on.** Inside an open doubt it counts cluster time, which may be running 5% fast or slow, and misses a pause that falls inside that doubt.
-`TestAgeInsideAnOpenDoubtIsOff` is expected to fail: an age of 105 s lands 5 s late, and one across a pause of 40 s lands that much early.
-Refusing every age while the time follows the clocks would close it. That takes ages away just when dates are refused too, and the second release promised them then. It has not been tried.
+**Fix.** An age is refused if it lands in a doubt. While one is open and no majority bears the time out, every age is refused, unless all the clocks in reach agree and the time has been steady since the doubt began.
+The first fix asked for steady time since the age's moment. With half of the nodes down, that refused every age past the last full restart.
+
+**Tests.** `TestAgeDoesNotCountFromWrongTime`, `TestOpenDoubtHidesNoEarlierStep`, `TestNoAgeMissesAPauseThatTheWallClocksShow`, `TestAgeInsideAnOpenDoubtIsNotOff` and `TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown`, with two planted faults.
+Four checks had required an age to work while the time was wrong. No node can tell their cases from a pause, so they now require a refusal, or a right age once the clocks agree.
+
+**Cost.** While most wall clocks are over a second from the time, only timestamps and `now` work. The second release promised ages then.
+
+**What an age still rests on.** Most wall clocks. It misses a pause of every machine until most of those are put right.

@@ -106,11 +106,17 @@ func init() {
 		{name: "dates: dropping a note though the time has leapt", scenario: "TestCutOffPairWithWrongTimeLeavesADoubt", edits: []edit{
 			{"cluster/node/walls.go", "if steady > final.From {", "if false {"},
 		}},
-		{name: "dates: sparing an age across a step", scenario: "TestOpenDoubtHidesNoEarlierStep", edits: []edit{
-			{"../client/clocks.go", "c.steady > at &&", "false &&"},
+		{name: "dates: going by another node's steady time", scenario: "TestPausedPairWithOneRightClockLeavesADoubt", edits: []edit{
+			{"cluster/node/walls.go", "m.walls.company || !m.walls.unused.Load() ||", ""},
+		}},
+		{name: "dates: dropping a used note after a restart", scenario: "TestRestartHidesNoWrongTimeOfAPausedPair", edits: []edit{
+			{"cluster/node/walls.go", "From, To: now})", "From, To: 0})"},
+		}},
+		{name: "dates: sparing an age across a full stop", scenario: "TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown", edits: []edit{
+			{"../client/clocks.go", "|| c.steady > d.From", ""},
 		}},
 		{name: "dates: counting an age across a pause", scenario: "TestAgeDoesNotCountFromWrongTime", edits: []edit{
-			{"../client/clocks.go", "walls.Correction() != 0 &&", "false &&"},
+			{"../client/clocks.go", "|| disputed", "|| disputed && false"},
 		}},
 		{name: "dates: vouching while cut off", scenario: "TestNodesThatAreCutOffVouchForNoDate", edits: []edit{
 			{"cluster/node/clock.go", "get.GetUntilAgreed() && !most {", "!most && false {"},

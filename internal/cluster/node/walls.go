@@ -20,6 +20,7 @@ import (
 // announcement. A cluster of three makes none, so there its packets have the others ask too.
 //
 // If too few answer to tell, the note is provisional. It is dropped when most clocks bear out a time that has run on by itself since.
+// Once the node has acknowledged anything under it, that must be its own time, so a restart makes the note final.
 
 const (
 	// doubtFile holds that note.
@@ -41,10 +42,12 @@ type wallWatch struct {
 	// note is from when the wall clock last agreed to when most were seen not to, or all of several that answered.
 	// Its To is 0 if fewer did. It is nil if there is none.
 	note atomic.Pointer[pb.Doubt]
-	// provisional is the watcher's own.
-	provisional bool
-	vouch       vouch
-	wake        sched.Signal
+	// provisional is the watcher's own. So is company, which says that the note was made or kept with another node in reach.
+	provisional, company bool
+	// unused says that the note on disk has no To, and so that nothing has been acknowledged under it.
+	unused atomic.Bool
+	vouch  vouch
+	wake   sched.Signal
 
 	mu      sync.Mutex
 	held    []heldReply
@@ -64,6 +67,7 @@ func (m *member) loadWallWatch() {
 	if err := m.node.folder.read(doubtFile, d); err == nil {
 		m.walls.note.Store(d)
 		m.walls.provisional = d.To == 0
+		m.walls.unused.Store(d.To == 0)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		m.log.Warn("cannot read since when the time has been in doubt, so all earlier dates are refused", "error", err)
 		m.walls.note.Store(&pb.Doubt{From: 1, To: 1})
@@ -102,7 +106,7 @@ func (m *member) hearAstray() {
 
 // afterWalls sends an answer, as a rule inline, once a full stop cannot hide that the wall clocks disagree with the time.
 func (m *member) afterWalls(resp *pb.Response, reply func(*pb.Response)) {
-	if !m.astray() && m.walls.heeded.Load() == m.walls.warned.Load() {
+	if !m.astray() && m.walls.heeded.Load() == m.walls.warned.Load() && !m.walls.unused.Load() {
 		reply(resp)
 		return
 	}
@@ -142,6 +146,9 @@ func (m *member) watchWall() {
 			default:
 				undecided = false
 			}
+			if len(held) > 0 && w.unused.Load() {
+				m.saveNote(&pb.Doubt{From: w.note.Load().From, To: now})
+			}
 			if !undecided {
 				since = now
 			}
@@ -175,7 +182,9 @@ func (m *member) judgeWalls(since int64, limit time.Duration) bool {
 	}
 	w, old := &m.walls, m.walls.note.Load()
 	note := &pb.Doubt{From: cmp.Or(old.GetFrom(), since), To: r.At}
-	switch wrong := len(slices.DeleteFunc(slices.Clone(r.Ahead), agrees)); {
+	wrong := len(slices.DeleteFunc(slices.Clone(r.Ahead), agrees))
+	w.company = w.company && old != nil || !decided(r.Walls) && wrong > 0 && len(r.Ahead) > 1
+	switch {
 	case r.Refute():
 		m.keepNote(note, false)
 	case decided(r.Walls) && w.provisional:
@@ -194,16 +203,21 @@ func agrees(ahead time.Duration) bool { return ahead.Abs() <= hlc.DateError }
 func (m *member) keepNote(note *pb.Doubt, provisional bool) {
 	m.walls.note.Store(note)
 	m.walls.provisional = provisional
+	m.saveNote(note)
+}
+
+func (m *member) saveNote(note *pb.Doubt) {
 	if err := m.write(doubtFile, note); err != nil {
 		m.log.Warn("cannot record that the time is in doubt", "error", err)
 	}
+	m.walls.unused.Store(note.To == 0)
 }
 
 // settleNote drops a provisional note, or replaces it with final, now that most wall clocks do not contradict the time.
-// Any node's steady time shows that no full stop has come between. But if all the clocks in reach disagreed, this
-// node's own time may have been wrong.
+// Any node's steady time shows that no full stop has come between. But this node's own time may have been the wrong one,
+// which matters unless it was alone and acknowledged nothing.
 func (m *member) settleNote(final *pb.Doubt, steady int64) {
-	if m.walls.note.Load().To != 0 || steady == 0 {
+	if m.walls.company || !m.walls.unused.Load() || steady == 0 {
 		steady = m.clock.Steady()
 	}
 	if steady > final.From {
@@ -211,6 +225,7 @@ func (m *member) settleNote(final *pb.Doubt, steady int64) {
 	} else if m.node.folder.remove(doubtFile) == nil {
 		m.walls.note.Store(nil)
 		m.walls.provisional = false
+		m.walls.unused.Store(false)
 	}
 }
 

@@ -18,14 +18,25 @@ func (a *actor) checkAge(age time.Duration) error {
 	return err
 }
 
+// requireAgesAfter fails unless ages are right again once the time and the wall clocks have been made to agree.
+func (c *cluster) requireAgesAfter(mend func()) {
+	mend()
+	c.driver.Sleep(10 * time.Second)
+	written, then := c.write("a"), c.world.Now()
+	c.driver.Sleep(2 * time.Second)
+	if err := errors.Join(c.admin.checkAge(2*time.Second), c.admin.checkAgeOf(written, c.world.Now()-then)); err != nil {
+		c.fail("scenario", "an age since the mending gives %v", err)
+	}
+}
+
 // stepAfterAWhile has every wall clock a minute ahead for 12 s, and then steps cluster time to them.
 func (c *cluster) stepAfterAWhile() {
 	c.dateBeforeTrouble()
 	c.mislead()
 	c.stepEach(c.machines, time.Minute)
 	c.driver.Sleep(12 * time.Second)
-	if err := c.admin.checkAge(6 * time.Second); err != nil {
-		c.fail("scenario", "before the step, an age gives %v", err)
+	if err := c.admin.checkAge(6 * time.Second); !errors.Is(err, client.ErrClocksDisagree) {
+		c.fail("wrong time", "before the step, an age gives %v", err)
 	}
 	c.eventually("the operator's step", func() error { return c.stepClock(time.Minute) })
 }
@@ -68,9 +79,7 @@ func TestOpenDoubtHidesNoEarlierStep(t *testing.T) {
 					}
 					c.driver.Sleep(time.Second)
 				}
-				if err := c.admin.checkAge(5 * time.Second); err != nil {
-					c.fail("scenario", "an age since the step gives %v", err)
-				}
+				c.requireAgesAfter(func() { c.eventually("the step", func() error { return c.stepClock(3 * time.Minute) }) })
 			})
 		})
 	}
@@ -110,22 +119,25 @@ func TestAgeDoesNotCountFromWrongTime(t *testing.T) {
 					}
 					c.driver.Sleep(time.Second)
 				}
-				if err := c.admin.checkAge(2 * time.Second); err != nil {
-					c.fail("scenario", "an age since then gives %v", err)
-				}
+				c.requireAgesAfter(func() {
+					ctx, cancel := c.admin.context()
+					defer cancel()
+					clocks, err := c.admin.client.Clocks(ctx)
+					if err != nil {
+						c.fail("scenario", "the clocks do not answer: %v", err)
+					}
+					c.stepEach(c.machines, -clocks.Ahead())
+				})
 			})
 		})
 	}
 }
 
 // Every wall clock is an hour ahead throughout, so the time runs fast to follow them, and none of them can measure the age.
-func TestAgeInsideAnOpenDoubtIsOff(t *testing.T) {
-	for name, test := range map[string]struct {
-		meanwhile func(*cluster)
-		symptom   string
-	}{
-		"by the slew": {func(c *cluster) { c.driver.Sleep(100 * time.Second) }, `lands [45]s after`},
-		"by a pause":  {func(c *cluster) { c.during(c.onAll(c.machines, c.freezeMachine), 40*time.Second) }, `lands (39|40)s before`},
+func TestAgeInsideAnOpenDoubtIsNotOff(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"by the slew": func(c *cluster) { c.driver.Sleep(100 * time.Second) },
+		"by a pause":  func(c *cluster) { c.during(c.onAll(c.machines, c.freezeMachine), 40*time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -134,9 +146,11 @@ func TestAgeInsideAnOpenDoubtIsOff(t *testing.T) {
 				defer c.stepEach(c.machines, time.Hour)()
 				c.driver.Sleep(time.Minute)
 				written, then := c.write("a"), c.world.Now()
-				test.meanwhile(c)
+				meanwhile(c)
 				c.driver.Sleep(5 * time.Second)
-				knownbug.Shows(t, test.symptom, c.admin.checkAgeOf(written, c.world.Now()-then))
+				if err := c.admin.checkAgeOf(written, c.world.Now()-then); err != nil {
+					c.fail("wrong time", "%v", err)
+				}
 			})
 		})
 	}
@@ -159,16 +173,162 @@ func (a *actor) checkAgeOf(written int64, age time.Duration) error {
 	}
 }
 
-// One clock bears the time out, so it does not follow the others.
-func TestAgesWorkBesideASteppedMajority(t *testing.T) {
-	play(t, steady(3), func(c *cluster) {
+// pauseAndMend pauses machines for 20 s. They wake with right wall clocks, but for the late ones.
+func (c *cluster) pauseAndMend(machines, late []*machine) (mendLate func()) {
+	c.during(c.onAll(machines, c.freezeMachine), 20*time.Second)
+	for _, m := range machines {
+		m.clock.Missed = 0
+	}
+	return c.stepEach(late, -20*time.Second)
+}
+
+func TestNoAgeMissesAPauseThatTheWallClocksShow(t *testing.T) {
+	for name, test := range map[string]struct{ nodes, up, mended int }{
+		"all of them": {3, 3, 3}, "all but one": {3, 3, 2}, "while half are down": {4, 2, 2}, "one, while half are down": {4, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(test.nodes), func(c *cluster) {
+				c.driver.Sleep(time.Minute)
+				up := c.machines[:test.up]
+				c.onAll(c.except(up), c.powerOff)
+				c.mislead()
+				paused := c.world.Now()
+				c.pauseAndMend(up, up[test.mended:])
+				c.driver.Sleep(8 * time.Second)
+				a := c.askingFirst(up[0])
+				for back := -20 * time.Second; back < 20*time.Second; back += 500 * time.Millisecond {
+					if err := a.checkAge(c.world.Now() - paused + back); !errors.Is(err, client.ErrClocksDisagree) {
+						c.fail("wrong time", "an age that reaches into the pause or past it gives %v", err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A full stop before the others went down lies before the doubt. One since the last confirmation may hide a step.
+func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		c.dateBeforeTrouble()
+		left := c.replicasOf("a")[:2]
+		written, then := c.write("a"), c.world.Now()
+		c.during(c.onAll(c.machines, c.powerOff), time.Second)
 		c.driver.Sleep(30 * time.Second)
-		c.mislead()
-		defer c.stepEach(c.machines[1:], time.Hour)()
-		c.driver.Sleep(10 * time.Second)
-		if err := c.admin.checkAge(30 * time.Second); err != nil {
-			c.fail("scenario", "an age gives %v", err)
+		c.onAll(c.except(left), c.powerOff)
+		c.driver.Sleep(5 * time.Second) // so that no question goes through a dead relay
+		a := c.askingFirst(left[0])
+		if err := errors.Join(a.checkAge(c.world.Now()-then), a.checkAgeOf(written, c.world.Now()-then)); err != nil {
+			c.fail("scenario", "a sound age gives %v", err)
 		}
+		c.mislead()
+		c.onAll(left, c.powerOff)
+		c.stepEach(c.machines, 10*time.Second)
+		c.startAll()
+		c.driver.Sleep(2 * time.Second)
+		c.onAll(c.except(left), c.powerOff)
+		if err := a.checkAgeOf(written, c.world.Now()-then); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
+	})
+}
+
+// writeInAPausedPair cuts off and pauses two replicas of a range, puts one's wall clock right, and has them write.
+// Once they are back, it returns an error if a date from 10 s before the write is accepted.
+func (c *cluster) writeInAPausedPair(mended int, meanwhile func(pair []*machine)) error {
+	c.dateBeforeTrouble()
+	pair := c.replicasOf("a")[:2]
+	heal := c.separate(c.others(pair...), c.others(c.except(pair)...))
+	c.driver.Sleep(5 * time.Second)
+	c.mislead()
+	mend := c.pauseAndMend(pair, pair[1-mended:][:1])
+	c.driver.Sleep(2 * time.Second)
+	date := c.dateNow() - 10_000_000
+	if c.write("a") > date {
+		c.fail("scenario", "the write is not stamped early")
+	}
+	c.driver.Sleep(3 * time.Second)
+	meanwhile(pair)
+	heal()
+	c.startAll()
+	c.driver.Sleep(5 * time.Second)
+	mend()
+	c.driver.Sleep(10 * time.Second)
+	c.awaitAccepted(c.dateNow)
+	if c.checkDate(date) == nil {
+		return errors.New("a date from before the write is accepted")
+	}
+	return nil
+}
+
+func TestPausedPairWithOneRightClockLeavesADoubt(t *testing.T) {
+	for mended := range 2 {
+		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				if err := c.writeInAPausedPair(mended, func([]*machine) {}); err != nil {
+					c.fail("wrong time", "%v", err)
+				}
+			})
+		})
+	}
+}
+
+// Until the third node is back, this is just like TestOneWrongClockBesideADeadNodeRefusesNoDate.
+func TestPausedPairWithOneRightClockAcceptsDatesMeanwhile(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		var err error
+		_ = c.writeInAPausedPair(0, func(pair []*machine) {
+			if c.askingFirst(pair[0]).checkDate(c.dateNow()-13_000_000) == nil {
+				err = errors.New("a date from before the write is accepted")
+			}
+		})
+		knownbug.Shows(t, "is accepted", err)
+	})
+}
+
+// No leap is left to show that it was the time that was wrong, and not the one wall clock.
+func TestRestartHidesNoWrongTimeOfAPausedPair(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		if err := c.writeInAPausedPair(0, func(pair []*machine) { c.onAll(pair, c.powerOff) }); err != nil {
+			c.fail("wrong time", "%v", err)
+		}
+	})
+}
+
+// It has written nothing, so its leap does not matter.
+func TestNodeThatWasPausedAloneLeavesNoDoubt(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		heal := c.isolate(c.machines[0])
+		c.driver.Sleep(5 * time.Second)
+		date := c.dateNow() + 10_000_000
+		c.pauseAndMend(c.machines[:1], nil)
+		c.driver.Sleep(5 * time.Second)
+		heal()
+		c.driver.Sleep(10 * time.Second)
+		if err := c.checkDate(date); err != nil {
+			c.fail("scenario", "a sound date is refused: %v", err)
+		}
+	})
+}
+
+// No node's time has run on since the note.
+func TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesADoubt(t *testing.T) {
+	play(t, steady(5), func(c *cluster) {
+		c.dateBeforeTrouble()
+		absent := c.machines[0]
+		heal := c.isolate(absent)
+		c.driver.Sleep(5 * time.Second)
+		c.during(c.step(absent, 3*time.Second), 5*time.Second)
+		c.powerOff(absent)
+		heal()
+		c.driver.Sleep(10 * time.Second)
+		date := c.dateNow()
+		c.driver.Sleep(10 * time.Second)
+		c.during(c.onAll(c.machines[1:], c.powerOff), time.Second)
+		c.driver.Sleep(15 * time.Second)
+		c.startAll()
+		c.driver.Sleep(15 * time.Second)
+		knownbug.Shows(t, "do not bear out", c.checkDate(date))
 	})
 }
 
@@ -217,6 +377,25 @@ func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 func TestRestartInACutOffPairWithWrongClocksLeavesADoubt(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
 		knownbug.Shows(t, "do not bear out", c.checkAfterACutOffPair(2, func(pair []*machine) { c.powerOff(pair[0]) }))
+	})
+}
+
+// The same goes for one wrong clock, once the pair has acknowledged a write.
+func TestRestartInAPairThatWroteBesideAWrongClockLeavesADoubt(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		pair := c.replicasOf("a")[:2]
+		c.powerOff(c.except(pair)[0])
+		defer c.step(pair[0], 3*time.Second)()
+		c.driver.Sleep(5 * time.Second)
+		date := c.write("a")
+		for _, m := range pair {
+			c.during(c.powerOff(m), time.Second)
+			c.driver.Sleep(3 * time.Second)
+		}
+		c.startAll()
+		c.driver.Sleep(15 * time.Second)
+		knownbug.Shows(t, "do not bear out", c.checkDate(date))
 	})
 }
 
