@@ -21,7 +21,7 @@ func init() { register(groupCluster, statusCommand) }
 
 // Whatever the size of the cluster, status fits on a screen or two.
 const (
-	shownProblems = 6 // of each kind: the five that a node spells out, and its count of the rest
+	shownProblems = 5 // of each kind
 	shownNodes    = 12
 )
 
@@ -108,7 +108,8 @@ func (a *app) printProblems(problems []client.Problem) {
 	t := a.table()
 	for _, p := range problems {
 		label := "  " + strings.ReplaceAll(p.Kind, "_", " ")
-		if seen[p.Kind]++; seen[p.Kind] <= shownProblems {
+		// One more is printed as it is, since it may be the node's own count of the rest.
+		if seen[p.Kind]++; seen[p.Kind] <= shownProblems || total[p.Kind] == shownProblems+1 {
 			t.row(label, p.Message)
 		} else if seen[p.Kind] == shownProblems+1 {
 			t.row(label, fmt.Sprintf("and %s more, which --json lists", text.Number(total[p.Kind]-shownProblems)))
