@@ -1,4 +1,4 @@
-# A full stop hid that cluster time had been behind
+# A full stop hid that cluster time had been behind (open in part)
 
 **Found by** an independent model's test of the core.
 

@@ -1,4 +1,4 @@
-# A plain rewind of very many ranges overwhelmed nodes that were short of CPU
+# A plain rewind of very many ranges overwhelms nodes that are short of CPU (open)
 
 **Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
 
@@ -35,4 +35,7 @@ With all five, it committed in 27 s in both runs, at the second attempt, on a ma
 A dead coordinator of 80,000 ranges is replaced 8 s later than before, though its first attempt's fences lift as early as they did.
 Nodes that get too little CPU for their heartbeats still lose their leases: at a load of 125, before the last two changes, one run of two had not committed in 90 s.
 
-**Tests.** `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.
+**It was called fixed too early.** Two runs in two were too few. Eight more gave three passes: two of three with the builds just after the fix, and one of five with later ones. Five of them ran at once on an otherwise idle machine, each on a core of its own.
+In a failure whose logs we read, the meta range lost its leader again and again, and the job was taken over. At 60,000 ranges the one run failed. So the fix moves the edge, and does not remove it. We did not find whether later changes make it worse.
+
+**Tests.** `TestWiderRewindNeverCommitsOnLittleCPU` is expected to fail. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -168,9 +169,9 @@ func TestElectionsEndOnLittleCPU(t *testing.T) {
 	everyRangeServes("a node had died")
 }
 
-// The nodes take longer to fence every range than a first attempt may last.
-func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
-	const nodes, splits = 5, 30_000
+// rewindOnOneCore puts five nodes on one core, and gives a rewind of all their ranges 90 s to commit.
+func rewindOnOneCore(t *testing.T, splits int) (*site, error) {
+	const nodes = 5
 	if _, err := exec.LookPath("taskset"); err != nil {
 		t.Skip("it needs taskset")
 	}
@@ -195,6 +196,18 @@ func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.ctx, 90*time.Second)
 	defer cancel()
 	_, err = s.client.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good})
+	return s, err
+}
+
+// The nodes can no longer keep their leases, so no attempt is long enough.
+func TestWiderRewindNeverCommitsOnLittleCPU(t *testing.T) {
+	_, err := rewindOnOneCore(t, 60_000)
+	knownbug.Shows(t, "was not seen to commit|did not answer in time", err)
+}
+
+// The nodes take longer to fence every range than a first attempt may last.
+func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
+	s, err := rewindOnOneCore(t, 30_000)
 	s.must(err)
 	s.await(2*time.Minute, func(client.Status) error {
 		left, _, err := s.client.Count(s.ctx, []client.Span{client.All()}, client.AsOfNow)
