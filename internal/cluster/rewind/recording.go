@@ -68,6 +68,9 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 func heldByPreviews(pins []*pb.Pin, job *pb.Job, switched []*pb.Span) (spans []*pb.Span, keepsFrom int64) {
 	keepsFrom = job.To
 	for _, pin := range pins {
+		if pin.Owner != job.User { // who may not be allowed to see those keys
+			continue
+		}
 		if (job.Undoes != 0 || len(job.Leave) > 0) && keys.PinKind(pin.Name) == keys.PreviewPin && pin.At == job.To && len(keys.Subtract(switched, pin.Spans)) == 0 {
 			spans, keepsFrom = append(spans, pin.Spans...), min(keepsFrom, keys.KeptFrom(pin))
 		}

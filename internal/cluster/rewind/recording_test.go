@@ -48,3 +48,13 @@ func TestAJobTakesOverWhatItsPreviewHolds(t *testing.T) {
 		}), "the pins are %v", records.Policy.Pins)
 	})
 }
+
+// A job's user may see all of its pin.
+func TestAJobTakesNoKeysFromAnotherUsersPreview(t *testing.T) {
+	pins := []*pb.Pin{{Name: "preview/roots", Spans: span(0, 3), At: 5, Owner: "root"}}
+	for user, takes := range map[string]bool{"root": true, "ann": false} {
+		if spans, _ := heldByPreviews(pins, &pb.Job{Undoes: 1, To: 5, User: user}, span(0, 1)); (len(spans) > 0) != takes {
+			t.Errorf("a job of %s takes over %v", user, spans)
+		}
+	}
+}
