@@ -17,3 +17,6 @@ Such a preview now holds all that people's pins hold at its time, and keeps as m
 **Tests.** `TestAPreviewHoldsAPinnedRepairThatLeavesKeys`, `TestAPreviewHoldsThePinsThatItSearches`, `TestAPreviewHoldsAPinnedList` and `TestAJobTakesOverWhatItsPreviewHolds`.
 
 **Cost.** Up to three more requests for such a preview, and one at least for every undo's. A released pin's history stays until those previews and their jobs end.
+
+**What a test of the wider hold found.** Past the window each preview of an undo copies the spans of the named pins, and the console keeps the copy for 15 minutes. With 60 pins of 250 keys and 12 previews, a node of 512 MiB peaked at 410 MiB
+in place of 151, and a small `pin add` took 1.6 s in place of 0.1, on a crowded machine. With 280 such pins, or after 8 to 15 copies, a preview held only its own keys, and did not say so. Its undo should then be lost if the named pin is released at the prompt, which was not run.
