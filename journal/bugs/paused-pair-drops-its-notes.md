@@ -1,4 +1,4 @@
-# A paused pair dropped its notes, though its time had leapt
+# A paused pair dropped its notes, though its time had leapt (open in part)
 
 **Found by** an independent model's test of the fixes to dates.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -234,10 +235,10 @@ func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
 
 // writeInAPausedPair cuts off and pauses two replicas of a range, puts one's wall clock right, and has them write.
 // Once they are back, it returns an error if a date from 10 s before the write is accepted.
-func (c *cluster) writeInAPausedPair(mended int, meanwhile func(pair []*machine)) error {
+func (c *cluster) writeInAPausedPair(mended int, meanwhile func(pair []*machine, heal func())) error {
 	c.dateBeforeTrouble()
 	pair := c.replicasOf("a")[:2]
-	heal := c.separate(c.others(pair...), c.others(c.except(pair)...))
+	heal := sync.OnceFunc(c.separate(c.others(pair...), c.others(c.except(pair)...)))
 	c.driver.Sleep(5 * time.Second)
 	c.mislead()
 	mend := c.pauseAndMend(pair, pair[1-mended:][:1])
@@ -247,7 +248,7 @@ func (c *cluster) writeInAPausedPair(mended int, meanwhile func(pair []*machine)
 		c.fail("scenario", "the write is not stamped early")
 	}
 	c.driver.Sleep(3 * time.Second)
-	meanwhile(pair)
+	meanwhile(pair, heal)
 	heal()
 	c.startAll()
 	c.driver.Sleep(5 * time.Second)
@@ -264,7 +265,7 @@ func TestPausedPairWithOneRightClockLeavesADoubt(t *testing.T) {
 	for mended := range 2 {
 		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
-				if err := c.writeInAPausedPair(mended, func([]*machine) {}); err != nil {
+				if err := c.writeInAPausedPair(mended, func([]*machine, func()) {}); err != nil {
 					c.fail("wrong time", "%v", err)
 				}
 			})
@@ -276,7 +277,7 @@ func TestPausedPairWithOneRightClockLeavesADoubt(t *testing.T) {
 func TestPausedPairWithOneRightClockAcceptsDatesMeanwhile(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
 		var err error
-		_ = c.writeInAPausedPair(0, func(pair []*machine) {
+		_ = c.writeInAPausedPair(0, func(pair []*machine, _ func()) {
 			if c.askingFirst(pair[0]).checkDate(c.dateNow()-13_000_000) == nil {
 				err = errors.New("a date from before the write is accepted")
 			}
@@ -288,10 +289,35 @@ func TestPausedPairWithOneRightClockAcceptsDatesMeanwhile(t *testing.T) {
 // No leap is left to show that it was the time that was wrong, and not the one wall clock.
 func TestRestartHidesNoWrongTimeOfAPausedPair(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
-		if err := c.writeInAPausedPair(0, func(pair []*machine) { c.onAll(pair, c.powerOff) }); err != nil {
+		if err := c.writeInAPausedPair(0, func(pair []*machine, _ func()) { c.onAll(pair, c.powerOff) }); err != nil {
 			c.fail("wrong time", "%v", err)
 		}
 	})
+}
+
+// The write is on both disks, and the doubt only on that of the node which acknowledged it.
+func TestPausedPairLosesItsDoubtWithOneNode(t *testing.T) {
+	var mu sync.Mutex
+	var verdict error
+	t.Cleanup(func() { knownbug.Shows(t, "is accepted", verdict) })
+	for off := range 2 { // whichever of them acknowledges it
+		t.Run(fmt.Sprint("node ", off, " stays off"), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				_ = c.writeInAPausedPair(0, func(pair []*machine, heal func()) {
+					date := c.dateNow() - 13_000_000
+					c.onAll(pair, c.powerOff)
+					heal()
+					c.start(pair[1-off])
+					c.driver.Sleep(15 * time.Second)
+					if c.askingFirst(pair[1-off]).checkDate(date) == nil {
+						mu.Lock()
+						defer mu.Unlock()
+						verdict = errors.New("a date from before the write is accepted")
+					}
+				})
+			})
+		})
+	}
 }
 
 // It has written nothing, so its leap does not matter.
