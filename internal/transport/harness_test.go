@@ -124,11 +124,14 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 // route is a network that can be slow, or lose for good the connections that meet a cut.
+//
+// A test that needs a slow route to stay up does not run in parallel. Others' large buffers have the collector
+// hold up every goroutine that allocates, its server's too, which then passes for dead.
 type route struct {
 	address          string
 	cut, keepsFarEnd atomic.Bool
 	bytesPerSec      int
-	dials            atomic.Int64
+	dials, carried   atomic.Int64
 }
 
 func newRoute(t *testing.T, to string, bytesPerSec int) *route {
@@ -177,6 +180,7 @@ func (w *route) carry(from, to net.Conn, lost *atomic.Bool, end func()) {
 			time.Sleep(time.Duration(n) * time.Second / time.Duration(w.bytesPerSec))
 		}
 		if !lost.Load() {
+			w.carried.Add(int64(n))
 			_, _ = to.Write(buf[:n])
 		}
 	}

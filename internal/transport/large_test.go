@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,7 +71,6 @@ func TestLargePacketIsEncodedWithoutACopy(t *testing.T) {
 
 // The route's buffers would take the whole of each long message, were it not for the window.
 func TestShortMessagesPassLongOnes(t *testing.T) {
-	t.Parallel()
 	const size, rate = 4 << 20, 2 << 20
 	_, address := serve(t, plenty, Caller{Handle: echo})
 	w, pool := newRoute(t, address, rate), newPool(t)
@@ -91,30 +91,50 @@ func TestShortMessagesPassLongOnes(t *testing.T) {
 	}
 }
 
+// A client waits for an answer that has begun in time, so it gets its answer late. A node does not, and gets its at once.
 func TestCallsThatTimeOutAreNotCarriedOn(t *testing.T) {
-	t.Parallel()
-	memory, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		if key := req.GetGet().Keys[0]; string(key) == "long answer" {
-			// Under the race detector this takes so long that the reader, if it did it, would pass for dead.
-			go func(id uint64) { done(valueResponse(id, make([]byte, 16<<20))) }(req.Id)
-		} else {
-			echo(req, done)
-		}
-	}})
-	w, pool := newRoute(t, address, 1<<19), newPool(t)
-	answered(t, pool, w.address, get([]byte("k")))
-	for _, key := range [][]byte{make([]byte, maxUnasked/2), make([]byte, 16<<20), []byte("long answer")} {
-		req := get(key)
-		req.TimeoutMs = 200
-		wantCode(t, do(pool, w.address, req), pb.Code_INTERRUPTED)
+	const long = 16 << 20
+	for name, node := range map[string]bool{"client": false, "node": true} {
+		t.Run(name, func(t *testing.T) {
+			mayAnswer, queued := make(chan struct{}), make(chan struct{})
+			letAnswer := sync.OnceFunc(func() { close(mayAnswer) })
+			memory, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+				if key := req.GetGet().Keys[0]; string(key) != "long answer" {
+					echo(req, done)
+					return
+				}
+				// Under the race detector this takes so long that the reader, if it did it, would pass for dead.
+				go func(id uint64) {
+					<-mayAnswer
+					done(valueResponse(id, make([]byte, long)))
+					close(queued)
+				}(req.Id)
+			}})
+			w, pool := newRoute(t, address, 1<<19), NewPool(Config{Node: node})
+			t.Cleanup(pool.Close)
+			answered(t, pool, w.address, get([]byte("k")))
+			if node {
+				letAnswer()
+			}
+			for _, key := range [][]byte{[]byte("long answer"), make([]byte, maxUnasked/2), make([]byte, long)} {
+				req := get(key)
+				req.TimeoutMs = 200
+				wantCode(t, do(pool, w.address, req), pb.Code_INTERRUPTED)
+			}
+			letAnswer()
+			<-queued
+			// Those would take a minute, and this is behind them both ways.
+			req := get(make([]byte, maxFrame))
+			req.TimeoutMs = 15_000
+			if resp := do(pool, w.address, req); resp.Error != nil || w.dials.Load() != 1 {
+				t.Errorf("the next long call ended with %v, after %d dials", resp.Error, w.dials.Load())
+			}
+			if carried := w.carried.Load(); carried > long/4 {
+				t.Errorf("the link carried %d KiB", carried>>10)
+			}
+			eventually(t, "all memory is given back", func() bool { return memory.Held() == 0 })
+		})
 	}
-	// Those would take a minute, and this is behind them both ways.
-	req := get(make([]byte, maxFrame))
-	req.TimeoutMs = 15_000
-	if resp := do(pool, w.address, req); resp.Error != nil || w.dials.Load() != 1 {
-		t.Errorf("the next long call ended with %v, after %d dials", resp.Error, w.dials.Load())
-	}
-	eventually(t, "all memory is given back", func() bool { return memory.Held() == 0 })
 }
 
 func TestWindowFollowsTheNetwork(t *testing.T) {

@@ -383,7 +383,7 @@ func (p *peer) takeOverdue(at time.Duration) (overdue []call) {
 	p.soonest = never
 	for id, c := range p.calls {
 		if c.expires <= at {
-			c.expires = at + p.reprieve(&c, at)
+			c.expires = at + p.reprieve(id, &c, at)
 			p.calls[id] = c
 		}
 		if c.expires <= at {

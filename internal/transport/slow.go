@@ -13,6 +13,7 @@ import (
 // A call's timeout is for the node's work. On a slow link a long message can take longer than that to cross,
 // or to wait behind others, and trying again would only start it again. So while a client's connection keeps moving:
 //
+//   - an answer that has begun may finish;
 //   - a read is not charged for the time in which answers arrive, until they are those of much later calls;
 //   - a long write's time starts when it has been sent, and it is dated then, provided that its caller still waits.
 
@@ -43,7 +44,7 @@ func (p *peer) watchMotion(at time.Duration) {
 }
 
 // reprieve returns how much longer a call whose time is up may take. It needs mu.
-func (p *peer) reprieve(c *call, at time.Duration) (more time.Duration) {
+func (p *peer) reprieve(id uint64, c *call, at time.Duration) (more time.Duration) {
 	m := &p.motion
 	if c.read && m.latest <= c.began+c.timeout {
 		more, c.receiving = m.receiving-c.receiving, m.receiving
@@ -54,6 +55,9 @@ func (p *peer) reprieve(c *call, at time.Duration) (more time.Duration) {
 		} else if at-m.moved < stuckAfter {
 			more = stuckAfter
 		}
+	}
+	if !p.pool.config.Node && p.conn.in.arriving.Load() == id && at-m.moved < stuckAfter {
+		more = max(more, stuckAfter)
 	}
 	return more
 }

@@ -11,7 +11,7 @@ import (
 
 const slowLink = 1 << 20 // bytes a second
 
-// connect waits for a connection, since one made while all the tests start at once may be taken for a dead node's.
+// connect waits for a connection, since a slow one may be taken for a dead node's.
 func connect(t *testing.T, pool *Pool, address string) {
 	t.Helper()
 	for began := time.Now(); ; time.Sleep(redialAfter) {
@@ -25,7 +25,6 @@ func connect(t *testing.T, pool *Pool, address string) {
 }
 
 func TestAnswersThatKeepArrivingDoNotTimeOut(t *testing.T) {
-	t.Parallel()
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
 		switch string(req.GetGet().Keys[0]) {
 		case "hello":
@@ -62,8 +61,23 @@ func TestAnswersThatKeepArrivingDoNotTimeOut(t *testing.T) {
 	}
 }
 
+func TestAnyAnswerThatHasBegunMayFinish(t *testing.T) {
+	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+		resp := &pb.Response{Id: req.Id}
+		if req.GetPreviewRewind() != nil {
+			resp.Result = &pb.Response_Preview{Preview: &pb.PreviewResult{Page: &pb.PageResult{Resume: make([]byte, 4*slowLink)}}}
+		}
+		done(resp)
+	}})
+	link, pool := newRoute(t, address, slowLink), newPool(t)
+	connect(t, pool, link.address)
+	resp := do(pool, link.address, &pb.Request{TimeoutMs: 2000, Op: &pb.Request_PreviewRewind{PreviewRewind: new(pb.PreviewRewind)}})
+	if size := len(resp.GetPreview().GetPage().GetResume()); size != 4*slowLink {
+		t.Errorf("got %d bytes, and the error %v", size, resp.Error)
+	}
+}
+
 func TestALongWriteIsTimedAndDatedFromItsEnd(t *testing.T) {
-	t.Parallel()
 	served := make(chan *pb.Request, 2)
 	_, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
 		if req.GetTxn() != nil {

@@ -92,7 +92,7 @@ func (p *Pool) Close() { p.close(errClosed) }
 // A failure is a response: INTERRUPTED if the node may have got the request, and any other code if
 // it surely has not. A call fails within a tick of req.TimeoutMs, or about 400 ms after its peer
 // falls silent; new calls to that peer then fail at once until it is heard again.
-// A client's read has longer while answers keep arriving over a slow link.
+// A client's call has longer while its answer keeps arriving over a slow link, and a read while any answer does.
 func (p *Pool) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	p.Upload(address, req, nil, done)
 }
