@@ -16,9 +16,10 @@ const Forms = `a timestamp (microseconds), now, 2027-01-05T14:01:00Z, "2027-01-0
 func IsNow(s string) bool { return strings.EqualFold(strings.TrimSpace(s), "now") }
 
 // IsDated reports whether s names a time by a clock on the wall, and not by the cluster's own.
+// It goes by the form alone, since what one zone refuses another accepts.
 func IsDated(s string) bool {
-	_, err := parseCalendar(strings.Join(strings.Fields(s), " "), time.Now().UTC())
-	return err == nil
+	_, is := readCalendar(strings.Join(strings.Fields(s), " "))
+	return is
 }
 
 // IsAge reports whether s counts back from the present.
@@ -85,7 +86,14 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 	return parseCalendar(s, now)
 }
 
-func parseCalendar(s string, now time.Time) (time.Time, error) {
+// calendarTime is a date or a time of day as it was typed.
+type calendarTime struct {
+	wall    time.Time      // as if in UTC
+	zone    *time.Location // nil if it has none
+	hasDate bool
+}
+
+func readCalendar(s string) (calendarTime, bool) {
 	upper := strings.Replace(strings.Replace(strings.ToUpper(s), "UTC", "Z", 1), "T", " ", 1)
 	for _, date := range []string{"2006-01-02 ", ""} {
 		for _, clock := range []string{"15:04:05", "15:04"} {
@@ -95,21 +103,30 @@ func parseCalendar(s string, now time.Time) (time.Time, error) {
 					continue
 				}
 				_, offset := t.Zone()
+				c := calendarTime{wall: t.UTC().Add(time.Duration(offset) * time.Second), hasDate: date != ""}
 				if zone != "" {
-					now = now.In(time.FixedZone("", offset))
+					c.zone = time.FixedZone("", offset)
 				}
-				wall := t.UTC().Add(time.Duration(offset) * time.Second)
-				if date == "" {
-					return mostRecent(wall, now)
-				}
-				return only(wall, now.Location())
+				return c, true
 			}
 		}
 	}
-	if day, err := time.Parse(time.DateOnly, s); err == nil {
-		return only(day, now.Location())
+	day, err := time.Parse(time.DateOnly, s)
+	return calendarTime{wall: day, hasDate: true}, err == nil
+}
+
+func parseCalendar(s string, now time.Time) (time.Time, error) {
+	c, ok := readCalendar(s)
+	if !ok {
+		return now, fmt.Errorf("%q is not a time; type %s", s, Forms)
 	}
-	return now, fmt.Errorf("%q is not a time; type %s", s, Forms)
+	if c.zone != nil {
+		now = now.In(c.zone)
+	}
+	if !c.hasDate {
+		return mostRecent(c.wall, now)
+	}
+	return only(c.wall, now.Location())
 }
 
 // nearFuture is how far ahead a time of day may well mean today, from a fast watch or from rounding up.

@@ -129,3 +129,18 @@ func TestLocalReadsTZ(t *testing.T) {
 		}
 	}
 }
+
+// One of these is about to come in UTC, whenever the test runs.
+func TestEveryTimeOfDayIsDated(t *testing.T) {
+	for minute := range 24 * 60 {
+		typed := time.Unix(int64(minute)*60, 0).UTC().Format("15:04")
+		if !IsDated(typed) || !IsDated(typed+"Z") || !IsLocal(typed) || IsLocal(typed+"Z") {
+			t.Errorf("%s: dated %v and local %v; with a zone %v and %v", typed, IsDated(typed), IsLocal(typed), IsDated(typed+"Z"), IsLocal(typed+"Z"))
+		}
+	}
+	for _, typed := range []string{"", "now", "-5m", "5m ago", "1799157660000000", "25:00"} {
+		if IsDated(typed) || IsLocal(typed) {
+			t.Errorf("%q is taken for a date", typed)
+		}
+	}
+}

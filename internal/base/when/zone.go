@@ -69,8 +69,6 @@ func ruleZone(rule string) *time.Location {
 
 // IsLocal reports whether s names a time whose meaning depends on the zone that it is read in.
 func IsLocal(s string) bool {
-	now := time.Now()
-	here, _ := Parse(s, now.UTC())
-	there, _ := Parse(s, now.In(time.FixedZone("", 3600)))
-	return here != there
+	c, is := readCalendar(strings.Join(strings.Fields(s), " "))
+	return is && c.zone == nil
 }
