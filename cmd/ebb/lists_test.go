@@ -53,6 +53,27 @@ func TestStrayMarksWidenNoRange(t *testing.T) {
 	s.run("ebb scan --all --count").prints("0\n")
 }
 
+func TestASpreadsheetsOtherCellsWidenNoRange(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows", "key,value\nx,1\n\"y,1\",2\n\"y,2\",3\n")
+	rewind := s.run("ebb import rows").suggested("ebb rewind")
+	s.run("ebb put z:1 4")
+	for _, saved := range []string{"w..x,", "w..x,,\r", "w..x;", "w..x ,", "w..x,a note", "..x; a note", "y,1..y,2;"} {
+		s.write("spans", "range "+saved+"\n")
+		s.exits(2, "ebb scan --spans-from spans").says("line 1", "second cell")
+	}
+	for line, keys := range map[string]string{
+		`range w.."x,"`: "x\n", "range y,1..y,2": "y,1\n", "range z:0..z;": "z:1\n", "prefix y,": "y,1\ny,2\n", "key y,2": "y,2\n",
+	} {
+		s.write("spans", line+"\n")
+		s.run("ebb scan --spans-from spans --keys-only").prints(keys)
+	}
+	s.run("ebb scan --range w..x, --keys-only").prints("x\n")
+	s.run("%s --yes", rewind)
+	s.run("ebb scan --all --keys-only").prints("z:1\n")
+}
+
 func TestJoinedFilesLoseNoKeyInSilence(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)

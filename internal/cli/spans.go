@@ -96,10 +96,14 @@ var spanKinds = []string{"prefix", "range", "key"}
 
 // parseSpanLine reads what view.Span shows.
 func parseSpanLine(line string) (client.Span, error) {
-	if kind, arg, _ := strings.Cut(line, " "); slices.Contains(spanKinds, kind) {
+	switch kind, arg, _ := strings.Cut(line, " "); {
+	case !slices.Contains(spanKinds, kind):
+		return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
+	case kind == "range" && view.EndsInCells(arg):
+		return client.Span{}, errors.New(`the comma or semicolon may start a second cell; save only the column of spans, or if it is part of the key write range START.."END"`)
+	default:
 		return view.ParseSpan(kind, arg, true)
 	}
-	return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
 }
 
 // spanArgs returns the flags that name spans on a command line.

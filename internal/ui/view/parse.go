@@ -67,6 +67,18 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 	return span, nil
 }
 
+// EndsInCells reports whether the START..END in a file's line could also be a shorter range, and then more cells of a spreadsheet's row.
+func EndsInCells(arg string) bool {
+	for _, separator := range []string{",", ";"} {
+		if cell, _, found := strings.Cut(arg, separator); found {
+			if _, err := parseRange(strings.TrimSpace(cell), true); err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // parseBound refuses stray marks that would be read as part of a key. They sort far from letters, so the range would be far wider than meant.
 func parseBound(quoted bool, s string) ([]byte, error) {
 	if mark := strayMark(s); mark != "" && (!quoted || s[0] != '"') {

@@ -29,7 +29,13 @@ func SpanWords(s client.Span) (kind, arg string) {
 }
 
 // Range shows a span as START..END.
-func Range(s client.Span) string { return showBound(s.Start) + ".." + showBound(s.End) }
+func Range(s client.Span) string {
+	start, end := showBound(s.Start), showBound(s.End)
+	if EndsInCells(start + ".." + end) {
+		end = strconv.Quote(string(s.End))
+	}
+	return start + ".." + end
+}
 
 func showBound(key []byte) string {
 	switch {
