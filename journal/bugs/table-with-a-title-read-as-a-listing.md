@@ -27,6 +27,6 @@ A test of that fix in turn put a tab before a bound, as a cell cut from a table 
 
 **Nor the third.** An independent model's test of the commands pasted a colour code before a bound, and every key below the range was rewound. I had counted format characters as invisible, and not control characters.
 A space or a carriage return at a bound's end moved it by one key. All are now refused. So is a line that starts with a byte order mark, as where two files were joined: its key had matched nothing, in silence
-(`TestJoinedFilesLoseNoKeyInSilence`). Commas after a bound are left as part of it. They can be seen, the preview repeats them, and keys do end in commas and semicolons.
+(`TestJoinedFilesLoseNoKeyInSilence`). Commas after a bound were [another such mark](spreadsheet-cells-widen-a-range.md).
 A test of that fix found characters that show nothing and are neither, such as the selector after an emoji. Those that Unicode calls ignorable, and the blank of Braille, are now refused too.
 Bytes that are not UTF-8 stay allowed on the command line, since `a\xff` is a usual end of a range, and the preview shows them escaped.
