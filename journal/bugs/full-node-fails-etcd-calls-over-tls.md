@@ -8,6 +8,7 @@
 
 **Fix.** A node with no seat for an etcd client hangs up before the greeting, so the client backs off and uses the others. As the last seat goes, it also hangs up on those that it has greeted and that have yet to log in.
 
-**What is left.** A first call that is on its way as the last seat goes still fails.
+**What is left.** A first call that is on its way as the last seat goes still fails, with nothing written. Seating every greeted client would pass the bound on memory by half.
+A GOAWAY that names no stream would have gRPC send the call elsewhere, but its server sends none such for one connection. Writing one behind its back, and closing slowly enough for it to arrive, was not tried.
 
-**Test.** `TestFullNodeKeepsNoEtcdClientWaiting`.
+**Test.** `TestFullNodeKeepsNoEtcdClientWaiting`. `TestFirstEtcdCallFailsAsTheLastSeatGoes` is expected to fail.

@@ -27,5 +27,8 @@ A large attempt that is stuck may hold its locks for 2 s a MiB, and up to eight 
 
 **What is left.** A saturated link still makes its sender look slow. It hands its leaderships over, which can waste a try.
 
+And the keys of a part that is prepared stay locked while the rest is copied, so a get of one can time out on a sound cluster (`TestGetTimesOutBehindALargeTransactionOnASlowLink` is expected to fail).
+Other keys and reads from before the transaction are served. Letting a reader abort the attempt would bring this bug back. Letting it raise the commit's timestamp at the anchor would not, but changes the commit protocol, and was not tried.
+
 **Tests.** `TestLargeTransactionAcrossRangesCommitsOverSlowLinks` needs root and `-tags long`. `TestLargeTryIsRenewedOnlyWhileItsSenderWaits`, `TestRenewalIsDatedByItsOrigin`,
-`TestLateRefusalEndsTheRenewalOfATry` and `TestRenewalRaisesOnlyTheDateOfItsOwnTry` keep the bounds. The simulator's transactions are too small to be renewed.
+`TestLateRefusalEndsTheRenewalOfATry` and `TestRenewalRaisesOnlyTheDateOfItsOwnTry` keep the bounds. The transactions of the simulator's seeds are too small to be renewed.

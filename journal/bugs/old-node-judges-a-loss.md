@@ -16,4 +16,5 @@
 
 **Cost.** One more round trip. The new `ebb` gives no node up until one is upgraded, and says so at its timeout. The old `ebb` may still reach an old node, which judges as that release does.
 
-**Test.** `TestOnlyAnUpgradedNodeJudgesALoss`, with real nodes of that release.
+**Test.** `TestOnlyAnUpgradedNodeJudgesALoss`, with real nodes of that release. `TestOldCommandSkipsTheNewChecksAtAnOldNode` is expected to fail, for a loss and for `users remove`.
+No fix is possible there, since no code of this build takes part.

@@ -9,7 +9,8 @@
 **Fix.** For a loss that abandons ranges, the client greets the relay too, and passes over a node behind an old one (`route/judges.go`). So any upgraded node that it reaches takes the request.
 
 **What remains.** An old relay cannot carry the field. If the client reaches no upgraded node, the command fails at its timeout, and says to upgrade one that it reaches.
+Hiding the choice in a field that the relay knows was not tried: it would be a second wire form for good, to spare one restart that the upgrade needs anyway.
 
 **Cost.** One more round trip, when such a loss is relayed.
 
-**Test.** `TestAnOldRelayIsNotAskedToAbandonRanges`.
+**Test.** `TestAnOldRelayIsNotAskedToAbandonRanges`. `TestRangesCannotBeAbandonedThroughAnOldRelay` is expected to fail.

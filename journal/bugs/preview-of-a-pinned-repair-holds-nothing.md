@@ -19,4 +19,16 @@ Such a preview now holds all that people's pins hold at its time, and keeps as m
 **Cost.** Up to three more requests for such a preview, and one at least for every undo's. A released pin's history stays until those previews and their jobs end.
 
 **What a test of the wider hold found.** Past the window each preview of an undo copies the spans of the named pins, and the console keeps the copy for 15 minutes. With 60 pins of 250 keys and 12 previews, a node of 512 MiB peaked at 410 MiB
-in place of 151, and a small `pin add` took 1.6 s in place of 0.1, on a crowded machine. With 280 such pins, or after 8 to 15 copies, a preview held only its own keys, and did not say so. Its undo should then be lost if the named pin is released at the prompt, which was not run.
+in place of 151, and a small `pin add` took 1.6 s in place of 0.1, on a crowded machine. With 280 such pins, or after 8 to 15 copies, a preview held only its own keys, and did not say so.
+
+**What is left.** Its undo is then refused for good, unless it may cut, if the named pin is released at the prompt. `TestPreviewLosesItsUndoOncePinsFillTheirRoom` is expected to fail: 32 pins take 2 MiB,
+and the fourth copy passes the 8 MiB that [all pins may take](pins-stall-nodes.md). The undo passes with no earlier preview, with twice the room, or if the pin stays.
+My first test showed it under only some seeds: the undo also passes if its job runs on the node that still keeps the preview's plan. So the test restarts the nodes. None of these was built:
+
+| Option | Why not |
+|---|---|
+| More room for previews | It only moves the limit, which keeps the meta range's leader alive. |
+| Widen the copy | It would claim keys whose history has gone. |
+| Refuse the preview | Other tenants' pins would then stop an undo whose own pin nobody means to release. |
+| Copy only the pins that meet the undo's keys | The rest of a transaction may be under another pin, and one such pin can be too large. |
+| Have the preview name the pins, and keep a released one while it is named | That removes the cause. It is a new stored form, and changes what every reader of pins goes by. |

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
@@ -108,6 +109,67 @@ func TestFullNodeKeepsNoEtcdClientWaiting(t *testing.T) {
 	}
 }
 
+// farLink is a connection on which, once far is set, all that is written is still on its way when the other end hangs up.
+type farLink struct {
+	net.Conn
+	far     *atomic.Bool
+	setsOff func()
+}
+
+// farCall is the size of a call that can be told from gRPC's own frames.
+const farCall = 512
+
+func (l farLink) Write(data []byte) (int, error) {
+	if !l.far.Load() {
+		return l.Conn.Write(data)
+	}
+	if len(data) > farCall {
+		l.setsOff()
+	}
+	return len(data), nil
+}
+
+// Were the client told that its call was never read, gRPC would dial again and send it to the node that has room.
+func TestFirstEtcdCallFailsAsTheLastSeatGoes(t *testing.T) {
+	ours := issue(t)
+	full, other := startFront(t, ours.certs), startFront(t, ours.certs)
+	full.port.seats.mu.Lock()
+	full.port.seats.rpcLimit = 1
+	full.port.seats.mu.Unlock()
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "token", "reader"), time.Minute)
+	defer cancel()
+	put := func(conn *grpc.ClientConn) error {
+		_, err := etcd.NewKVClient(conn).Put(ctx, &etcd.PutRequest{Key: []byte("a/1"), Value: make([]byte, farCall)})
+		if errors.Is(err, rpctypes.ErrGRPCNoLeader) { // the stub has joined no cluster, which the service says once the caller has its seat
+			return nil
+		}
+		return err
+	}
+	onItsWay, setsOff := context.WithCancel(ctx)
+	defer setsOff()
+	var dialled, far atomic.Bool
+	early := dialRPC(t, full.address, ours.client, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+		if dialled.Swap(true) {
+			return net.Dial("tcp", other.address)
+		}
+		conn, err := net.Dial("tcp", full.address)
+		return farLink{conn, &far, setsOff}, err
+	}))
+	for state := connectivity.Idle; state != connectivity.Ready; state = early.GetState() {
+		if early.Connect(); !early.WaitForStateChange(ctx, state) {
+			t.Fatal("the first client cannot connect")
+		}
+	}
+	far.Store(true)
+	verdict := make(chan error, 1)
+	go func() { verdict <- put(early) }()
+	<-onItsWay.Done()
+	if err := put(dialRPC(t, full.address, ours.client)); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "code = Unavailable", <-verdict)
+}
+
 func TestIdleStrangersAreFewAndKeepNobodyOut(t *testing.T) {
 	ours := issue(t)
 	f := startFront(t, ours.certs)
@@ -140,8 +202,8 @@ func TestAProbeDoesNotKeepItsConnection(t *testing.T) {
 	}
 }
 
-func dialRPC(t *testing.T, address string, config *tls.Config) *grpc.ClientConn {
-	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config))))
+func dialRPC(t *testing.T, address string, config *tls.Config, opts ...grpc.DialOption) *grpc.ClientConn {
+	conn := must(grpc.NewClient(address, append(opts, grpc.WithTransportCredentials(credentials.NewTLS(config)))...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
