@@ -27,6 +27,8 @@ type format1 struct {
 	// checked says that the search has ended without a doubt. Later writes can then only keep a deletion that was to go.
 	checked bool
 	doubt   *pb.Error
+	// covers says that an undo concerns a rewind of format 1 and writes beneath it. Any later write may then bring a doubt.
+	covers bool
 	// revived counts the keys whose deletion of format 1 is taken back. A preview warns of them, since a span delete
 	// that found no key at all has left no trace. going has the later deletions in their gaps.
 	revived uint64
@@ -42,26 +44,33 @@ var errMixedBuilds = pb.Errorf(pb.Code_REFUSED, "it concerns writes of the first
 // Format1Doubt returns the refusal that is owed to what disk format 1 did not record, or nil.
 func (p *Plan) Format1Doubt() *pb.Error { return p.doubt }
 
-// checkFormat1 sets doubt, once the transactions have been counted. Only the reading before the first fence needs the ranges.
+// checkFormat1 sets doubt, once the transactions have been counted. As a rule, only the first reading needs the ranges.
 func (p *Plan) checkFormat1(ctx context.Context) error {
-	if p.Rule.GetFilter().Empty() || p.census.totals().uncounted.last == 0 {
+	p.doubt = nil
+	if !p.Rule.Selective() || p.census.totals().uncounted.last == 0 {
 		return nil
+	}
+	search := p.searchFormat1
+	if p.Rule.Undoes != 0 {
+		if p.exceptions.count() == 0 || p.Rule.Dependents == pb.Rule_CUT { // then each rewind's versions go with what they cover
+			return nil
+		}
+		search = p.searchExposures
 	}
 	// A node of the second release takes the search's questions for others, and so finds nothing.
 	if p.env.Policy != nil && p.env.version() < pb.Version3 && p.Rule.Dependents != pb.Rule_CUT {
 		p.doubt = errMixedBuilds
 		return nil
 	}
-	p.doubt = nil
 	if !p.checked {
-		p.revived, p.going = 0, p.going[:0]
-		switch err := p.searchFormat1(ctx); {
+		p.revived, p.going, p.covers = 0, p.going[:0], false
+		switch err := search(ctx); {
 		case pb.Is(err, pb.Code_REFUSED):
 			p.doubt = pb.AsError(err)
 		case err != nil:
 			return err
 		}
-		p.checked = p.doubt == nil
+		p.checked = p.doubt == nil && !p.covers
 	}
 	if p.doubt == nil && slices.ContainsFunc(p.going, func(t transaction) bool { return !p.takesBack(t) }) {
 		p.doubt = errSpanDelete
@@ -77,6 +86,19 @@ func (p *Plan) takesBack(t transaction) bool {
 		}
 	}
 	return false
+}
+
+// searchExposures has the ranges check an undo's keys (see chain.Format1Exposure).
+func (p *Plan) searchExposures(ctx context.Context) error {
+	concerned, excepted := p.atlases()
+	return p.askAll(ctx, concerned.stretches(p.Spans, len(p.parts)), func(_ int, stretch *pb.Span) *pb.PlanQuery {
+		q := p.ask(excepted.within(stretch), nil)
+		q.Format1 = pb.PlanQuery_REVIVALS
+		return q
+	}, func(page *pb.PageResult) error {
+		p.covers = p.covers || page.Count > 0
+		return nil
+	})
 }
 
 func (p *Plan) searchFormat1(ctx context.Context) error {

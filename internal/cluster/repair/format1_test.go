@@ -139,3 +139,49 @@ func TestSpanDeleteOfFormat1ThatFoundNoKeyHoldsNothing(t *testing.T) {
 	}
 	knownbug.Shows(t, "^the erased key", verdict)
 }
+
+func TestUndoBringsBackNothingThatARewindOfFormat1Repaired(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		dependents pb.Rule_Dependents
+		// since has the keys that are written after the rewind, each before a round of the undo's plan.
+		since   []string
+		refused bool
+		after   string
+	}{
+		{"nothing is written", pb.Rule_KEEP, nil, false, "good good 1"},
+		{"another key is written", pb.Rule_KEEP, []string{"other"}, false, "good good paid"},
+		{"a repaired key is written", pb.Rule_KEEP, []string{"z"}, true, ""},
+		{"a repaired key is written late", pb.Rule_KEEP, []string{"other", "z"}, true, ""},
+		{"cutting decides each key", pb.Rule_CUT, []string{"z"}, false, "good paid 1"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStore(t, "m")
+			s.commitFormat1("", "a=draft", "z=draft")
+			to := s.now
+			for _, w := range []string{"a=good", "z=good", "a=bad", "z=bad", "other=1"} {
+				s.commitFormat1("", w)
+			}
+			s.commitFormat1("rewind:7", "a=good", "z=good")
+			s.apply(8, Spec{Spans: everything, To: to, Rule: &pb.Rule{}})
+			undo := undoOf(s.now)
+			undo.Rule.Dependents = c.dependents
+			p := NewPreview(s.plan(to, c.dependents).env, undo)
+			s.now++
+			s.round(p, 9)
+			for _, key := range c.since {
+				s.commit("", put(key, "paid"))
+				s.round(p, 9)
+			}
+			if refusal := p.Refusal(nil); (refusal != nil) != c.refused || c.refused && !strings.Contains(refusal.Message, "rewind 7 was made before") {
+				t.Fatalf("the refusal is %v", refusal)
+			} else if c.refused {
+				return
+			}
+			s.mark(p, 9)
+			if got := s.get("a") + " " + s.get("z") + " " + s.get("other"); got != c.after {
+				t.Errorf("the keys hold %q, want %q", got, c.after)
+			}
+		})
+	}
+}

@@ -42,6 +42,27 @@ func (c *Chain) Format1Doubt() (doubt *pb.Error) {
 	return doubt
 }
 
+// Format1Exposure returns why an undo that keeps transactions whole cannot be sure of the key, or nil. The undone rewind may have
+// switched a version of an earlier one together with the writes that this had taken back. If the version is to be off,
+// nothing says which of those should be on. covers reports whether the key has such a version, whatever becomes of it.
+func (c *Chain) Format1Exposure() (covers bool, doubt *pb.Error) {
+	concerned, on := false, false
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		if !w.Role.Open() {
+			continue
+		}
+		if id, ok := strings.CutPrefix(w.By.Tag, pb.RewindTagPrefix); ok && w.Count == Unknown && concerned {
+			if covers = true; on && w.On == w.Flips {
+				doubt = pb.Errorf(pb.Code_REFUSED, "rewind %s was made before Ebb recorded which writes a rewind takes back, and some of its keys have changed since, "+
+					"so the undo could bring back what it repaired: let the undo cut transactions, which decides each key by itself", id)
+			}
+		}
+		concerned, on = true, on || w.On != w.Flips
+	}
+	return covers, doubt
+}
+
 // Format1Revival returns the first deletion of format 1 that a rewind takes back, if the key exists afterwards, or else nil.
 // A span delete may have passed over the key since then, and left no trace in it.
 func (c *Chain) Format1Revival() *Write {

@@ -25,6 +25,13 @@ func (p *page) revivals(q *pb.PlanQuery) error {
 			return false
 		}
 		writes := r.decide(c)
+		if q.Rule.GetUndoes() != 0 {
+			var covers bool
+			if covers, doubt = writes.Format1Exposure(); covers {
+				p.result.Count++
+			}
+			return doubt == nil
+		}
 		if q.Rule.GetDependents() != pb.Rule_CUT {
 			doubt = writes.Format1Doubt()
 		}
