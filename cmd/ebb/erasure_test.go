@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
@@ -30,6 +31,30 @@ func TestUndoHeedsALaterRewindOfASpanDelete(t *testing.T) {
 	}
 }
 
-func TestUndoOverlooksASpanDeleteThatFoundNoKey(t *testing.T) {
-	knownbug.Shows(t, "is back without its span delete", halvesAnErasure(t, false))
+func TestUndoHeedsALaterRewindOfASpanDeleteThatFoundNoKey(t *testing.T) {
+	if err := halvesAnErasure(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRepairIsRefusedForASpanDeleteOutsideItsSpans(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb split d; ebb txn --tag bad put erased/cart yes del-prefix cart/")
+	s.exits(2, "ebb rewind --prefix erased/ --only-tag bad --yes").says("also wrote outside the spans", "--prefix cart/")
+	s.run("ebb rewind --prefix erased/ --only-tag bad --leave cart/ --dry-run")
+	s.run("ebb rewind --prefix erased/ --prefix cart/ --only-tag bad --yes; ebb scan --prefix erased/").says("the one chosen transaction", "0 keys")
+}
+
+func TestPlainPreviewCountsNoCutOfASpanDeleteThatFoundNoKey(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put cart/1 secret")
+	before := s.now()
+	s.run("ebb del cart/1; ebb txn put erased/cart yes del-prefix cart/")
+	var verdict error
+	if r := s.run("ebb rewind --prefix cart/ --to %s --dry-run", before); !strings.Contains(r.stdout+r.stderr, "only in part") {
+		verdict = errors.New("the preview names no cut")
+	}
+	knownbug.Shows(t, "names no cut", verdict)
 }

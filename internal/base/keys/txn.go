@@ -49,6 +49,22 @@ func Branch(t *pb.Txn, succeeded bool) []*pb.Write {
 // DeletesSpan reports whether a write names a span, and not one key.
 func DeletesSpan(w *pb.Write) bool { return w.Kind == pb.Write_DELETE_SPAN }
 
+// Erased returns the set of the keys that a branch deletes by its spans. That leaves out those that it writes by name.
+func Erased(branch []*pb.Write) []*pb.Span {
+	if !slices.ContainsFunc(branch, DeletesSpan) {
+		return nil
+	}
+	var doomed, written []*pb.Span
+	for _, w := range branch {
+		if DeletesSpan(w) {
+			doomed = append(doomed, OfWrite(w))
+		} else {
+			written = append(written, OfWrite(w))
+		}
+	}
+	return Subtract(Normalize(doomed), Normalize(written))
+}
+
 // WritesKey reports whether a branch puts, deletes or adds to a key by name.
 func WritesKey(branch []*pb.Write, key []byte) bool {
 	return slices.ContainsFunc(branch, func(w *pb.Write) bool { return !DeletesSpan(w) && bytes.Equal(w.Key, key) })

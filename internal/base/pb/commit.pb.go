@@ -743,6 +743,9 @@ type Commit struct {
 	// What each branch does in the prepared spans, without the sums.
 	PreparedThen      *Effect `protobuf:"bytes,11,opt,name=prepared_then,json=preparedThen,proto3" json:"prepared_then,omitempty"`
 	PreparedOtherwise *Effect `protobuf:"bytes,12,opt,name=prepared_otherwise,json=preparedOtherwise,proto3" json:"prepared_otherwise,omitempty"`
+	// Outcome.span_sum of each branch.
+	ThenSpanSum      uint32 `protobuf:"fixed32,13,opt,name=then_span_sum,json=thenSpanSum,proto3" json:"then_span_sum,omitempty"`
+	OtherwiseSpanSum uint32 `protobuf:"fixed32,14,opt,name=otherwise_span_sum,json=otherwiseSpanSum,proto3" json:"otherwise_span_sum,omitempty"`
 	// Set instead of txn and what describes it.
 	Group         *Group `protobuf:"bytes,15,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -863,6 +866,20 @@ func (x *Commit) GetPreparedOtherwise() *Effect {
 	return nil
 }
 
+func (x *Commit) GetThenSpanSum() uint32 {
+	if x != nil {
+		return x.ThenSpanSum
+	}
+	return 0
+}
+
+func (x *Commit) GetOtherwiseSpanSum() uint32 {
+	if x != nil {
+		return x.OtherwiseSpanSum
+	}
+	return 0
+}
+
 func (x *Commit) GetGroup() *Group {
 	if x != nil {
 		return x.Group
@@ -939,7 +956,9 @@ type Outcome struct {
 	// How many versions it writes in all ranges. Disk format 1 leaves it 0.
 	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// For a group, each member's, which is empty if it wrote nothing. The group's at is above theirs.
-	Members       []*Outcome `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Outcome `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// The sum of the spans that it deletes in all ranges: see keys.Sum. It is 0 below cluster version 3.
+	SpanSum       uint32 `protobuf:"fixed32,5,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1019,13 @@ func (x *Outcome) GetMembers() []*Outcome {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Outcome) GetSpanSum() uint32 {
+	if x != nil {
+		return x.SpanSum
+	}
+	return 0
 }
 
 // Decision is an attempt's outcome, kept by the range that holds the anchor.
@@ -1537,7 +1563,7 @@ const file_commit_proto_rawDesc = "" +
 	"\x06Effect\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x12R\x04sums\x12#\n" +
-	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\"\xf0\x03\n" +
+	"\x05error\x18\x03 \x01(\v2\r.ebb.v1.ErrorR\x05error\"\xc2\x04\n" +
 	"\x06Commit\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x1d\n" +
 	"\x03txn\x18\x02 \x01(\v2\v.ebb.v1.TxnR\x03txn\x12\x16\n" +
@@ -1552,17 +1578,20 @@ const file_commit_proto_rawDesc = "" +
 	"\tfail_fast\x18\n" +
 	" \x01(\bR\bfailFast\x123\n" +
 	"\rprepared_then\x18\v \x01(\v2\x0e.ebb.v1.EffectR\fpreparedThen\x12=\n" +
-	"\x12prepared_otherwise\x18\f \x01(\v2\x0e.ebb.v1.EffectR\x11preparedOtherwise\x12#\n" +
+	"\x12prepared_otherwise\x18\f \x01(\v2\x0e.ebb.v1.EffectR\x11preparedOtherwise\x12\"\n" +
+	"\rthen_span_sum\x18\r \x01(\aR\vthenSpanSum\x12,\n" +
+	"\x12otherwise_span_sum\x18\x0e \x01(\aR\x10otherwiseSpanSum\x12#\n" +
 	"\x05group\x18\x0f \x01(\v2\r.ebb.v1.GroupR\x05group\"\x8f\x01\n" +
 	"\fCommitResult\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.ebb.v1.TxnResultR\x06result\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12)\n" +
-	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\"x\n" +
+	"\x05group\x18\x0f \x01(\v2\x13.ebb.v1.GroupResultR\x05group\"\x93\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\bR\tsucceeded\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12)\n" +
-	"\amembers\x18\x04 \x03(\v2\x0f.ebb.v1.OutcomeR\amembers\"\xea\x01\n" +
+	"\amembers\x18\x04 \x03(\v2\x0f.ebb.v1.OutcomeR\amembers\x12\x19\n" +
+	"\bspan_sum\x18\x05 \x01(\aR\aspanSum\"\xea\x01\n" +
 	"\bDecision\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\x12)\n" +

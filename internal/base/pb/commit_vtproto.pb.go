@@ -249,6 +249,8 @@ func (m *Commit) CloneVT() *Commit {
 	r.FailFast = m.FailFast
 	r.PreparedThen = m.PreparedThen.CloneVT()
 	r.PreparedOtherwise = m.PreparedOtherwise.CloneVT()
+	r.ThenSpanSum = m.ThenSpanSum
+	r.OtherwiseSpanSum = m.OtherwiseSpanSum
 	r.Group = m.Group.CloneVT()
 	if rhs := m.Anchor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -300,6 +302,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.At = m.At
 	r.Succeeded = m.Succeeded
 	r.Count = m.Count
+	r.SpanSum = m.SpanSum
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
 		for k, v := range rhs {
@@ -1199,6 +1202,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.OtherwiseSpanSum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.OtherwiseSpanSum))
+		i--
+		dAtA[i] = 0x75
+	}
+	if m.ThenSpanSum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ThenSpanSum))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.PreparedOtherwise != nil {
 		size, err := m.PreparedOtherwise.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1408,6 +1423,12 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpanSum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SpanSum))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
@@ -2206,6 +2227,12 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.PreparedOtherwise.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ThenSpanSum != 0 {
+		n += 5
+	}
+	if m.OtherwiseSpanSum != 0 {
+		n += 5
+	}
 	if m.Group != nil {
 		l = m.Group.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2256,6 +2283,9 @@ func (m *Outcome) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SpanSum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4499,6 +4529,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThenSpanSum", wireType)
+			}
+			m.ThenSpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ThenSpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherwiseSpanSum", wireType)
+			}
+			m.OtherwiseSpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherwiseSpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
@@ -4837,6 +4887,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8036,6 +8096,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThenSpanSum", wireType)
+			}
+			m.ThenSpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ThenSpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherwiseSpanSum", wireType)
+			}
+			m.OtherwiseSpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherwiseSpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Group", wireType)
@@ -8374,6 +8454,16 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

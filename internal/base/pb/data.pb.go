@@ -2359,9 +2359,12 @@ type ChainsQuery struct {
 	// With tally, a range that has lost the history back to to tells of the writes that it still has. It needs cluster version 3.
 	Remains bool `protobuf:"varint,9,opt,name=remains,proto3" json:"remains,omitempty"`
 	// The planner has the records of the rewinds, and so can judge an Undated. It needs cluster version 3.
-	Dates         bool `protobuf:"varint,10,opt,name=dates,proto3" json:"dates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dates bool `protobuf:"varint,10,opt,name=dates,proto3" json:"dates,omitempty"`
+	// With locate, or with an undo's tally: it also wants the span deletes that were made from first to last, and have a span_sum.
+	FirstSpanDelete int64 `protobuf:"varint,11,opt,name=first_span_delete,json=firstSpanDelete,proto3" json:"first_span_delete,omitempty"`
+	LastSpanDelete  int64 `protobuf:"varint,12,opt,name=last_span_delete,json=lastSpanDelete,proto3" json:"last_span_delete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChainsQuery) Reset() {
@@ -2462,6 +2465,20 @@ func (x *ChainsQuery) GetDates() bool {
 		return x.Dates
 	}
 	return false
+}
+
+func (x *ChainsQuery) GetFirstSpanDelete() int64 {
+	if x != nil {
+		return x.FirstSpanDelete
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetLastSpanDelete() int64 {
+	if x != nil {
+		return x.LastSpanDelete
+	}
+	return 0
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -3612,7 +3629,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\xf7\x01\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\xcd\x02\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3624,7 +3641,9 @@ const file_data_proto_rawDesc = "" +
 	"\asummary\x18\b \x01(\bR\asummary\x12\x18\n" +
 	"\aremains\x18\t \x01(\bR\aremains\x12\x14\n" +
 	"\x05dates\x18\n" +
-	" \x01(\bR\x05dates\";\n" +
+	" \x01(\bR\x05dates\x12*\n" +
+	"\x11first_span_delete\x18\v \x01(\x03R\x0ffirstSpanDelete\x12(\n" +
+	"\x10last_span_delete\x18\f \x01(\x03R\x0elastSpanDelete\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x93\x01\n" +

@@ -729,6 +729,8 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.Summary = m.Summary
 	r.Remains = m.Remains
 	r.Dates = m.Dates
+	r.FirstSpanDelete = m.FirstSpanDelete
+	r.LastSpanDelete = m.LastSpanDelete
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2947,6 +2949,16 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSpanDelete != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSpanDelete))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.FirstSpanDelete != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSpanDelete))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Dates {
 		i--
 		if m.Dates {
@@ -4712,6 +4724,12 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	}
 	if m.Dates {
 		n += 2
+	}
+	if m.FirstSpanDelete != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSpanDelete))
+	}
+	if m.LastSpanDelete != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSpanDelete))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9635,6 +9653,44 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Dates = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSpanDelete", wireType)
+			}
+			m.FirstSpanDelete = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSpanDelete |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSpanDelete", wireType)
+			}
+			m.LastSpanDelete = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSpanDelete |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16603,6 +16659,44 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Dates = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSpanDelete", wireType)
+			}
+			m.FirstSpanDelete = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSpanDelete |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSpanDelete", wireType)
+			}
+			m.LastSpanDelete = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSpanDelete |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

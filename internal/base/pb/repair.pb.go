@@ -676,7 +676,9 @@ type SpanDelete struct {
 	Count    uint64                 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	Parts    []*SpanDelete_Part     `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// If set, rewinds up to this timestamp may have switched it unrecorded, since the replica then lacked it. Since cluster version 3.
-	UnsureUntil   int64 `protobuf:"varint,8,opt,name=unsure_until,json=unsureUntil,proto3" json:"unsure_until,omitempty"`
+	UnsureUntil int64 `protobuf:"varint,8,opt,name=unsure_until,json=unsureUntil,proto3" json:"unsure_until,omitempty"`
+	// Outcome.span_sum.
+	SpanSum       uint32 `protobuf:"fixed32,9,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *SpanDelete) GetParts() []*SpanDelete_Part {
 func (x *SpanDelete) GetUnsureUntil() int64 {
 	if x != nil {
 		return x.UnsureUntil
+	}
+	return 0
+}
+
+func (x *SpanDelete) GetSpanSum() uint32 {
+	if x != nil {
+		return x.SpanSum
 	}
 	return 0
 }
@@ -956,7 +965,7 @@ const file_repair_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x122\n" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
-	"exceptions\"\xd7\x02\n" +
+	"exceptions\"\xf2\x02\n" +
 	"\n" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
@@ -966,7 +975,8 @@ const file_repair_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x04R\x05count\x12-\n" +
 	"\x05parts\x18\a \x03(\v2\x17.ebb.v1.SpanDelete.PartR\x05parts\x12!\n" +
-	"\funsure_until\x18\b \x01(\x03R\vunsureUntil\x1aw\n" +
+	"\funsure_until\x18\b \x01(\x03R\vunsureUntil\x12\x19\n" +
+	"\bspan_sum\x18\t \x01(\aR\aspanSum\x1aw\n" +
 	"\x04Part\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1a\n" +
 	"\bswitched\x18\x02 \x03(\x03R\bswitched\x12\x16\n" +

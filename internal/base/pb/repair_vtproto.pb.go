@@ -285,6 +285,7 @@ func (m *SpanDelete) CloneVT() *SpanDelete {
 	r.Sequence = m.Sequence
 	r.Count = m.Count
 	r.UnsureUntil = m.UnsureUntil
+	r.SpanSum = m.SpanSum
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*SpanDelete_Part, len(rhs))
 		for k, v := range rhs {
@@ -994,6 +995,12 @@ func (m *SpanDelete) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanSum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SpanSum))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.UnsureUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsureUntil))
 		i--
@@ -1405,6 +1412,9 @@ func (m *SpanDelete) SizeVT() (n int) {
 	}
 	if m.UnsureUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsureUntil))
+	}
+	if m.SpanSum != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3238,6 +3248,16 @@ func (m *SpanDelete) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5195,6 +5215,16 @@ func (m *SpanDelete) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

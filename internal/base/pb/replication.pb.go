@@ -1054,10 +1054,11 @@ type Command struct {
 	Range     *Range  `protobuf:"bytes,11,opt,name=range,proto3" json:"range,omitempty"`
 	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
 	LeftShare float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
-	// With writes: Txn.user, Txn.alone and Outcome.count.
+	// With writes: Txn.user, Txn.alone, Outcome.count and Outcome.span_sum.
 	User          string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
 	Alone         bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
 	Count         uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
+	SpanSum       uint32  `protobuf:"fixed32,18,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
 	Freeze        *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Stage         *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
 	Mend          *Mend   `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
@@ -1217,6 +1218,13 @@ func (x *Command) GetAlone() bool {
 func (x *Command) GetCount() uint64 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *Command) GetSpanSum() uint32 {
+	if x != nil {
+		return x.SpanSum
 	}
 	return 0
 }
@@ -1628,7 +1636,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xbb\x05\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xd6\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1649,7 +1657,8 @@ const file_replication_proto_rawDesc = "" +
 	"left_share\x18\r \x01(\x02R\tleftShare\x12\x12\n" +
 	"\x04user\x18\x0e \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
-	"\x05count\x18\x10 \x01(\x04R\x05count\x12&\n" +
+	"\x05count\x18\x10 \x01(\x04R\x05count\x12\x19\n" +
+	"\bspan_sum\x18\x12 \x01(\aR\aspanSum\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
 	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\"i\n" +

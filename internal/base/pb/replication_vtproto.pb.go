@@ -284,6 +284,7 @@ func (m *Command) CloneVT() *Command {
 	r.User = m.User
 	r.Alone = m.Alone
 	r.Count = m.Count
+	r.SpanSum = m.SpanSum
 	r.Freeze = m.Freeze.CloneVT()
 	r.Stage = m.Stage.CloneVT()
 	r.Mend = m.Mend.CloneVT()
@@ -1252,6 +1253,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.SpanSum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SpanSum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x95
+	}
 	if m.Deletion != nil {
 		size, err := m.Deletion.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2031,6 +2040,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Deletion != nil {
 		l = m.Deletion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SpanSum != 0 {
+		n += 6
 	}
 	if m.Freeze != nil {
 		l = m.Freeze.SizeVT()
@@ -4566,6 +4578,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Freeze", wireType)
@@ -7773,6 +7795,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanSum", wireType)
+			}
+			m.SpanSum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanSum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Freeze", wireType)

@@ -38,7 +38,8 @@ type shard struct {
 type entry struct {
 	txn uint64
 	at  int64
-	// missing is how many of its writes have not been seen, as far as it recorded them.
+	// missing is how many of its writes have not been seen, as far as it recorded them. If it isSummed, the sum of
+	// the spans that have not been seen is added, and the total wraps around: it is 0 once nothing is missing.
 	missing int32
 	// flags also has, above them, how many of its writes the rewind sets out to switch.
 	flags uint32
@@ -53,13 +54,18 @@ const (
 	switchesSpan
 	// isUncounted marks one that the rewind concerns, and that did not record how many writes it has.
 	isUncounted
+	// isSummed marks one that recorded the sum of the spans that it deleted.
+	isSummed
 	oneWrite
 )
 
 // short reports whether the rewind concerns a transaction, and has not seen all of it.
 func (e *entry) short() bool {
-	return e.flags&isConcerned != 0 && (e.missing > 0 || e.flags&wasFound != 0)
+	return e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
 }
+
+// lacks reports whether a value of missing would leave any of the transaction unseen.
+func (e *entry) lacks(missing int32) bool { return missing > 0 || missing < 0 && e.flags&isSummed != 0 }
 
 // totals are of the transactions that the rewind concerns.
 type totals struct {
@@ -70,6 +76,8 @@ type totals struct {
 	lastChosen int64
 	// uncounted is the time of those that did not record how many writes they have.
 	uncounted period
+	// summed is the time of those that recorded a sum of spans.
+	summed period
 }
 
 // period encloses some timestamps. Its last is 0 if there are none.
@@ -83,11 +91,15 @@ func (t *totals) add(more totals) {
 	t.concerned, t.returning, t.short = t.concerned+more.concerned, t.returning+more.returning, t.short+more.short
 	t.lastChosen = max(t.lastChosen, more.lastChosen)
 	t.uncounted.include(more.uncounted)
+	t.summed.include(more.summed)
 }
 
 func (c *census) totals() (sum totals) {
 	for i := range c.shards {
-		sum.add(c.shards[i].totals)
+		s := &c.shards[i]
+		s.Lock()
+		sum.add(s.totals)
+		s.Unlock()
 	}
 	return sum
 }
@@ -149,7 +161,7 @@ func (c *census) count(s *shard, writes []chain.Counted) []chain.Counted {
 func (s *shard) note(w *chain.Counted) {
 	e := s.find(w.Txn, w.At)
 	if e.at == 0 {
-		*e, s.used = entry{txn: w.Txn, at: w.At, missing: max(w.Count, 0)}, s.used+1
+		*e, s.used = entry{txn: w.Txn, at: w.At, missing: max(w.Count, 0) + int32(w.SpanSum)}, s.used+1
 	} else if e.short() {
 		s.short--
 	}
@@ -159,8 +171,12 @@ func (s *shard) note(w *chain.Counted) {
 			e.flags |= isUncounted
 			s.uncounted.include(period{w.At, w.At})
 		}
+		if w.SpanSum != 0 {
+			e.flags |= isSummed
+			s.summed.include(period{w.At, w.At})
+		}
 	}
-	if !w.Pass {
+	if e.missing -= int32(w.Piece); !w.Pass {
 		if e.missing--; w.Concerned && e.flags <= math.MaxUint32-oneWrite {
 			e.flags += oneWrite
 		}

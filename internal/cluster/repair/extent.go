@@ -87,7 +87,7 @@ func (p *Plan) ruleOut(ctx context.Context, jobs []*pb.Job) {
 	ctx, cancel := p.env.Runtime.WithTimeout(ctx, ruleOutPatience)
 	defer cancel()
 	when := p.whenPartial()
-	if p.eachWrite(ctx, Reading{spans, when.last}, when, false, func(transaction, []byte) bool { return false }) == nil {
+	if p.eachWrite(ctx, Reading{spans, when.last}, when, false, func(transaction, *chain.Head) bool { return false }) == nil {
 		p.extent = keys.Subtract(p.extent, spans)
 	}
 }
@@ -108,21 +108,31 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 	}
 	when, remains := p.whenPartial(), p.env.version() >= pb.Version3
 	// The census has only the writes that the undo sets out to switch, and the spans may have more.
-	inSpans := map[transaction]int32{}
-	note(p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, _ []byte) bool { inSpans[t]++; return true })) // what it has found is true
+	// It does not say which pieces of a span delete it has, so a transaction that has any here is counted afresh from its total.
+	inSpans, totals := map[transaction]int32{}, map[transaction]int32{}
+	note(p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, head *chain.Head) bool { // what it has found is true
+		if inSpans[t] += share(head); head.Piece != nil {
+			totals[t] = int32(head.Piece.Total)
+		}
+		return true
+	}))
 	for _, spans := range sets {
 		lacking := map[transaction]int32{}
 		for t := range p.census.short() {
 			e := p.census.entry(t)
-			if n := e.missing - max(inSpans[t]-int32(e.flags/oneWrite), 0); n > 0 {
+			n := e.missing - max(inSpans[t]-int32(e.flags/oneWrite), 0)
+			if total, afresh := totals[t]; afresh {
+				n = total - inSpans[t]
+			}
+			if e.lacks(n) {
 				lacking[t] = n
 			}
 		}
 		var found []*pb.Span
 		if len(lacking) > 0 {
-			err := p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, key []byte) bool {
-				if n := lacking[t]; n > 0 {
-					if found, lacking[t] = append(found, keys.Point(bytes.Clone(key))), n-1; n == 1 {
+			err := p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, head *chain.Head) bool {
+				if n := lacking[t]; n != 0 {
+					if found, lacking[t] = append(found, hullOf(head)), n-share(head); lacking[t] == 0 {
 						delete(lacking, t)
 					}
 				}
@@ -138,6 +148,22 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 		}
 	}
 	return failure
+}
+
+// share returns what a write to a key, or a piece of a span delete, takes off its transaction's missing.
+func share(head *chain.Head) int32 {
+	if head.Piece != nil {
+		return int32(head.Piece.Sum)
+	}
+	return 1
+}
+
+// hullOf returns a span that encloses such a write.
+func hullOf(head *chain.Head) *pb.Span {
+	if head.Piece != nil {
+		return &pb.Span{Start: bytes.Clone(head.Key), End: bytes.Clone(head.Piece.End)}
+	}
+	return keys.Point(bytes.Clone(head.Key))
 }
 
 // outline returns a few spans that enclose a set.
@@ -164,12 +190,12 @@ func periodOf(txns iter.Seq[transaction], when period) period {
 
 // eachWrite passes on the writes that a reading has of the plan's transactions in a period, until visit returns false.
 // It then ends with an error.
-func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bool, visit func(t transaction, key []byte) bool) error {
+func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bool, visit func(transaction, *chain.Head) bool) error {
 	if len(r.Spans) == 0 {
 		return nil
 	}
 	every := &pb.Rule{Filter: &pb.Filter{Until: when.last}, Dependents: pb.Rule_UNDO} // it counts those that it does not choose, too
-	q := &pb.ChainsQuery{To: when.first - 1, Rule: every, Tally: true, Locate: true, Remains: remains}
+	q := p.withSpanDeletes(&pb.ChainsQuery{To: when.first - 1, Rule: every, Tally: true, Locate: true, Remains: remains})
 	ctx, cancel := p.env.Runtime.WithCancel(ctx)
 	defer cancel()
 	return p.readChains(ctx, r, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
@@ -178,7 +204,7 @@ func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bo
 			for ; next < head.End; next++ {
 				w := &page.Writes[next]
 				for _, t := range []transaction{{w.Txn &^ chain.Returning, w.At}, {w.Txn | chain.Returning, w.At}} {
-					if p.census.entry(t) != nil && !visit(t, head.Key) {
+					if p.census.entry(t) != nil && !visit(t, &head) {
 						cancel()
 						return errEnough
 					}

@@ -88,7 +88,7 @@ func (p *Plan) askSwitched(ctx context.Context, r Reading, after int64) error {
 	if after = max(after, p.switchedRead, p.Rule.Undoes); r.At <= after || len(r.Spans) == 0 {
 		return nil
 	}
-	return p.readChains(ctx, r, &pb.ChainsQuery{To: after, Tally: true}, take)
+	return p.readChains(ctx, r, p.withSpanDeletes(&pb.ChainsQuery{To: after, Tally: true}), take)
 }
 
 // readElsewhere is askSwitched for the extent.

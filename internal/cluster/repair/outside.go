@@ -13,6 +13,9 @@ import (
 // A version records how many its transaction wrote, but not where. So a short count shows that a transaction also
 // wrote outside the spans, and only a search of the other keys at its timestamp shows where. Disk format 1
 // recorded no counts, so its transactions are always searched for.
+//
+// A span delete may leave no version. So each version also records the sum of its transaction's spans (keys.Sum), and
+// the pieces that the ranges have of them must add up to that.
 
 // outside is what searches have found.
 type outside struct {
@@ -25,6 +28,8 @@ type outside struct {
 type foundWrite struct {
 	transaction
 	prefix uint32
+	// piece marks one of a span delete.
+	piece bool
 }
 
 const (
@@ -95,10 +100,24 @@ func (p *Plan) Locate(ctx context.Context) {
 
 func (p *Plan) nameOutside() {
 	counts := make([]uint64, len(p.prefixes.names)+1)
+	pieces := map[foundWrite]bool{}
 	for _, write := range p.found {
-		if p.census.entry(write.transaction).short() && p.goes(write.transaction) {
+		switch {
+		case !p.census.entry(write.transaction).short() || !p.goes(write.transaction):
+		case write.piece:
+			pieces[write] = true
+		default:
 			counts[write.prefix]++
 		}
+	}
+	// A span delete counts only where no key stands for its transaction.
+	for _, write := range p.found {
+		if !write.piece {
+			delete(pieces, foundWrite{write.transaction, write.prefix, true})
+		}
+	}
+	for write := range pieces {
+		counts[write.prefix]++
 	}
 	p.account.OutsidePrefixes = p.prefixes.top(counts)
 }
@@ -114,13 +133,13 @@ func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) erro
 	if len(others) == 0 {
 		return nil
 	}
-	q := &pb.ChainsQuery{To: when.first - 1, Tally: true, Locate: true}
+	q := p.withSpanDeletes(&pb.ChainsQuery{To: when.first - 1, Tally: true, Locate: true})
 	return p.readChains(ctx, Reading{others, when.last}, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
 		start := 0
 		for _, head := range page.Chains {
 			for _, w := range page.Writes[start:head.End] {
 				if t := (transaction{w.Txn, w.At}); p.census.found(t) && len(p.found) < maxFound {
-					p.found = append(p.found, foundWrite{t, p.prefixes.of(head.Key)})
+					p.found = append(p.found, foundWrite{t, p.prefixes.of(head.Key), head.Piece != nil})
 				}
 			}
 			start = head.End

@@ -132,9 +132,7 @@ func (h *history) checkUndo(j *Job) error {
 	for _, u := range h.units {
 		was, is, restored := map[bool]bool{}, map[bool]bool{}, true
 		for _, w := range u.writes {
-			if !w.passes() {
-				was[w.onAt(j.At-1)], is[w.on()], restored = true, true, restored && w.on() == w.onAt(victim.At-1)
-			}
+			was[w.onAt(j.At-1)], is[w.on()], restored = true, true, restored && w.on() == w.onAt(victim.At-1)
 		}
 		listed := j.Dependents == Cut && slices.ContainsFunc(j.Cut, func(e Entry) bool { return e.Txn == u.Txn })
 		if len(was) == 1 && len(is) == 2 && !restored && !listed {
@@ -165,6 +163,10 @@ func (h *history) checkKeys(j *Job) error {
 	return nil
 }
 
+func (h *history) leftAny(key string) bool {
+	return Plan{Leave: slices.Collect(maps.Keys(h.left))}.Leaves(key)
+}
+
 func (h *history) checkWhole() error {
 	if h.cut {
 		return nil
@@ -173,7 +175,7 @@ func (h *history) checkWhole() error {
 	for _, u := range h.units {
 		states := map[bool]bool{}
 		for _, w := range u.writes {
-			if w.Op != pass && !h.left[w.Key] {
+			if !h.leftAny(w.Key) {
 				states[w.on()] = true
 			}
 			if w.on() && w.Value == "paid" {

@@ -174,7 +174,7 @@ func (j *Job) overrules(x, w *write) bool {
 
 // tears reports whether an undo that switched w would part it from x, which a later rewind has switched the same way.
 func (j *Job) tears(x, w *write) bool {
-	return j.Undoes != nil && !x.passes() && x.on() == w.on() && x.on() != x.onAt(j.Undoes.At)
+	return j.Undoes != nil && x.on() == w.on() && x.on() != x.onAt(j.Undoes.At)
 }
 
 // barred reports whether a write cannot return: a later one that is on builds on its key, or it would

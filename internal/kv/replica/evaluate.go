@@ -191,16 +191,7 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 // expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set
 // without the keys that the branch writes.
 func (e *evaluator) expand(writes []*pb.Write) (f effect, _ error) {
-	var expanded []*pb.Write
-	var doomed, written []*pb.Span
-	for _, w := range writes {
-		if keys.DeletesSpan(w) {
-			doomed = append(doomed, keys.OfWrite(w))
-		} else {
-			written, expanded = append(written, keys.OfWrite(w)), append(expanded, w)
-		}
-	}
-	doomed = keys.Subtract(keys.Normalize(doomed), keys.Normalize(written))
+	doomed, expanded := keys.Erased(writes), slices.DeleteFunc(slices.Clone(writes), keys.DeletesSpan)
 	named, found, size := len(expanded), 0, 0
 	for _, span := range doomed {
 		err := e.reader.EachLive(span, maxSpanKeys, func(key []byte) {

@@ -26,6 +26,7 @@ func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	return r.commit(q, &pb.Commit{
 		Txn: t, Anchor: keys.Anchor(t), PreparedSucceeded: true,
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: true,
+		ThenSpanSum: keys.Sum(keys.Erased(t.Then)), OtherwiseSpanSum: keys.Sum(keys.Erased(t.Otherwise)),
 	}, safe)
 }
 
@@ -89,6 +90,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 		return q.fail(err)
 	}
 	command := commandOf(t, at, here.writes, count)
+	command.SpanSum = r.spanSum(c, succeeded)
 	result := written(at, succeeded)
 	result.Sums = here.sums()
 	if !wrote {
@@ -96,7 +98,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 	}
 	var outcome *pb.Outcome
 	if receipt := c.Receipt && wrote; receipt || c.Id != nil {
-		outcome = &pb.Outcome{At: at, Succeeded: succeeded, Count: count}
+		outcome = &pb.Outcome{At: at, Succeeded: succeeded, Count: count, SpanSum: command.SpanSum}
 		d := &pb.Decision{Anchor: c.Anchor, Outcome: outcome}
 		if receipt {
 			d = receiptOf(t, c.Anchor, outcome)
@@ -108,6 +110,17 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 	r.noteLogged(t)
 	r.log(command, q, commitResponse(c, result, outcome))
 	return true
+}
+
+// spanSum returns what a transaction records of the spans that it deletes.
+func (r *Replica) spanSum(c *pb.Commit, succeeded bool) uint32 {
+	switch {
+	case r.env.Window.Policy.ClusterVersion() < pb.Version3:
+		return 0
+	case succeeded:
+		return c.ThenSpanSum
+	}
+	return c.OtherwiseSpanSum
 }
 
 func commandOf(t *pb.Txn, at int64, writes []*pb.Write, count uint64) *pb.Command {

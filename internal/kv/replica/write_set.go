@@ -16,14 +16,14 @@ type writeSet struct {
 
 func writeSetOf(c *pb.Command) writeSet {
 	return writeSet{c.Writes, c.Stamp, mvcc.Stored{
-		Tag: c.Tag, User: c.User, Client: c.Client, Sequence: c.Sequence, Count: c.Count, Alone: c.Alone,
+		Tag: c.Tag, User: c.User, Client: c.Client, Sequence: c.Sequence, Count: c.Count, SpanSum: c.SpanSum, Alone: c.Alone,
 	}}
 }
 
 // writeSetOfPart is for a transaction's part in a lock, and an outcome by which it commits.
 func writeSetOfPart(t *pb.Txn, outcome *pb.Outcome) writeSet {
 	return writeSet{keys.Branch(t, outcome.Succeeded), outcome.At, mvcc.Stored{
-		Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: outcome.Count, Alone: t.Alone,
+		Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: outcome.Count, SpanSum: outcome.SpanSum, Alone: t.Alone,
 	}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // Nearly every chain that a rewind concerns is inert: it holds no transaction, and its value needs no watching. The planner
@@ -12,6 +13,10 @@ import (
 // So each write that counts goes in the page's census, packed as
 //
 //	txn (8 bytes) | varint time | uvarint of: its transaction's count of writes + 1, and a bit each for Held, Pass and Concerned
+//
+// If the transaction has a SpanSum, that uvarint has summedBit too. The sum follows (4 bytes), and for a Pass that of its piece.
+
+const summedBit = 1 << 35
 
 // Inert reports whether the planner can do without some writes that have been assigned their roles, and the value beneath them.
 // Then none builds on one that may be switched, and whichever are switched, the key is left with no add that fails, not below
@@ -76,8 +81,9 @@ func Print(txn uint64, held bool) uint32 { return Fingerprint(txn) | uint32(bit(
 type Counted struct {
 	Txn uint64
 	At  int64
-	// Count is as in Write.
-	Count int32
+	// Count and SpanSum are as in Write. Piece is a span delete's share of that sum.
+	Count          int32
+	SpanSum, Piece uint32
 	// Pass marks the deletion of a span, which Count leaves out. Concerned says that the rewind sets out to switch the write.
 	Pass, Concerned, Held bool
 }
@@ -106,7 +112,13 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 			continue
 		}
 		c.Writes = binary.AppendVarint(binary.LittleEndian.AppendUint64(c.Writes, w.Txn), w.At-origin)
-		c.Writes = binary.AppendUvarint(c.Writes, uint64(int64(w.Count)-Unknown)<<3|bit(w.Held)<<2|bit(w.Kind == Pass)<<1|concerned)
+		c.Writes = binary.AppendUvarint(c.Writes, bit(w.SpanSum != 0)*summedBit|uint64(int64(w.Count)-Unknown)<<3|bit(w.Held)<<2|bit(w.Kind == Pass)<<1|concerned)
+		if w.SpanSum == 0 {
+			continue
+		}
+		if c.Writes = binary.LittleEndian.AppendUint32(c.Writes, w.SpanSum); w.Kind == Pass {
+			c.Writes = binary.LittleEndian.AppendUint32(c.Writes, uint32(w.Number))
+		}
 	}
 }
 
@@ -117,8 +129,19 @@ func CutCounted(packed []byte, origin int64) (_ Counted, rest []byte) {
 	if n <= 0 || m <= 0 {
 		return Counted{}, nil
 	}
-	return Counted{
-		Txn: binary.LittleEndian.Uint64(packed), At: origin + since, Count: int32(int64(bits>>3) + Unknown),
+	w := Counted{
+		Txn: binary.LittleEndian.Uint64(packed), At: origin + since, Count: int32(int64(bits&^summedBit>>3) + Unknown),
 		Held: bits&4 != 0, Pass: bits&2 != 0, Concerned: bits&1 != 0,
-	}, packed[8+n+m:]
+	}
+	if bits&summedBit == 0 {
+		return w, packed[8+n+m:]
+	}
+	in := rows.Fields{Rest: packed[8+n+m:]}
+	if w.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4)); w.Pass {
+		w.Piece = binary.LittleEndian.Uint32(in.Fixed(4))
+	}
+	if in.Malformed {
+		return Counted{}, nil
+	}
+	return w, in.Rest
 }

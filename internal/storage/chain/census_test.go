@@ -40,6 +40,23 @@ func TestWhichChainsAreInert(t *testing.T) {
 	}
 }
 
+func TestACensusHasTheSumsOfSpans(t *testing.T) {
+	var c pb.Census
+	Enter(&c, []Write{
+		{At: 6, Txn: 2, Count: math.MaxInt32, SpanSum: math.MaxUint32, Kind: Number, Number: 1, Counted: true},
+		{At: 7, Txn: 4, SpanSum: 8, Kind: Pass, Number: 9, Counted: true},
+	}, 5)
+	first, rest := CutCounted(c.Writes, 5)
+	if cut, _ := CutCounted(rest[:len(rest)-1], 5); cut.At != 0 {
+		t.Errorf("a write that was cut short reads as %+v", cut)
+	}
+	second, rest := CutCounted(rest, 5)
+	want := [...]Counted{{Txn: 2, At: 6, Count: math.MaxInt32, SpanSum: math.MaxUint32}, {Txn: 4, At: 7, SpanSum: 8, Piece: 9, Pass: true}}
+	if got := [...]Counted{first, second}; got != want || len(rest) > 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestACensusHasEachWriteThatCounts(t *testing.T) {
 	var c pb.Census
 	Enter(&c, []Write{
@@ -53,7 +70,7 @@ func TestACensusHasEachWriteThatCounts(t *testing.T) {
 		t.Errorf("a write that was cut short reads as %+v", cut)
 	}
 	second, rest := CutCounted(rest, 5)
-	got, want := [...]Counted{first, second}, [...]Counted{{2, 3, Unknown, false, true, true}, {6, 9, 0, true, false, false}}
+	got, want := [...]Counted{first, second}, [...]Counted{{2, 3, Unknown, 0, 0, false, true, true}, {6, 9, 0, 0, 0, true, false, false}}
 	if got != want || len(rest) > 0 || len(c.Alone) != 1 || c.Alone[0] != 7 || c.Concerned != 1 || c.Returning != 1 || c.LastChosen != 3 {
 		t.Errorf("got %+v of %v", got, &c)
 	}

@@ -68,13 +68,15 @@ type Write struct {
 	At int64
 	// Txn names the transaction. Assign sets its lowest bit; see Returning.
 	Txn uint64
-	// Number is an add's amount, or the value of a put.
+	// Number is an add's amount, or the value of a put. For a Pass that is entered in a census, it is the keys.Sum of that piece.
 	Number int64
 	By     *Writer
 	// Count is how many versions the transaction wrote in all.
 	Count int32
-	Kind  Kind
-	On    bool
+	// SpanSum is the keys.Sum of the spans that it deleted, or 0 if it recorded none.
+	SpanSum uint32
+	Kind    Kind
+	On      bool
 	// Alone says that it is known to be all of its transaction.
 	Alone bool
 
@@ -88,7 +90,6 @@ type Write struct {
 	Flips bool
 	// Held says that its own key shows its transaction to be an exception. Guess sets it.
 	Held bool
-	was  bool
 }
 
 // TxnOf names a transaction. A timestamp alone would not do, since two ranges can issue the same one.

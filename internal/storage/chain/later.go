@@ -79,7 +79,7 @@ func (c *Chain) switchAt(at int64) int {
 // as they would in an undo of what switched them. It spoils the chain.
 func (c *Chain) SwitchedSince(ts int64) []Write {
 	c.rollBack(ts)
-	writes := slices.DeleteFunc(c.Writes, func(w Write) bool { return w.At > ts || w.On == w.was })
+	writes := slices.DeleteFunc(c.Writes, func(w Write) bool { return w.At > ts || !w.Moved })
 	for i := range writes {
 		w := &writes[i]
 		if w.Txn, w.Role, w.Moved, w.Counted = w.Txn&^Returning, StaysOn, true, true; !w.On {

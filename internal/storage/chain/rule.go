@@ -81,9 +81,6 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 
 func (c *Chain) assignUndo(to, undone int64) {
 	c.rollBack(to)
-	for i := range c.Writes {
-		c.Writes[i].Moved = c.Writes[i].On != c.Writes[i].was
-	}
 	at := c.switchAt(undone)
 	if at < 0 {
 		return
@@ -102,29 +99,30 @@ func (c *Chain) assignPlain(to int64) {
 	for i := range c.Writes {
 		w := &c.Writes[i]
 		switch w.Counted = w.At > to && w.Count != 1; {
-		case w.On && !w.was:
+		case w.Moved && w.On:
 			w.Role = Goes
-		case w.was && !w.On:
+		case w.Moved && !w.On:
 			w.Role = Returns
 		}
+		w.Moved = false
 	}
 }
 
-// rollBack notes how each write was switched as of a timestamp.
+// rollBack sets Moved on just the writes that are not switched as they were at a timestamp.
 func (c *Chain) rollBack(ts int64) {
 	for i := range c.Writes {
-		c.Writes[i].was = c.Writes[i].On
+		c.Writes[i].Moved = false
 	}
 	for _, s := range slices.Backward(c.Switches) {
 		if s.At <= ts {
 			break
 		}
 		for _, i := range c.flips[s.first:s.end] {
-			c.Writes[i].was = !c.Writes[i].was
+			c.Writes[i].Moved = !c.Writes[i].Moved
 		}
 	}
 	for i := c.After(ts); i < len(c.Writes); i++ {
-		c.Writes[i].was = false
+		c.Writes[i].Moved = c.Writes[i].On
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
@@ -15,6 +16,8 @@ import (
 // and a write is
 //
 //	kind, role, moved, counted (1 byte) | varint step in time | if it has a say: txn (8 bytes) | if it has one: varint number
+//
+// A Spanning chain has its Extent at the end: uvarint length, end | sum (4 bytes) | total (4 bytes).
 
 // Form says how a packed chain relates to what the planner has.
 type Form uint8
@@ -27,7 +30,17 @@ const (
 	Continued
 	// Stale says that another rewind has switched writes since the planner read them.
 	Stale
+	// Spanning is no key's chain, but a piece of a span delete that starts at the key. Its one write is a Pass.
+	Spanning
 )
+
+// Extent is what a search tells of a piece of a span delete.
+type Extent struct {
+	// End is that of its hull.
+	End []byte
+	// Sum is its keys.Sum, and Total is its transaction's Count plus SpanSum.
+	Sum, Total uint32
+}
 
 const (
 	roleShift  = 3
@@ -67,6 +80,12 @@ func Append(buf []byte, form Form, key []byte, base Value, writes []Write, origi
 	return buf
 }
 
+// AppendPiece packs a piece of a span delete, given its hull and its keys.Sum.
+func AppendPiece(buf []byte, hull *pb.Span, sum uint32, pass Write, origin int64) []byte {
+	buf = rows.AppendField(Append(buf, Spanning, hull.Start, Value{}, []Write{pass}, origin), hull.End)
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buf, sum), uint32(pass.Count)+pass.SpanSum)
+}
+
 // Page is what Append has packed. Its writes have the fields that the planner needs.
 type Page struct {
 	Chains []Head
@@ -80,6 +99,8 @@ type Head struct {
 	Key  []byte
 	Base Value
 	End  int
+	// Piece is set if the form is Spanning.
+	Piece *Extent
 }
 
 // Unpack overwrites the page, and reuses its memory.
@@ -102,7 +123,9 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 				w.Number = in.Varint()
 			}
 		}
-		head.End = len(p.Writes)
+		if head.End = len(p.Writes); head.Form&Spanning != 0 {
+			head.Piece = &Extent{End: in.Bytes(), Sum: binary.LittleEndian.Uint32(in.Fixed(4)), Total: binary.LittleEndian.Uint32(in.Fixed(4))}
+		}
 		p.Chains = append(p.Chains, head)
 	}
 	if in.Malformed {

@@ -54,6 +54,7 @@ func FuzzValue(f *testing.F) {
 	f.Add(encoded(Stored{}))
 	f.Add(encoded(Stored{Exists: true, Value: []byte("v"), Tag: "t", Client: 1, Sequence: 1 << 63, Share: 5}))
 	f.Add(encoded(everyField))
+	f.Add(encoded(Stored{Exists: true, Value: []byte("v"), Count: 1, SpanSum: 1 << 31}))
 	f.Add([]byte("\x80\x04\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var v Stored

@@ -142,9 +142,12 @@ func (r *Reader) Tally(spans []*pb.Span, after, upTo int64, writesOnly bool, tog
 	return all, errors.Join(err, c.close())
 }
 
+// Rewound reports whether any rewind may have reached the range after a timestamp, even one that switched only span deletes.
+func (r *Reader) Rewound(after int64) bool { return r.view.Rewound > after }
+
 // NoRewind reports whether it is certain that no rewind of format 2 has given a key of some spans a version in (after, upTo].
 func (r *Reader) NoRewind(spans []*pb.Span, after, upTo int64) bool {
-	if r.view.Rewound <= after {
+	if !r.Rewound(after) {
 		return true
 	}
 	none, err := r.Tally(spans, after, upTo, false, func(int64, int64) bool { return true }, func(run Run) bool { return !run.Rewound })

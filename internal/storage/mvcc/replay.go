@@ -264,7 +264,7 @@ func (h *History) scratch() *replayer {
 }
 
 func (h *History) writeOf(at int64, s *Stored) chain.Write {
-	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), By: h.scratch().writer(s), Count: countOf(s), On: true}
+	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), By: h.scratch().writer(s), Count: countOf(s), SpanSum: s.SpanSum, On: true}
 	if s.Alone {
 		w.Txn, w.Alone = chain.Alone(w.Txn, h.Key()), w.Count == 1
 	}

@@ -64,7 +64,7 @@ func encodeSpanDelete(rangeID uint64, changed int64, d *pb.SpanDelete, add func(
 // find are written as deletions at the same timestamp. by has the fields that the transaction's versions share.
 func (b *Batch) NoteSpanDelete(rangeID uint64, span *pb.Span, at int64, by Stored) {
 	b.check(setSpanDelete(b.batch, rangeID, at, &pb.SpanDelete{
-		At: at, Tag: by.Tag, User: by.User, Client: by.Client, Sequence: by.Sequence, Count: by.Count,
+		At: at, Tag: by.Tag, User: by.User, Client: by.Client, Sequence: by.Sequence, Count: by.Count, SpanSum: by.SpanSum,
 		Parts: []*pb.SpanDelete_Part{{Spans: []*pb.Span{span}}},
 	}))
 }
@@ -182,19 +182,30 @@ func (r *Reader) eachRecord(lower, upper []byte, setsToo bool, visit func(key []
 // SpanDelete is the part of a span delete that rewinds have treated alike. Its chain has one write, a chain.Pass.
 type SpanDelete struct {
 	// Hull is the smallest span that encloses its keys. Those are the keys of bounds that are in within, which others share.
-	Hull           *pb.Span
-	bounds, within []*pb.Span
+	Hull   *pb.Span
+	bounds []*pb.Span
+	within *keys.Summed
 	*chain.Chain
 	// UnsureUntil, if set, says that the chain may lack switches up to then.
 	UnsureUntil int64
 }
 
 // Has reports whether it passed over a key.
-func (d *SpanDelete) Has(key []byte) bool { return keys.Has(d.bounds, key) && keys.Has(d.within, key) }
+func (d *SpanDelete) Has(key []byte) bool {
+	return keys.Has(d.bounds, key) && keys.Has(d.within.Set, key)
+}
 
 // Spans returns its keys within some bounds.
 func (d *SpanDelete) Spans(bounds *pb.Span) []*pb.Span {
-	return keys.Common(keys.Clip(d.bounds, bounds), d.within)
+	return keys.Common(keys.Clip(d.bounds, bounds), d.within.Set)
+}
+
+// Sum returns the keys.Sum of those, without listing them.
+func (d *SpanDelete) Sum(bounds *pb.Span) (sum uint32) {
+	for _, s := range keys.Clip(d.bounds, bounds) {
+		sum += d.within.Sum(s)
+	}
+	return sum
 }
 
 // commonHull returns the hull of the keys that are in both sets, or nil.
@@ -213,7 +224,7 @@ func commonHull(a, b []*pb.Span) (hull *pb.Span) {
 func chainOfPart(d *pb.SpanDelete, p part, upTo int64) *chain.Chain {
 	c := &chain.Chain{Writes: []chain.Write{{
 		At: d.At, Txn: chain.TxnOf(d.At, d.Client, d.Sequence), By: &chain.Writer{Tag: d.Tag, User: d.User},
-		Count: countOf(&Stored{Count: d.Count}), Kind: chain.Pass, On: true,
+		Count: countOf(&Stored{Count: d.Count}), SpanSum: d.SpanSum, Kind: chain.Pass, On: true,
 	}}}
 	for i, at := range p.switched {
 		var to int64
@@ -257,7 +268,7 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 // VisitSpanDeletes visits, as of upTo, the span deletes within spans that were made or switched after a timestamp.
 // It passes over those that a filter does not choose, unless that is nil.
 func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.Filter, visit func(SpanDelete) error) error {
-	within := map[*spanSet][]*pb.Span{nil: spans}
+	within := map[*spanSet]*keys.Summed{nil: {Set: spans}}
 	return r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {
 		if d.At > upTo || only != nil && !only.Matches(d.Tag, d.User, d.At) {
 			return nil
@@ -272,9 +283,9 @@ func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.
 				continue
 			}
 			if _, known := within[p.set]; !known {
-				within[p.set] = keys.Common(p.set.spans, spans)
+				within[p.set] = &keys.Summed{Set: keys.Common(p.set.spans, spans)}
 			}
-			if hull := commonHull(p.bounds, within[p.set]); hull != nil && err == nil {
+			if hull := commonHull(p.bounds, within[p.set].Set); hull != nil && err == nil {
 				err = visit(SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil})
 			}
 		}

@@ -40,15 +40,19 @@ func (d *SpanDelete) size() int {
 
 // SpanDeletes returns all that VisitSpanDeletes would visit.
 func (r *Reader) SpanDeletes(spans []*pb.Span, after, upTo int64) ([]SpanDelete, error) {
-	found, _, err := r.FirstSpanDeletes(spans, after, upTo, SpanLimits{})
+	found, _, err := r.FirstSpanDeletes(spans, after, upTo, nil, SpanLimits{})
 	return found, err
 }
 
 // FirstSpanDeletes returns those of them that start before end. That is a key of spans other than the first, or nil if none is left out.
-func (r *Reader) FirstSpanDeletes(spans []*pb.Span, after, upTo int64, l SpanLimits) (found []SpanDelete, end []byte, err error) {
+// Unless only is nil, it passes over those for which that is false.
+func (r *Reader) FirstSpanDeletes(spans []*pb.Span, after, upTo int64, only func(SpanDelete) bool, l SpanLimits) (found []SpanDelete, end []byte, err error) {
 	var later []SpanDelete
 	var read, foundSize, laterSize int
 	err = r.VisitSpanDeletes(spans, after, upTo, nil, func(d SpanDelete) error {
+		if only != nil && !only(d) {
+			return nil
+		}
 		// Each page reads them all, so this bounds the time.
 		if read += writesPerSpanDelete + len(d.bounds) - 1; r.longestChain > 0 && read > r.longestChain {
 			return pb.Errorf(pb.Code_LIMIT, "one range has had over %d span deletes since then, or earlier rewinds have cut them into more pieces than "+

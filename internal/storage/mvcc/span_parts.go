@@ -248,7 +248,7 @@ func divided(d *pb.SpanDelete) (pieces []*pb.SpanDelete) {
 
 // clipped returns the part of a record within bounds, which it must reach into.
 func clipped(d *pb.SpanDelete, bounds *pb.Span) *pb.SpanDelete {
-	piece := &pb.SpanDelete{At: d.At, Tag: d.Tag, User: d.User, Client: d.Client, Sequence: d.Sequence, Count: d.Count, UnsureUntil: d.UnsureUntil}
+	piece := &pb.SpanDelete{At: d.At, Tag: d.Tag, User: d.User, Client: d.Client, Sequence: d.Sequence, Count: d.Count, SpanSum: d.SpanSum, UnsureUntil: d.UnsureUntil}
 	for _, p := range d.Parts {
 		if spans := keys.Clip(p.Spans, bounds); len(spans) > 0 {
 			piece.Parts = append(piece.Parts, &pb.SpanDelete_Part{Spans: spans, Switched: p.Switched, BackTo: p.BackTo, Within: p.Within})

@@ -23,6 +23,8 @@ type Stored struct {
 	Client, Sequence uint64
 	// Count is how many versions the transaction wrote, in all ranges.
 	Count uint64
+	// SpanSum is the keys.Sum of the spans that it deleted, in all ranges. It is 0 if it was made below cluster version 3.
+	SpanSum uint32
 	// Alone says that the write is a transaction of its own, though others have its request. Count is 1.
 	Alone bool
 	// Created is when the key last came to exist, or 0 if that is not recorded.
@@ -53,6 +55,7 @@ const (
 	flagAlone
 	flagCreated // uvarint
 	flagRewound // uvarint to, uvarint length, bytes
+	flagSpanSum // 4 bytes
 
 	knownFlags = 1<<iota - 1
 )
@@ -81,7 +84,7 @@ func (v *Stored) flags() uint64 {
 	return flag(v.Exists, flagExists) | flag(v.Tag != "", flagTag) | flag(v.Client|v.Sequence != 0, flagRequest) |
 		flag(v.Share != 0, flagShare) | flag(!v.Format1, flagCount) | flag(v.User != "", flagUser) |
 		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated) |
-		flag(v.RewoundTo != 0, flagRewound)
+		flag(v.RewoundTo != 0, flagRewound) | flag(v.SpanSum != 0, flagSpanSum)
 }
 
 func (v *Stored) appendHeader(b []byte) []byte {
@@ -110,6 +113,9 @@ func (v *Stored) appendHeader(b []byte) []byte {
 	}
 	if flags&flagRewound != 0 {
 		b = rows.AppendField(binary.AppendUvarint(b, uint64(v.RewoundTo)), v.Switched)
+	}
+	if flags&flagSpanSum != 0 {
+		b = binary.LittleEndian.AppendUint32(b, v.SpanSum)
 	}
 	return b
 }
@@ -142,6 +148,9 @@ func (v *Stored) decode(buf []byte) bool {
 	}
 	if flags&flagRewound != 0 {
 		v.RewoundTo, v.Switched = int64(in.Uvarint()), in.Bytes()
+	}
+	if flags&flagSpanSum != 0 {
+		v.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4))
 	}
 	v.Value = in.Rest
 	return !in.Malformed && flags&^knownFlags == 0

@@ -37,7 +37,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		p.result.Earliest = p.reader.Threshold()
 	}
 	if q.Tally && q.Rule.GetUndoes() != 0 {
-		return p.switched(q.To, q.Skip)
+		return p.switched(q)
 	}
 	c := &chainsPage{page: p, query: q, known: q.Known}
 	p.result.Census = new(pb.Census)
@@ -45,7 +45,10 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if c.skipKnown(p.request.Spans[0].Start); q.Summary {
 		c.totals = p.newChanges(true)
 	}
-	if !q.Rule.Selective() || q.Locate || c.expired() {
+	if q.Locate {
+		return p.withPieces(q, func(d mvcc.SpanDelete) bool { d.Assign(q.To, q.Rule); return d.Writes[0].Counted }, func() error { return c.walk(nil) })
+	}
+	if !q.Rule.Selective() || c.expired() {
 		return c.walk(nil)
 	}
 	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
@@ -82,6 +85,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	for _, d := range counted {
 		if !p.covered(d.Hull.Start) {
 			continue
+		}
+		if w := &d.Writes[0]; w.SpanSum != 0 {
+			w.Number = int64(d.Sum(&pb.Span{End: p.result.Resume}))
 		}
 		c.count(d.Writes)
 		c.overrule(d)
@@ -263,6 +269,9 @@ func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	c.passes.enter(writes)
 	for _, w := range writes.Writes {
 		w.Counted = w.Counted && w.At > q.Since
+		if !q.Rule.Selective() { // it must not depend on how many span deletes there are, so it counts only keys
+			w.SpanSum = 0
+		}
 		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {
 			w.Role, w.Moved = chain.StaysOff, false
 		}

@@ -190,7 +190,7 @@ func (l *ledger) store(t *eager.Txn, format1 bool) {
 		}
 	}
 	if !t.Alone {
-		by.Count = uint64(len(written))
+		by.Count, by.SpanSum = uint64(len(written)), keys.Sum(keys.Subtract(wire(t.Clear...), keys.Normalize(named)))
 	}
 	for _, key := range written {
 		l.index([]byte(key), t.At, &by)

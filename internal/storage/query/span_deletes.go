@@ -38,7 +38,7 @@ type spanDeletes struct {
 
 // spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later. If they are many, it sets the page's end.
 func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error) {
-	all, end, err := p.reader.FirstSpanDeletes(p.request.Spans, after, p.request.At, p.reader.SpanLimits(p.Bytes))
+	all, end, err := p.reader.FirstSpanDeletes(p.request.Spans, after, p.request.At, nil, p.reader.SpanLimits(p.Bytes))
 	p.end = end
 	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey(), undo: rule.GetUndoes() != 0}
 	for _, d := range all {
