@@ -1,22 +1,33 @@
-# An undo overlooks a later rewind of a span delete that found no key (open)
+# An undo overlooked a later rewind of a span delete that found no key (partly open)
 
 **Found by** reading, and then shown on three real nodes, of this build and of the second release.
 
 **How it showed.** A transaction puts `erased/1` and deletes the prefix `cart/`, whose last key had just been deleted. One rewind takes back `erased/`. A second takes `cart/` to before both deletions, and so revives the key.
-Undoing the first says that it put back the one transaction. The record of the erasure then stands beside the key that it erased. If the span delete found any key, the undo keeps the transaction off, as P7 requires.
+Undoing the first said that it put back the one transaction. The record of the erasure then stood beside the key that it erased. If the span delete found any key, the undo kept the transaction off, as P7 requires.
 
-**Cause.** A transaction's count of writes leaves out its span deletes, so an undo that has seen all its keys takes it for whole, and asks no other range. One that does ask is told only of keys (`query/switched.go`).
-The model's `tears` leaves out such span deletes too. For the same reason, a filtered rewind is not refused for one that lies outside its spans, and calls the transaction taken back.
+**Cause.** A transaction's count of writes leaves out its span deletes, so an undo that had seen all its keys took it for whole, and asked no other range. One that did ask was told only of keys.
+The model left out such span deletes too. For the same reason, a filtered rewind was not refused for one that lay outside its spans, and called the transaction taken back or discarded.
 
-**Attempts.** Both made ranges report switched span deletes, and the model heed them.
+**Fix.** From cluster version 3, each version and each record of a span delete has the **sum** of the spans that its transaction deleted (`keys.Sum`). A span counts for the hash of its end less that of its start, so the sums of the pieces add up to the whole, however splits, pages and rewinds cut them.
+The census takes each piece off what the transaction is missing, as it does each key. A transaction with a piece unseen is then short like any other: a repair is refused, and an undo asks what has been switched since.
+Those questions, and the searches for the rest of a transaction, now return pieces too, but only for the time of the plan's own transactions with a sum. The model counts a span delete as a write to all of its span.
+
+**Fixes that failed.**
 
 | Attempt | Result |
 |---|---|
-| Every undo asks every range, and falls back on the rewinds' records as now | The case passes, and so do the simulator's tests. But with the leader of `cart/` paused, the half came back in 3 runs of 3: the fallback looks only for transactions with a key missing. The answer then depends on which range replies within 50 ms, and every undo asks every range inside its fence. |
-| The same, and the fallback treats every transaction as partial | No search can rule out a span delete that left no key, so any rewind to before the transaction, in any keys, matters. Pinned undos were refused once another tenant's rewind had left the window, and others waited for that tenant's dead range. Six tests failed, among them `TestPinnedUndoOutlastsOtherTenantsRewinds` and `TestUndoFindsTheRestOfItsTransactionsBesideADeadRange`. |
+| Every undo asks every range for switched span deletes, and falls back on the rewinds' records | With the leader of `cart/` paused, the half came back in 3 runs of 3: the fallback looks only for transactions with a key missing. |
+| The same, and the fallback treats every transaction as partial | No search could rule out a span delete that left no key. Pinned undos were refused once another tenant's rewind had left the window, and others waited for that tenant's dead range. Six tests failed. |
 
-Neither was kept. What would do is a mark on each version that its transaction also deleted a span, so that only those transactions pay the second attempt's price. That changes the log, the stored versions and the census, and cannot help what is already stored. It has not been tried.
+A mark of one bit would have had the second result for every transaction with a span delete, even one that lies wholly within the rewind. The sum shows when all has been found, so a search can end.
 
 **Wrong guess.** That the half could show only through a later repair. The second rewind revives the key itself.
 
-**Tests.** `TestUndoOverlooksASpanDeleteThatFoundNoKey` is expected to fail. `TestUndoHeedsALaterRewindOfASpanDelete` is its control.
+**Tests.** `TestUndoHeedsALaterRewindOfASpanDeleteThatFoundNoKey` and `TestRepairIsRefusedForASpanDeleteOutsideItsSpans` on real nodes, those in `repair/outside_test.go`, `TestASpanSumIsStoredOnlyFromVersion3`, and every check against the model.
+
+**Cost.** Up to five bytes in each version of such a transaction, and new fields from cluster version 3. A repair of only some keys of a deleted span is now refused unless it leaves the others or may cut. One set of missing pieces in 2^32 sums to nothing, and is overlooked as before.
+
+**Still open.**
+
+- What was written below cluster version 3 has no sum, and only the failed fixes could help it (`TestUndoOverlooksASpanDeleteOfTheSecondReleaseThatFoundNoKey`).
+- The preview of a plain rewind counts cut transactions by their keys alone (`TestPlainPreviewCountsNoCutOfASpanDeleteThatFoundNoKey`). A page that reads span deletes is refused if they are too many, and a plain rewind is the way out of that refusal. It would need a pass of its own over the records, in pages by time. That was not built.

@@ -28,7 +28,7 @@ func init() {
 		inRule("a put builds on a span delete that found nothing", ledger, "\tif w.Kind == chain.Pass {\n", "\tif w.Kind == chain.Pass && !w.Role.Open() {\n"),
 		inRule("writes outside the spans go unnoticed", "cluster/repair/census.go", "e.lacks(e.missing)", "false"),
 		inRule("a span delete outside the spans goes unnoticed", "storage/mvcc/replay.go", " SpanSum: s.SpanSum,", ""),
-		inRule("an undo is not told of switched span deletes", "storage/query/switched.go", "len(d.SwitchedSince(q.To)) > 0", "false"),
+		inPlan("an undo is not told of switched span deletes", "TestAnUndoFindsItsSpanDeleteBesideADeadRange", "storage/query/switched.go", "len(d.SwitchedSince(q.To)) > 0", "false"),
 		inRule("a span delete counts whole on each page", "storage/query/chains.go", "d.Sum(&pb.Span{End: p.result.Resume})", "d.Sum(keys.All())"),
 		inCluster("a span delete across ranges records no sum", "kv/txn/attempt.go", "ThenSpanSum: keys.Sum(keys.Erased(t.Then)), ", ""),
 		inRule("left keys count as outside", "cluster/repair/left.go", "if len(p.Leave) == 0 ||", "if true ||"),
