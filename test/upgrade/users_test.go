@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +14,7 @@ func TestARemovalNamesAnOldNodeThatHasNotHeard(t *testing.T) {
 	cluster, programs := startReleased(t)
 	ebb, leader := programs[1], metaLeader(t, cluster)
 	upgraded, silent := (leader+1)%nodes, (leader+2)%nodes
-	ebb.run("users", "add", "ann")
-	ebb.run("users", "add", "eve")
+	ebb.addUsers()
 	cluster.Terminate(upgraded)
 	check(t, cluster.Restart(upgraded))
 	ebb.awaitHealth(false)
@@ -22,10 +22,7 @@ func TestARemovalNamesAnOldNodeThatHasNotHeard(t *testing.T) {
 	ebb.run("users", "remove", "ann")
 
 	cluster.Kill(silent)
-	remove := ebb.command("users", "remove", "eve")
-	if out, _ := remove.CombinedOutput(); remove.ProcessState.ExitCode() != 7 || !strings.Contains(string(out), cluster.Endpoints()[silent]) {
-		t.Errorf("%v: %s", remove.ProcessState, out)
-	}
+	ebb.wantRemovalToName(cluster.Endpoints()[silent])
 }
 
 // An old node takes the command once the third node has been down for long enough to be passed over.
@@ -45,20 +42,46 @@ func TestARemovalThatAnOldNodeTakesNamesANodeThatHasNotHeard(t *testing.T) {
 			leader := metaLeader(t, cluster)
 			taker, silent := (leader+1)%nodes, (leader+2)%nodes
 			ebb.endpoints = ebb.endpoints[taker : taker+1]
-			ebb.run("users", "add", "ann")
-			ebb.run("users", "add", "eve")
+			ebb.addUsers()
 			ebb.run("users", "remove", "ann")
 
 			cluster.Kill(silent)
 			time.Sleep(5 * time.Second)
 			programs[1].run("users", "add", "bob") // which takes no right away
 			ebb.run("users", "grant", "bob", "read", "--prefix", "k")
-			remove := ebb.command("users", "remove", "eve")
-			if out, _ := remove.CombinedOutput(); remove.ProcessState.ExitCode() != 7 || !strings.Contains(string(out), cluster.Endpoints()[silent]) {
-				t.Errorf("%v: %s", remove.ProcessState, out)
-			}
+			ebb.wantRemovalToName(cluster.Endpoints()[silent])
 		})
 	}
+}
+
+// leavers are the users that wantRemovalToName may remove.
+var leavers = []string{"eve", "fay", "gus", "hal", "ivy"}
+
+func (p program) addUsers() {
+	p.Helper()
+	for _, name := range append([]string{"ann"}, leavers...) {
+		p.run("users", "add", name)
+	}
+}
+
+// wantRemovalToName wants every removal to end with an unknown outcome, and the first that hears from the meta range to name an address.
+// A command repeats what its last try was told, and that try may have had only a few milliseconds.
+func (p program) wantRemovalToName(address string) {
+	p.Helper()
+	for _, name := range leavers {
+		remove := p.command("users", "remove", name)
+		out, _ := remove.CombinedOutput()
+		p.Logf("%v: %s", remove.ProcessState, out)
+		switch {
+		case remove.ProcessState.ExitCode() != 7:
+			p.Fatal("want exit code 7")
+		case strings.Contains(string(out), address):
+			return
+		case !regexp.MustCompile("the meta range (did|does) not answer").Match(out):
+			p.Fatalf("that does not name %s", address)
+		}
+	}
+	p.Fatal("the meta range never answers")
 }
 
 // leadMetaFrom drains the other nodes, and waits until one leads the meta range.
