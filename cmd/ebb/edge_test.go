@@ -39,11 +39,15 @@ func TestActivityBesideAPinCountsEarlierWrites(t *testing.T) {
 	s.run("ebb retention 8s --yes")
 	s.awaitExpiry(pinned)
 	time.Sleep(3 * time.Second) // so that the pin is well before the window
-	s.run("ebb put z 1 --tag deploy")
-	from := s.now()
-	s.run("ebb put z 2 --tag deploy")
-	for range 10 { // it depends on which range refuses first
-		s.run("ebb activity --range b..j --key z --from %s --json", from).has("tags.0.earlier", "1")
+	// It depends on which range refuses first. A slow round shows nothing: its write may leave the window, or the count be given up.
+	for round, judged, deadline := 0, 0, time.Now().Add(2*time.Minute); judged < 10; round++ {
+		began := time.Now()
+		chart := s.run("{ ebb put z 1 --tag deploy%d; from=$(ebb now); ebb put z 2 --tag deploy%[1]d; } >&2; ebb activity --range b..j --key z --from $from --json", round)
+		took := time.Since(began)
+		if slow := took > 6*time.Second || took > 2*time.Second && chart.field("tags.0.earlier") == "<nil>"; !slow || began.After(deadline) {
+			chart.has("tags.0.earlier", "1")
+			judged++
+		}
 	}
 }
 

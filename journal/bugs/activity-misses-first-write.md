@@ -9,3 +9,4 @@
 **Fix.** It goes on until no range refuses.
 
 **Test.** `TestActivityBesideAPinCountsEarlierWrites`.
+Its first form ran ten charts against one write, which left the window of 8 s on a starved machine. Each round now has a write of its own, and a slow round is repeated.
