@@ -110,7 +110,19 @@ func init() {
 			{"cluster/node/walls.go", "m.walls.company || !m.walls.unused.Load() ||", ""},
 		}},
 		{name: "dates: dropping a used note after a restart", scenario: "TestRestartHidesNoWrongTimeOfAPausedPair", edits: []edit{
-			{"cluster/node/walls.go", "From, To: now})", "From, To: 0})"},
+			{"cluster/node/walls.go", "From, To: now}", "From, To: 0}"},
+		}},
+		{name: "dates: keeping a used note on one disk", scenario: "TestPausedPairKeepsItsDoubtWithoutEitherNode", edits: []edit{
+			{"cluster/node/walls.go", "\tm.shareNote()\n", "\n"},
+		}},
+		{name: "dates: warning a neighbour only while the news is fresh", scenario: "TestPausedPairThatMeetsLateKeepsItsDoubt", edits: []edit{
+			{"cluster/node/member.go", " || m.unheardBy(p.To)", ""},
+		}},
+		{name: "dates: giving up a note that found no room", scenario: "TestFullDiskHidesNoGuess", edits: []edit{
+			{"cluster/node/notes.go", "m.notes.unwritten[name] = note", ""},
+		}},
+		{name: "dates: acknowledging though the note found no room", scenario: "TestFullDiskHidesNoStepOfTheClocks", edits: []edit{
+			{"cluster/node/walls.go", " && !m.notes.owed.Load()", ""},
 		}},
 		{name: "dates: sparing an age across a full stop", scenario: "TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown", edits: []edit{
 			{"../client/clocks.go", "|| c.steady > d.From", ""},

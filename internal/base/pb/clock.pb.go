@@ -369,7 +369,9 @@ type ClockReading struct {
 	// How many nodes it knows to have ever joined. It came with cluster version 3.
 	Joined uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Since when its time has run on without a leap or a full stop, or 0. It came with cluster version 3.
-	Steady        int64 `protobuf:"varint,6,opt,name=steady,proto3" json:"steady,omitempty"`
+	Steady int64 `protobuf:"varint,6,opt,name=steady,proto3" json:"steady,omitempty"`
+	// It keeps a note of wrong time. It came with cluster version 3.
+	Noted         bool `protobuf:"varint,7,opt,name=noted,proto3" json:"noted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *ClockReading) GetSteady() int64 {
 		return x.Steady
 	}
 	return 0
+}
+
+func (x *ClockReading) GetNoted() bool {
+	if x != nil {
+		return x.Noted
+	}
+	return false
 }
 
 // Announce moves a node's clock past the writes that the sender is about to acknowledge. It came with cluster version 3.
@@ -671,14 +680,15 @@ const file_clock_proto_rawDesc = "" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\x03R\treference\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\"\xaf\x01\n" +
+	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\"\xc5\x01\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
 	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
 	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
 	"\x06joined\x18\x05 \x01(\rR\x06joined\x12\x16\n" +
-	"\x06steady\x18\x06 \x01(\x03R\x06steady\"f\n" +
+	"\x06steady\x18\x06 \x01(\x03R\x06steady\x12\x14\n" +
+	"\x05noted\x18\a \x01(\bR\x05noted\"f\n" +
 	"\bAnnounce\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
 	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +

@@ -174,6 +174,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	r.Guessed = m.Guessed
 	r.Joined = m.Joined
 	r.Steady = m.Steady
+	r.Noted = m.Noted
 	if rhs := m.Doubts; rhs != nil {
 		tmpContainer := make([]*Doubt, len(rhs))
 		for k, v := range rhs {
@@ -594,6 +595,16 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Noted {
+		i--
+		if m.Noted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Steady != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steady))
 		i--
@@ -900,6 +911,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	}
 	if m.Steady != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steady))
+	}
+	if m.Noted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1795,6 +1809,26 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Noted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Noted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2919,6 +2953,26 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Noted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Noted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

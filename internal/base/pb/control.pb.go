@@ -607,6 +607,7 @@ type Control struct {
 	//	*Control_Reserve_
 	//	*Control_TestLink_
 	//	*Control_CompareUsers_
+	//	*Control_ShareNote
 	Op            isControl_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -712,6 +713,15 @@ func (x *Control) GetCompareUsers() *Control_CompareUsers {
 	return nil
 }
 
+func (x *Control) GetShareNote() *Doubt {
+	if x != nil {
+		if x, ok := x.Op.(*Control_ShareNote); ok {
+			return x.ShareNote
+		}
+	}
+	return nil
+}
+
 type isControl_Op interface {
 	isControl_Op()
 }
@@ -744,6 +754,12 @@ type Control_CompareUsers_ struct {
 	CompareUsers *Control_CompareUsers `protobuf:"bytes,7,opt,name=compare_users,json=compareUsers,proto3,oneof"`
 }
 
+type Control_ShareNote struct {
+	// Asks a node to keep the sender's provisional note of wrong time too. It is answered once the disk has one with an end.
+	// It came with cluster version 3.
+	ShareNote *Doubt `protobuf:"bytes,8,opt,name=share_note,json=shareNote,proto3,oneof"`
+}
+
 func (*Control_Nudge_) isControl_Op() {}
 
 func (*Control_Meet_) isControl_Op() {}
@@ -757,6 +773,8 @@ func (*Control_Reserve_) isControl_Op() {}
 func (*Control_TestLink_) isControl_Op() {}
 
 func (*Control_CompareUsers_) isControl_Op() {}
+
+func (*Control_ShareNote) isControl_Op() {}
 
 type ControlResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1480,7 +1498,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
+	"\rcontrol.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\vusers.proto\"\xc6\x02\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -1525,7 +1543,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\xed\a\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\"\x9d\b\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
@@ -1533,7 +1551,9 @@ const file_control_proto_rawDesc = "" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
 	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x127\n" +
 	"\ttest_link\x18\x06 \x01(\v2\x18.ebb.v1.Control.TestLinkH\x00R\btestLink\x12C\n" +
-	"\rcompare_users\x18\a \x01(\v2\x1c.ebb.v1.Control.CompareUsersH\x00R\fcompareUsers\x1aR\n" +
+	"\rcompare_users\x18\a \x01(\v2\x1c.ebb.v1.Control.CompareUsersH\x00R\fcompareUsers\x12.\n" +
+	"\n" +
+	"share_note\x18\b \x01(\v2\r.ebb.v1.DoubtH\x00R\tshareNote\x1aR\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
@@ -1630,8 +1650,9 @@ var file_control_proto_goTypes = []any{
 	(*NodeStatus)(nil),           // 27: ebb.v1.NodeStatus
 	(*RangeState)(nil),           // 28: ebb.v1.RangeState
 	(*Order)(nil),                // 29: ebb.v1.Order
-	(*Pin)(nil),                  // 30: ebb.v1.Pin
-	(*User)(nil),                 // 31: ebb.v1.User
+	(*Doubt)(nil),                // 30: ebb.v1.Doubt
+	(*Pin)(nil),                  // 31: ebb.v1.Pin
+	(*User)(nil),                 // 32: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1659,27 +1680,28 @@ var file_control_proto_depIdxs = []int32{
 	19, // 22: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
 	20, // 23: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
 	18, // 24: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	14, // 25: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 26: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 27: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 28: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	30, // 29: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 30: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	25, // 31: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 32: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	31, // 33: ebb.v1.Known.users:type_name -> ebb.v1.User
-	24, // 34: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	24, // 35: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 36: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	24, // 37: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 38: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 39: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 40: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 25: ebb.v1.Control.share_note:type_name -> ebb.v1.Doubt
+	14, // 26: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 27: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 28: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 29: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	31, // 30: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 31: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	25, // 32: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 33: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	32, // 34: ebb.v1.Known.users:type_name -> ebb.v1.User
+	24, // 35: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	24, // 36: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 37: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	24, // 38: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 39: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 40: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 41: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1687,6 +1709,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_users_proto_init()
@@ -1698,6 +1721,7 @@ func file_control_proto_init() {
 		(*Control_Reserve_)(nil),
 		(*Control_TestLink_)(nil),
 		(*Control_CompareUsers_)(nil),
+		(*Control_ShareNote)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -167,6 +167,8 @@ type readings struct {
 	guessed int64
 	// steady is the earliest since which one's time has run on by itself, or 0.
 	steady int64
+	// noted is another node that keeps a note of wrong time, or 0.
+	noted uint32
 }
 
 // readClocks exchanges physical time with nodes, and reads their wall clocks until enough, if given, is satisfied.
@@ -208,6 +210,9 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		r.ids, leads = append(r.ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
 		r.doubts = pb.MergeDoubts(r.doubts, reading.GetDoubts())
 		r.guessed, r.steady = earlier(r.guessed, reading.GetGuessed()), earlier(r.steady, reading.GetSteady())
+		if reading.GetNoted() && n.Id != m.id {
+			r.noted = n.Id
+		}
 		return enough != nil && enough(read())
 	})
 	r.Walls = read()
@@ -247,7 +252,7 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	}
 	reading := &pb.ClockReading{
 		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
-		Steady: m.clock.Steady(),
+		Steady: m.clock.Steady(), Noted: m.walls.note.Load() != nil,
 	}
 	if d := m.unrecorded(); d != nil {
 		reading.Doubts = pb.MergeDoubts(reading.Doubts, []*pb.Doubt{d})

@@ -45,9 +45,7 @@ func (m *member) noteGuess(from, physical int64) {
 		m.guess.base = physical - m.rt.Mono().Microseconds()
 	}
 	m.guess.from.Store(from)
-	if err := m.node.folder.write(guessFile, &pb.Doubt{From: from}); err != nil {
-		m.log.Warn("cannot record that the time is a guess", "error", err)
-	}
+	m.withNotes(func() { m.writeNote(guessFile, &pb.Doubt{From: from}) })
 }
 
 // settleGuess ends a guess once the wall clocks bear the time out. If that has been corrected meanwhile, the doubt stays for good.
@@ -61,11 +59,11 @@ func (m *member) settleGuess(walls hlc.Walls) error {
 			return err
 		}
 	}
-	if err := m.node.folder.remove(guessFile); err != nil {
-		return err
+	var err error
+	if m.withNotes(func() { err = m.removeNote(guessFile) }); err == nil {
+		m.guess.from.Store(0)
 	}
-	m.guess.from.Store(0)
-	return nil
+	return err
 }
 
 // judgeTime records what the wall clocks of the whole cluster have said of its time since asked.

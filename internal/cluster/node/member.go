@@ -62,6 +62,7 @@ type member struct {
 
 	guess guess
 	walls wallWatch
+	notes noteFiles
 
 	// known is replaced under mu, and never modified.
 	known   atomic.Pointer[pb.Known]
@@ -94,6 +95,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
 		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), soleAsks: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
 		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)},
+		notes: noteFiles{lock: sched.NewMutex(cfg.Runtime), unwritten: map[string]*pb.Doubt{}},
 	}
 	m.known.Store(known)
 	m.saved.Store(known)
@@ -209,7 +211,7 @@ func (m *member) peer(id uint32) *pb.Node {
 func (m *member) send(p *pb.Packet) {
 	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
 	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
-		p.Astray = m.astray()
+		p.Astray = m.astray() || m.unheardBy(p.To)
 		m.node.cfg.SendPacket(peer.Address, p)
 	}
 }

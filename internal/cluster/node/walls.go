@@ -21,6 +21,7 @@ import (
 //
 // If too few answer to tell, the note is provisional. It is dropped when most clocks bear out a time that has run on by itself since.
 // Once the node has acknowledged anything under it, that must be its own time, so a restart makes the note final.
+// That first acknowledgement also waits for a second node to keep the note, since the write can outlive this one.
 
 const (
 	// doubtFile holds that note.
@@ -42,12 +43,22 @@ type wallWatch struct {
 	// note is from when the wall clock last agreed to when most were seen not to, or all of several that answered.
 	// Its To is 0 if fewer did. It is nil if there is none.
 	note atomic.Pointer[pb.Doubt]
-	// provisional is the watcher's own. So is company, which says that the note was made or kept with another node in reach.
-	provisional, company bool
+	// provisional and note are changed within withNotes.
+	provisional atomic.Bool
+	// company is the watcher's own, and says that the note was made or kept with another node in reach.
+	company bool
+	// companion is too. It is the first other node to have answered when they were last asked, or 0.
+	companion uint32
+	// unshared is too. It is the note as first used, until a companion has it.
+	unshared *pb.Doubt
 	// unused says that the note on disk has no To, and so that nothing has been acknowledged under it.
 	unused atomic.Bool
-	vouch  vouch
-	wake   sched.Signal
+	// using is set while the first acknowledgement under the note waits.
+	using atomic.Bool
+	// noted is another node that had a note when they were last asked, or 0.
+	noted atomic.Uint32
+	vouch vouch
+	wake  sched.Signal
 
 	mu      sync.Mutex
 	held    []heldReply
@@ -66,7 +77,7 @@ func (m *member) loadWallWatch() {
 	d := &pb.Doubt{}
 	if err := m.node.folder.read(doubtFile, d); err == nil {
 		m.walls.note.Store(d)
-		m.walls.provisional = d.To == 0
+		m.walls.provisional.Store(d.To == 0)
 		m.walls.unused.Store(d.To == 0)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		m.log.Warn("cannot read since when the time has been in doubt, so all earlier dates are refused", "error", err)
@@ -96,6 +107,11 @@ func (m *member) astray() bool {
 	return news
 }
 
+// unheardBy reports whether the node has an unused note, and a neighbour may have none. That one could acknowledge a write unawares.
+func (m *member) unheardBy(id uint32) bool {
+	return m.walls.unused.Load() && m.walls.noted.Load() != id && m.keepsOrder()
+}
+
 // hearAstray takes the same news of a neighbour, whose word on a write may be all that is waited for.
 func (m *member) hearAstray() {
 	if !m.announcer.Announces() {
@@ -106,11 +122,11 @@ func (m *member) hearAstray() {
 
 // afterWalls sends an answer, as a rule inline, once a full stop cannot hide that the wall clocks disagree with the time.
 func (m *member) afterWalls(resp *pb.Response, reply func(*pb.Response)) {
-	if !m.astray() && m.walls.heeded.Load() == m.walls.warned.Load() && !m.walls.unused.Load() {
+	w := &m.walls
+	if !m.astray() && w.heeded.Load() == w.warned.Load() && !w.unused.Load() && !w.using.Load() && !m.notes.owed.Load() {
 		reply(resp)
 		return
 	}
-	w := &m.walls
 	w.mu.Lock()
 	stopped := w.stopped
 	if !stopped {
@@ -141,14 +157,16 @@ func (m *member) watchWall() {
 				if undecided = !m.judgeWalls(since, firstLook); undecided && w.note.Load() == nil {
 					undecided = !m.judgeWalls(since, judgeLimit)
 				}
-			case undecided && ahead != 0 || w.provisional:
+			case undecided && ahead != 0 || w.provisional.Load():
 				undecided = !m.judgeWalls(since, judgeLimit)
 			default:
 				undecided = false
 			}
-			if len(held) > 0 && w.unused.Load() {
-				m.saveNote(&pb.Doubt{From: w.note.Load().From, To: now})
+			if len(held) > 0 {
+				m.useNote(now)
 			}
+			m.shareNote()
+			w.using.Store(false)
 			if !undecided {
 				since = now
 			}
@@ -156,9 +174,12 @@ func (m *member) watchWall() {
 				w.judged.Store(ahead)
 			}
 		}
+		err := m.writeOwedNotes()
 		for _, h := range held {
 			if m.ctx.Err() != nil {
 				h.resp = pb.Failure(errStopping)
+			} else if err != nil {
+				h.resp = pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "node %d cannot record that the time is in doubt: %v", m.id, err))
 			}
 			h.reply(h.resp)
 		}
@@ -173,13 +194,24 @@ func (m *member) watchWall() {
 func (m *member) judgeWalls(since int64, limit time.Duration) bool {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
 	defer cancel()
-	decided := func(walls hlc.Walls) bool {
-		return walls.Confirm() || walls.Refute() || len(walls.Ahead) == walls.Asked
-	}
 	var r readings
 	for again := true; again; again = !decided(r.Walls) && limit > firstLook && sched.Sleep(ctx, m.rt, judgeLimit/4) {
 		r = m.readClocks(ctx, m.activeNodes(), 0, decided)
 	}
+	m.walls.noted.Store(r.noted)
+	m.walls.companion = 0
+	if i := slices.IndexFunc(r.ids, func(id uint32) bool { return id != m.id }); i >= 0 {
+		m.walls.companion = r.ids[i]
+	}
+	m.withNotes(func() { m.reviseNote(since, r) })
+	return decided(r.Walls)
+}
+
+func decided(walls hlc.Walls) bool {
+	return walls.Confirm() || walls.Refute() || len(walls.Ahead) == walls.Asked
+}
+
+func (m *member) reviseNote(since int64, r readings) {
 	w, old := &m.walls, m.walls.note.Load()
 	note := &pb.Doubt{From: cmp.Or(old.GetFrom(), since), To: r.At}
 	wrong := len(slices.DeleteFunc(slices.Clone(r.Ahead), agrees))
@@ -187,30 +219,68 @@ func (m *member) judgeWalls(since int64, limit time.Duration) bool {
 	switch {
 	case r.Refute():
 		m.keepNote(note, false)
-	case decided(r.Walls) && w.provisional:
+	case decided(r.Walls) && w.provisional.Load():
 		m.settleNote(note, r.steady)
 	case decided(r.Walls):
 	case wrong == len(r.Ahead) && wrong > 1:
-		m.keepNote(note, old == nil || w.provisional)
+		m.keepNote(note, old == nil || w.provisional.Load())
 	case wrong > 0 && old == nil:
 		m.keepNote(&pb.Doubt{From: since}, true)
 	}
-	return decided(r.Walls)
 }
 
 func agrees(ahead time.Duration) bool { return ahead.Abs() <= hlc.DateError }
 
 func (m *member) keepNote(note *pb.Doubt, provisional bool) {
 	m.walls.note.Store(note)
-	m.walls.provisional = provisional
+	m.walls.provisional.Store(provisional)
 	m.saveNote(note)
 }
 
 func (m *member) saveNote(note *pb.Doubt) {
-	if err := m.write(doubtFile, note); err != nil {
-		m.log.Warn("cannot record that the time is in doubt", "error", err)
-	}
+	m.writeNote(doubtFile, note)
 	m.walls.unused.Store(note.To == 0)
+}
+
+// useNote gives the note on disk an end, if it has none.
+func (m *member) useNote(now int64) {
+	m.withNotes(func() {
+		if w := &m.walls; w.unused.Load() {
+			w.using.Store(true)
+			w.unshared = &pb.Doubt{From: w.note.Load().From, To: now}
+			m.saveNote(w.unshared)
+		}
+	})
+}
+
+// shareNote has a second node keep a note that is in use. A range's only voter may have none in reach, so nothing waits for another try.
+func (m *member) shareNote() {
+	w := &m.walls
+	if !w.provisional.Load() {
+		w.unshared = nil
+	}
+	if w.unshared == nil || w.companion == 0 {
+		return
+	}
+	ctx, cancel := m.rt.WithTimeout(m.ctx, judgeLimit)
+	defer cancel()
+	if _, err := m.router.Node(ctx, w.companion, controlRequest(&pb.Control{Op: &pb.Control_ShareNote{ShareNote: w.unshared}})); err == nil {
+		w.unshared = nil
+	}
+}
+
+// takeNote serves that. The node goes on as if it had acknowledged the write itself.
+func (m *member) takeNote(shared *pb.Doubt) error {
+	m.withNotes(func() {
+		w := &m.walls
+		if old := w.note.Load(); old == nil || w.unused.Load() {
+			from := earlier(old.GetFrom(), shared.GetFrom())
+			w.provisional.Store(true) // first, or recordNote could take the note for final
+			w.note.Store(&pb.Doubt{From: from})
+			m.saveNote(&pb.Doubt{From: from, To: shared.GetTo()})
+		}
+	})
+	return m.writeOwedNotes()
 }
 
 // settleNote drops a provisional note, or replaces it with final, now that most wall clocks do not contradict the time.
@@ -222,9 +292,9 @@ func (m *member) settleNote(final *pb.Doubt, steady int64) {
 	}
 	if steady > final.From {
 		m.keepNote(final, false)
-	} else if m.node.folder.remove(doubtFile) == nil {
+	} else if m.removeNote(doubtFile) == nil {
 		m.walls.note.Store(nil)
-		m.walls.provisional = false
+		m.walls.provisional.Store(false)
 		m.walls.unused.Store(false)
 	}
 }
@@ -243,8 +313,8 @@ func (m *member) unrecorded() *pb.Doubt {
 }
 
 // recordNote hands the note over to the meta range, whose leader ends the doubt once the wall clocks bear the time out.
-func (m *member) recordNote() error {
-	if m.walls.note.Load() == nil || m.walls.provisional || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
+func (m *member) recordNote() (err error) {
+	if m.walls.note.Load() == nil || m.walls.provisional.Load() || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
 		return nil
 	}
 	if d := m.unrecorded(); d != nil {
@@ -254,6 +324,9 @@ func (m *member) recordNote() error {
 			return err
 		}
 	}
-	m.walls.note.Store(nil)
-	return m.node.folder.remove(doubtFile)
+	m.withNotes(func() {
+		m.walls.note.Store(nil)
+		err = m.removeNote(doubtFile)
+	})
+	return err
 }

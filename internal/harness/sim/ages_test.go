@@ -295,31 +295,6 @@ func TestRestartHidesNoWrongTimeOfAPausedPair(t *testing.T) {
 	})
 }
 
-// The write is on both disks, and the doubt only on that of the node which acknowledged it.
-func TestPausedPairLosesItsDoubtWithOneNode(t *testing.T) {
-	var mu sync.Mutex
-	var verdict error
-	t.Cleanup(func() { knownbug.Shows(t, "is accepted", verdict) })
-	for off := range 2 { // whichever of them acknowledges it
-		t.Run(fmt.Sprint("node ", off, " stays off"), func(t *testing.T) {
-			play(t, steady(3), func(c *cluster) {
-				_ = c.writeInAPausedPair(0, func(pair []*machine, heal func()) {
-					date := c.dateNow() - 13_000_000
-					c.onAll(pair, c.powerOff)
-					heal()
-					c.start(pair[1-off])
-					c.driver.Sleep(15 * time.Second)
-					if c.askingFirst(pair[1-off]).checkDate(date) == nil {
-						mu.Lock()
-						defer mu.Unlock()
-						verdict = errors.New("a date from before the write is accepted")
-					}
-				})
-			})
-		})
-	}
-}
-
 // It has written nothing, so its leap does not matter.
 func TestNodeThatWasPausedAloneLeavesNoDoubt(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {

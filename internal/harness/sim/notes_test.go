@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+// Only one of the pair acknowledges the write, and only one has a wall clock that disagrees.
+func TestPausedPairKeepsItsDoubtWithoutEitherNode(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		for mended := range 2 {
+			for off := range 2 {
+				t.Run(fmt.Sprintf("of %d, clock %d is mended and node %d stays off", nodes, mended, off), func(t *testing.T) {
+					play(t, steady(nodes), func(c *cluster) {
+						if err := c.writeInAPausedPair(mended, func(pair []*machine, heal func()) {
+							date := c.dateNow() - 13_000_000
+							c.onAll(pair, c.powerOff)
+							heal()
+							c.start(pair[1-off])
+							c.driver.Sleep(15 * time.Second)
+							if c.askingFirst(pair[1-off]).checkDate(date) == nil {
+								c.fail("wrong time", "a date from before the write is accepted")
+							}
+						}); err != nil {
+							c.fail("wrong time", "%v", err)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// stopAPausedPairAtOnce is writeInAPausedPair, but the pair is powered off as soon as its write has been acknowledged.
+// It returns an error if the date is accepted once all nodes but off are back.
+func (c *cluster) stopAPausedPairAtOnce(mended, off int) (err error) {
+	c.dateBeforeTrouble()
+	pair := c.replicasOf("a")[:2]
+	heal := c.separate(c.others(pair...), c.others(c.except(pair)...))
+	c.driver.Sleep(5 * time.Second)
+	c.mislead()
+	defer c.pauseAndMend(pair, pair[1-mended:][:1])()
+	c.driver.Sleep(c.world.Between(0, 3*time.Second))
+	date := c.dateNow() - 10_000_000
+	if c.write("a") > date {
+		c.fail("scenario", "the write is not stamped early")
+	}
+	defer c.onAll(pair, c.powerOff)()
+	heal()
+	c.start(pair[1-off])
+	c.driver.Sleep(15 * time.Second)
+	if c.askingFirst(pair[1-off]).checkDate(date) == nil {
+		return errors.New("a date from before the write is accepted")
+	}
+	return nil
+}
+
+func TestWriteWaitsUntilItsNoteIsOnTwoDisks(t *testing.T) {
+	for off := range 2 {
+		t.Run(fmt.Sprint("node ", off, " stays off"), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				if err := c.stopAPausedPairAtOnce(0, off); err != nil {
+					c.fail("wrong time", "%v", err)
+				}
+			})
+		})
+	}
+}
+
+// The follower holds its answer to the announcement while it asks the silent nodes once more, and the leader passes over it.
+func TestPausedPairOfFiveLosesItsDoubtIfItStopsAtOnce(t *testing.T) {
+	play(t, steady(5), func(c *cluster) { knownbug.Shows(t, "is accepted", c.stopAPausedPairAtOnce(1, 0)) })
+}
+
+// The one whose wall clock is put right makes its note before the other can hear of it.
+func TestPausedPairThatMeetsLateKeepsItsDoubt(t *testing.T) {
+	for mended := range 2 {
+		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				c.dateBeforeTrouble()
+				pair := c.replicasOf("a")[:2]
+				heal := c.separate(c.others(pair...), c.others(c.except(pair)...))
+				c.driver.Sleep(5 * time.Second)
+				c.mislead()
+				meet := c.isolate(pair[mended])
+				mend := c.pauseAndMend(pair, pair[1-mended:][:1])
+				c.driver.Sleep(3 * time.Second)
+				meet()
+				c.driver.Sleep(3 * time.Second)
+				date := c.dateNow() - 10_000_000
+				if c.write("a") > date {
+					c.fail("scenario", "the write is not stamped early")
+				}
+				c.onAll(pair, c.powerOff)
+				heal()
+				mend()
+				c.startAll()
+				c.driver.Sleep(15 * time.Second)
+				c.awaitAccepted(c.dateNow)
+				c.requireRefused("once they are back", date)
+			})
+		})
+	}
+}
+
+// leaveNoRoomFor makes the disks of machines too full for a small file of the data folder.
+func (c *cluster) leaveNoRoomFor(file string, machines []*machine) (free func()) {
+	var freed atomic.Bool
+	for _, m := range machines {
+		m.disk.NoRoom = func(name string) bool { return !freed.Load() && strings.HasPrefix(name, dataDir+"/"+file) }
+	}
+	return func() { freed.Store(true) }
+}
+
+// The disks have room again by the time of the write.
+func TestFullDiskHidesNoGuess(t *testing.T) {
+	play(t, steady(7), func(c *cluster) {
+		c.dateBeforeTrouble()
+		var back, free func()
+		holders := c.returnAlone(func(holders []*machine) {
+			back, free = c.stepEach(holders, 30*time.Second), c.leaveNoRoomFor("guessed", holders)
+		})
+		free()
+		at, date := c.write("a"), c.dateNow()
+		c.onAll(holders, c.powerOff)
+		back()
+		c.driver.Sleep(time.Minute)
+		c.startAll()
+		c.awaitAccepted(c.dateNow)
+		c.requireRefused("after a sound start", at, date)
+	})
+}
+
+func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		left := c.leaveHalf("a")
+		free := c.leaveNoRoomFor("doubted", left)
+		c.stepEach(c.except(left[1:]), 30*time.Second)
+		c.driver.Sleep(3 * time.Second)
+		if c.admin.put("", "a").Err == nil {
+			c.fail("wrong time", "a write is acknowledged while no disk has the note")
+		}
+		free()
+		c.requireRefused("after the restart", c.hideByAFullStop("a", left[1]))
+	})
+}
