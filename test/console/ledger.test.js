@@ -50,6 +50,14 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
   await see(page, "It takes back 0 of 7 chosen transactions.");
   await screenshot(page, "ledger-held");
 
+  // A freeze is offered only for a few seconds after a write, so the deploy goes on until a preview has come that soon.
+  let notes = 0;
+  do {
+    assert.ok(notes < 20, "no freeze is offered");
+    txn("v2/issue", `put note/${++notes} sent`);
+    await page.reload();
+    await see(page, `It takes back ${notes} of ${7 + notes} chosen transactions.`);
+  } while (!(await page.getByRole("link", { name: "Freeze them…" }).count()));
   await press(page, "Freeze them…");
   await page.getByLabel("Name").fill("INC-88");
   await page.keyboard.press("Enter");
@@ -60,7 +68,7 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
 
   await page.getByRole("link", { name: "Rewind", exact: true }).click();
   await press(page, "If counter/ holds only counters");
-  await see(page, "It takes back 5 of 7 chosen transactions.");
+  await see(page, `It takes back ${5 + notes} of ${7 + notes} chosen transactions.`);
   await see(page, "1 key below zero: account/ada");
   await screenshot(page, "ledger-preview");
   await confirm(page, "INC-88", "rewind");
