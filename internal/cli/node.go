@@ -41,8 +41,8 @@ It logs to standard error, as JSON with --json.`,
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(level)
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
-				if errors.Is(err, node.ErrSuperseded) {
-					os.Exit(exitUsage) // on which the shipped unit does not restart it
+				if isSecondCopy(err) {
+					os.Exit(exitUsage)
 				}
 				os.Exit(exitFailure)
 			}
@@ -66,6 +66,11 @@ It logs to standard error, as JSON with --json.`,
 	return cmd
 }
 
+// isSecondCopy reports whether a node has given way to another copy of itself. It then ends with exitUsage, on which the shipped unit does not restart it.
+func isSecondCopy(err error) bool {
+	return errors.Is(err, node.ErrSuperseded) || errors.Is(err, node.ErrCopy)
+}
+
 func (a *app) logger(level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
 	if a.json {
@@ -80,6 +85,9 @@ func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) 
 	// It comes from a terminal that closes or a tool that rotates logs, and a supervisor would take it for a clean end.
 	signal.Ignore(syscall.SIGHUP)
 	s, err := server.Start(config)
+	if isSecondCopy(err) {
+		return exitError{err, exitUsage}
+	}
 	if err != nil {
 		return err
 	}

@@ -126,7 +126,8 @@ func (l *leader) report(ctx context.Context, records *meta.Snapshot, r *pb.Repor
 	if registered == nil || registered.Token != sender.Token {
 		return nil, pb.Errorf(pb.Code_DENIED, "the registry does not know this folder as node %d", sender.GetId())
 	}
-	if registered.Gone() {
+	// A folder from before its node's last move may be a copy, whose report would replace that of the node that runs.
+	if registered.Gone() || sender.Revision < registered.Revision {
 		return &pb.ReportResult{Update: records.Since(r.Edition)}, nil
 	}
 	if sender.Revision > registered.Revision || len(r.Lost) > 0 {

@@ -60,6 +60,9 @@ func openFolder(fsys vfs.FS, dir string, token uint64) (*folder, *pb.Identity, e
 }
 
 func (f *folder) identify(token uint64) (*pb.Identity, error) {
+	if err := f.checkNotRefused(); err != nil {
+		return nil, err
+	}
 	_, err := f.fs.Stat(f.path(storeFolder))
 	hasStore := err == nil
 	id := &pb.Identity{}

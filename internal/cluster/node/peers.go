@@ -107,6 +107,7 @@ func (r *reporter) findPeers() {
 	sched.Parallel(r.rt, len(addresses), len(addresses), func(i int) {
 		if resp, err := r.router.Address(ctx, addresses[i], req); err == nil {
 			r.hear(resp.GetControl().GetMeet())
+			r.met.Store(true)
 		}
 	})
 }
@@ -136,15 +137,26 @@ func (n *Node) greetAll(ctx context.Context, addresses []string, width int) []*p
 }
 
 // claimAddress makes this process's address and zone the node's, unless a copy of the folder is running at the registered one.
+// It leaves the claim to a later call while it cannot tell which that is, and reports whether the node may go on.
 func (r *reporter) claimAddress() bool {
-	self, cfg := r.self(), r.node.cfg
-	if self.Address == cfg.Address && self.Zone == cfg.Zone {
+	cfg := r.node.cfg
+	here := func(n *pb.Node) bool { return n.Address == cfg.Address && n.Zone == cfg.Zone }
+	if !here(r.self()) && !r.knowsItsAddress() {
+		if r.findPeers(); !r.knowsItsAddress() {
+			return r.ctx.Err() == nil
+		}
+	}
+	self := r.self()
+	if here(self) {
 		r.revision = self.Revision
 		return true
 	}
-	if h, _ := r.node.greet(r.ctx, self.Address); h.GetNode().GetToken() == self.Token && h.Node.Address != cfg.Address {
-		r.fail("node %d is already running at %s, so the data folder %s is a copy; empty it to join as a new node", r.id, h.Node.Address, cfg.Dir)
+	if running := r.runningElsewhere(self); running != nil {
+		r.refuseAsCopy(running)
 		return false
+	}
+	if r.ctx.Err() != nil || r.self().Revision != self.Revision { // the greeting was cut short, or went to the wrong place
+		return r.ctx.Err() == nil
 	}
 	if self.Revision != r.revision {
 		// That process may have voted and acknowledged, so this one's disk is now an old one.

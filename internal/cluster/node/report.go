@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -45,6 +46,8 @@ type reporter struct {
 	saveFailed              bool
 	// reached says that a report has arrived since the node started.
 	reached bool
+	// met says that a peer has given its news since the node started.
+	met atomic.Bool
 	// revision is that of the last address that this process has started with or claimed.
 	revision uint32
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -189,19 +190,27 @@ func (r *Router) Reaches(ctx context.Context, node uint32) bool {
 
 // firstPath greets a node through all of relays at once, and returns the first to bring its answer. Zero is the direct path.
 func (r *Router) firstPath(ctx context.Context, node uint32, relays []target) (_ target, found bool) {
-	answers := r.askAll(ctx, len(relays), func(i int) (string, *pb.Request) {
-		req := &pb.Request{Node: node, Cluster: r.dir.Cluster(), TimeoutMs: uint32(pathTimeout.Milliseconds()), Op: &pb.Request_Hello{Hello: &pb.Hello{}}}
-		if req.Relay = relays[i] != (target{}); req.Relay {
-			return r.addressOf(relays[i]), req
-		}
-		return r.dir.Address(node), req
-	})
-	for i, resp := range answers {
+	for i, resp := range r.greetThrough(ctx, node, r.dir.Address(node), relays) {
 		if resp.Error == nil {
 			return relays[i], true
 		}
 	}
 	return target{}, false
+}
+
+// Greetings yields a node's answers from an address, and from wherever some relays know it to be.
+func (r *Router) Greetings(ctx context.Context, node uint32, address string) iter.Seq2[int, *pb.Response] {
+	return r.greetThrough(ctx, node, address, append(r.relays(node, nil, r.dir.Meta().GetRange().GetMembers()), target{}))
+}
+
+func (r *Router) greetThrough(ctx context.Context, node uint32, address string, relays []target) iter.Seq2[int, *pb.Response] {
+	return r.askAll(ctx, len(relays), func(i int) (string, *pb.Request) {
+		req := &pb.Request{Node: node, Cluster: r.dir.Cluster(), TimeoutMs: uint32(pathTimeout.Milliseconds()), Op: &pb.Request_Hello{Hello: &pb.Hello{}}}
+		if req.Relay = relays[i] != (target{}); req.Relay {
+			return r.addressOf(relays[i]), req
+		}
+		return address, req
+	})
 }
 
 // Relay passes a request on to the node that it is meant for, and calls done with the answer. It modifies req, but not its id.

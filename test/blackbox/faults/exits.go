@@ -40,7 +40,7 @@ func (c *Cluster) excuseExit(node int, reason *regexp.Regexp) (ended bool) {
 	}
 }
 
-// gaveReason reports whether a node ended with status 1 and its last words match. Other goroutines may log a few lines after those.
+// gaveReason reports whether a node ended with the reason's status, and its last words match. Other goroutines may log a few lines after those.
 func gaveReason(exit, log string, reason *regexp.Regexp) bool {
 	lines := strings.Split(strings.TrimSpace(log), "\n")
 	words := lines[len(lines)-1]
@@ -50,5 +50,9 @@ func gaveReason(exit, log string, reason *regexp.Regexp) bool {
 			break
 		}
 	}
-	return strings.Contains(exit, " ended (exit status 1);") && reason.MatchString(words)
+	status := 1
+	if reason == namesTheCopy {
+		status = 2
+	}
+	return strings.Contains(exit, fmt.Sprintf(" ended (exit status %d);", status)) && reason.MatchString(words)
 }

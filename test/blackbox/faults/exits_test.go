@@ -9,7 +9,7 @@ func TestAnExitIsExcusedOnlyWithItsStatusAndItsReason(t *testing.T) {
 	const (
 		stopping = `level=ERROR msg="stopping at once" error=`
 		failed   = stopping + `"write disk0/000012.log: input/output error"` + "\n"
-		copied   = stopping + `"node 1 is already running at 127.0.0.9:7100, so the data folder disk0 is a copy"` + "\n"
+		copied   = stopping + `"node 1 was found running at 127.0.0.9:7100, so the data folder disk0 is a copy"` + "\n"
 	)
 	for _, c := range []struct {
 		status, log string
@@ -18,9 +18,10 @@ func TestAnExitIsExcusedOnlyWithItsStatusAndItsReason(t *testing.T) {
 	}{
 		{"exit status 1", failed, namesTheDisk, true},
 		{"exit status 1", failed + "level=INFO msg=elected\n", namesTheDisk, true},
-		{"exit status 1", copied, namesTheCopy, true},
+		{"exit status 2", copied, namesTheCopy, true},
+		{"exit status 1", copied, namesTheCopy, false},
 		{"exit status 1", copied, namesTheDisk, false},
-		{"exit status 1", failed, namesTheCopy, false},
+		{"exit status 2", failed, namesTheCopy, false},
 		{"exit status 1", failed + stopping + `"cannot apply entry 7 of range 2"`, namesTheDisk, false},
 		{"exit status 1", "", namesTheDisk, false},
 		{"exit status 0", failed, namesTheDisk, false},

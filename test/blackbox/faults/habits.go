@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -119,7 +120,8 @@ func (l *lane) clone(nodes []int) error {
 		return errors.Join(err, os.RemoveAll(dir))
 	})
 	if c.excuseExit(node, namesTheCopy) {
-		err = errors.Join(err, c.Restart(node))
+		// The operator goes back to the original, as its message says.
+		err = errors.Join(err, os.Remove(filepath.Join(c.DataDir(node), "refused")), c.Restart(node))
 	}
 	return err
 }

@@ -1,0 +1,20 @@
+# A backup from before a move ended the running node
+
+**Found by** an independent model's test of the operator's tools, on real processes.
+
+**How it showed.** A node was backed up, and then restarted at a new address. The backup was started at a third, to try it. The backup stayed up, and the
+running node exited, saying that its own folder was a copy and should be emptied. No write was lost.
+
+**Cause.** `claimAddress` greeted only the address in the folder, where nothing ran any more. It then claimed the node under a revision from the wall clock, which beat the real one.
+The same followed from any greeting that failed: over a cut link, or because the copy was being stopped, in which case it saved the claim for its next start.
+
+**Fix.** A node at another address than its folder's claims nothing until a peer has told it where it is registered. Only the meta range's sole voter has nobody to ask.
+It greets that address directly and through the meta range's members, and a greeting that its own stop cut short counts for nothing. The message no longer advises emptying a folder.
+
+**Tests.** `TestBackupFromBeforeAMoveLeavesTheNodeRunning`, `TestCopyThatCannotReachTheNodeLeavesItRunning` and `TestCopyThatIsStoppedAtOnceClaimsNothing` fail without it.
+`TestBackupFromBeforeAMoveIsRestored`, `TestSmallClustersChangeEveryAddress` and `TestEveryAddressChanges` show what must still start.
+
+**Limit.** A node that answers on no path for 2 s looks dead, and a copy then takes its place, as a restored backup must.
+
+**Cost.** A change of address or zone takes up to 4 s longer while another node is silent.
+A node that has moved and reaches no other keeps its old address in its own status.
