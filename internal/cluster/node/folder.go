@@ -75,9 +75,18 @@ func (f *folder) identify(token uint64) (*pb.Identity, error) {
 	case err == nil && id.Cluster != 0 && !hasStore:
 		return nil, f.damaged(storeFolder, "is missing")
 	case err == nil && format < formatVersion:
-		return id, f.write(identityFile, id)
+		return id, f.stamp(id)
 	default:
 		return id, err
+	}
+}
+
+// stamp gives the folder this build's format. That comes before the store opens, and so must draw on the ballast by itself.
+func (f *folder) stamp(id *pb.Identity) error {
+	for {
+		if err := f.write(identityFile, id); err == nil || !store.MakeRoom(f.fs, f.path(storeFolder), err) {
+			return err
+		}
 	}
 }
 

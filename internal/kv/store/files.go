@@ -62,6 +62,11 @@ func openPair(dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvc
 	return log, engine, nil
 }
 
+// MakeRoom is Store.MakeRoom for the store in dir, before it is open.
+func MakeRoom(fs vfs.FS, dir string, err error) bool {
+	return ballast.New(fs, fs.PathJoin(dir, ballastFolder), nil, nil).Draw(err)
+}
+
 // Bootstrap durably creates a node's replicas of a new cluster's first ranges.
 func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
 	log, engine, err := openPair(dir, raftlog.Options{FS: fs}, mvcc.Options{FS: fs, ManualFlush: true})
