@@ -12,6 +12,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
@@ -181,6 +182,11 @@ type leadership struct {
 	nextSweep time.Duration
 }
 
+// ErrMisfit refuses a range's only voter if writes are missing between its state and its log.
+var ErrMisfit = errors.New("the Raft log does not follow on from the stored data, so acknowledged writes are missing, and the range has no other voter " +
+	"that this folder knows of. Were the files copied while the node ran? Restore a copy of the stopped node's folder, or a snapshot of its disk. " +
+	"Only if the cluster has since grown to three nodes, empty the folder and start the node with --join")
+
 // Load makes a replica from its records, and starts it.
 func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	records, index := cutIndexRecord(records)
@@ -201,6 +207,10 @@ func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
 	}
 	me := s.desc.Member(env.Node)
 	r.group = consensus.New(&env.Env, owner{r}, me, env.Tokens.of(s.desc, me))
+	// Any other replica drops such a log, and gets back from its peers what that had.
+	if r.group.AloneIn(s.desc) && env.Log.Strands(s.desc.Id, r.group.ID(), s.applied.Index, s.applied.Term) {
+		return nil, ErrMisfit
+	}
 	return r, r.run(r.claimLog())
 }
 

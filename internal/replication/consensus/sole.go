@@ -34,6 +34,9 @@ func (g *Group) hasOtherVoter(desc *pb.Range) bool {
 	return slices.ContainsFunc(desc.Members, func(m *pb.Member) bool { return m.Node != g.env.Node && votes(desc, m) })
 }
 
+// AloneIn reports whether a descriptor has no voter on another node.
+func (g *Group) AloneIn(desc *pb.Range) bool { return !g.hasOtherVoter(desc) }
+
 // sole reports whether the replica is the only voter, to the end of its log.
 func (g *Group) sole() bool {
 	return !g.hasOtherVoter(g.desc) && !slices.ContainsFunc(g.unapplied(), g.hasOtherVoter)

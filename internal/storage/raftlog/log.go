@@ -101,6 +101,16 @@ func (l *Log) Group(rangeID, member, appliedIndex, appliedTerm uint64) *Group {
 	return g
 }
 
+// Strands reports whether Group would drop entries that are newer than the state machine, because those that lead to them are gone.
+// No crash causes that: the state machine's files are from before the log's.
+func (l *Log) Strands(rangeID, member, appliedIndex, appliedTerm uint64) bool {
+	g := l.groups[rangeID]
+	if g == nil || g.member != member || g.holds(entryID{appliedIndex, appliedTerm}) {
+		return false
+	}
+	return g.base.index > appliedIndex || g.termAt(g.last()) > appliedTerm
+}
+
 // Find returns the log that the node has for a range, claimed or not, or nil. It is only for reading.
 func (l *Log) Find(rangeID uint64) *Group { return l.groups[rangeID] }
 
