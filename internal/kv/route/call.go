@@ -395,7 +395,7 @@ func (c *call) hasEffect() bool {
 	switch op := c.req.Op.(type) {
 	case *pb.Request_StartRewind:
 		return op.StartRewind.GetTicket() != 0
-	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_StepClock, *pb.Request_Trust, *pb.Request_Configure, *pb.Request_Init,
+	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_StepClock, *pb.Request_Trust, *pb.Request_Configure, *pb.Request_Init, *pb.Request_Split,
 		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
 		return true
 	}
