@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,29 @@ func (f *filterFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.users, "only-user", "only the writes of this `user` (repeatable)")
 }
 
+// unquoteWriters applies --quoted to the tags and users that a command's flags name.
+func (a *app) unquoteWriters(cmd *cobra.Command) error {
+	unquote := func(flag string, name *string) error {
+		b, err := a.bytesOf(*name)
+		if err == nil && len(b) == 0 && *name != "" {
+			return usagef("--%s is empty", flag)
+		}
+		*name = string(b)
+		return err
+	}
+	for _, flag := range []string{"only-tag", "tag-prefix", "only-user"} {
+		if f := cmd.Flags().Lookup(flag); f != nil {
+			names := *f.Value.(*namesFlag)
+			for i := range names {
+				if err := unquote(flag, &names[i]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return unquote("tag", &a.tag)
+}
+
 // writers returns the filter without its time, which takes a cluster to read.
 func (f *filterFlags) writers() client.Filter {
 	return client.Filter{Tags: f.tags, TagPrefixes: f.prefixes, Untagged: f.untagged, Users: f.users}
@@ -39,7 +64,11 @@ func (a *app) filter(ctx context.Context, f *filterFlags) (filter client.Filter,
 func filterArgs(f client.Filter) (args []string) {
 	repeat := func(flag string, names []string) {
 		for _, name := range names {
-			args = append(args, flag, name)
+			if strings.HasPrefix(name, `"`) { // it must read the same beside a span that needs --quoted
+				args = append(args, flag, strconv.Quote(name), "--quoted")
+			} else {
+				args = append(args, flag, name)
+			}
 		}
 	}
 	repeat("--only-tag", f.Tags)
