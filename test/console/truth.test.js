@@ -181,6 +181,21 @@ test("asks for the phrase that it then demands", async (t) => {
   await see(page, "It changed 2 keys");
 });
 
+test("reads a time in the zone that its page names, whatever another tab has chosen", async (t) => {
+  const page = await openConsole(t, browser, `${cluster.url}data?prefix=x/`, { timezoneId: "Asia/Tokyo" });
+  await page.evaluate(() => (document.cookie = "ebb_zone=UTC; path=/console/"));
+  await page.locator("input[name=at]").fill("2020-02-02 15:50");
+  await page.locator("input[name=at]").press("Enter");
+  await page.waitForURL(/at=1580626200000000/);
+});
+
+test("follows a browser that has moved to another zone", async (t) => {
+  const page = await openConsole(t, browser, `${cluster.url}data?prefix=x/`, { timezoneId: "Asia/Tokyo" });
+  await page.evaluate(() => (document.cookie = "ebb_zone=Europe/Berlin; path=/console/"));
+  await page.reload({ waitUntil: "commit" });
+  await page.getByRole("button", { name: "Times in Asia/Tokyo" }).waitFor();
+});
+
 test("reads a time of day in the browser's zone on a first visit", async (t) => {
   for (const [timezoneId, offset] of [["Asia/Tokyo", "\\+09:00"], ["UTC", "UTC"]]) {
     const page = await openConsole(t, browser, `${cluster.url}data?prefix=x/&at=2020-02-02 15:50`, { timezoneId });

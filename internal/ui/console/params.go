@@ -189,6 +189,18 @@ func (v *visit) awaitsZone() bool {
 	return err != nil && v.Param("zone") == "" && strings.Contains(v.r.Header.Get("Accept"), "text/html")
 }
 
+// typedZone returns the zone of the page that a time was typed on. Another tab may have changed the cookie since.
+func (v *visit) typedZone() (*time.Location, error) {
+	if v.Param("zone") == "" {
+		return v.zone, nil
+	}
+	zone, err := when.Zone(v.Param("zone"))
+	if err != nil {
+		return nil, mistakef("%v", err)
+	}
+	return zone, nil
+}
+
 // Zone names the zone that times are shown and typed in.
 func (v *visit) Zone() string { return v.zone.String() }
 
@@ -249,7 +261,11 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 	case when.IsNow(typed):
 		return v.db.Now(v.ctx)
 	}
-	now, err := view.ClockFor(v.ctx, v.db, typed, time.Now(), v.zone)
+	zone, err := v.typedZone()
+	if err != nil {
+		return 0, err
+	}
+	now, err := view.ClockFor(v.ctx, v.db, typed, time.Now(), zone)
 	if errors.Is(err, client.ErrClocksDisagree) {
 		err = fmt.Errorf("%s may name the wrong moment, so pick one on the timeline: %w", typed, err)
 	}
@@ -257,14 +273,14 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 		return 0, err
 	}
 	v.now = now
-	at, err := when.Parse(typed, v.clock())
+	at, err := when.Parse(typed, v.clock().In(zone))
 	if err != nil {
 		return 0, mistakef("%v", err)
 	}
 	if ahead := client.Timestamp(at).Time().Sub(v.clock()); ahead > time.Second {
 		return 0, &client.Error{Kind: client.ErrFuture, Message: fmt.Sprintf(
 			"%s is in %s: the cluster's time is %s. A time without a zone is read in %s. For ten minutes ago, type -10m.",
-			v.show(client.Timestamp(at)), when.Rough(ahead), when.FormatSecond(int64(v.now), v.zone), v.zone)}
+			v.show(client.Timestamp(at)), when.Rough(ahead), when.FormatSecond(int64(v.now), v.zone), zone)}
 	}
 	return client.Timestamp(at), nil
 }

@@ -39,10 +39,20 @@ function carry(params) {
   }
 }
 
+/**
+ * Says which zone the times in a query or a form's data were typed in. All tabs share the cookie.
+ * @param {URLSearchParams | FormData} params
+ */
+function nameZone(params) {
+  const typed = ["at", "from", "to", "until", "upto"].some((name) => /\D/.test(String(params.get(name) ?? "")));
+  if (typed && shownZone) params.set("zone", shownZone);
+}
+
 /** @param {string} address */
 function withPicks(address) {
   const url = new URL(address, location.href);
   carry(url.searchParams);
+  nameZone(url.searchParams);
   return url.href;
 }
 
@@ -66,6 +76,7 @@ function pick(link) {
   document.querySelector("#cursor")?.removeAttribute("visibility");
   const here = new URL(withPicks(link.getAttribute("href") ?? ""));
   here.searchParams.set("at", at);
+  here.searchParams.delete("zone");
   history.replaceState(null, "", here);
   updateLinks();
 }
@@ -147,7 +158,9 @@ document.addEventListener("submit", (event) => {
 
 // A page may have two forms, each with some of the picks.
 document.addEventListener("formdata", (event) => {
-  if (event.target instanceof HTMLFormElement && event.target.querySelector("[data-pick]")) carry(/** @type {FormDataEvent} */ (event).formData);
+  const { formData } = /** @type {FormDataEvent} */ (event);
+  if (event.target instanceof HTMLFormElement && event.target.querySelector("[data-pick]")) carry(formData);
+  nameZone(formData);
 });
 
 // After Back, a form says what the page beneath it shows, and not what was sent next. A page that is loaded
@@ -184,6 +197,7 @@ function start() {
   if (status instanceof HTMLElement) follow(status);
 }
 
-if (!hasZone()) showTimesIn(localZone);
+// The browser may have moved to another zone since the cookie was set.
+if (![`ebb_zone=${localZone}`, "ebb_zone=UTC"].some((cookie) => document.cookie.split("; ").includes(cookie))) showTimesIn(localZone);
 if (document.readyState === "loading") document.addEventListener("DOMContentLoaded", start);
 else start();
