@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // These are the reasons that a node may give for ending by itself.
@@ -38,6 +39,16 @@ func (c *Cluster) excuseExit(node int, reason *regexp.Regexp) (ended bool) {
 			return ended
 		}
 	}
+}
+
+// awaitExit is excuseExit for a node that may be on its way out.
+func (c *Cluster) awaitExit(node int, reason *regexp.Regexp, limit time.Duration) (ended bool) {
+	for deadline := time.Now().Add(limit); !c.excuseExit(node, reason); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // gaveReason reports whether a node ended with the reason's status, and its last words match. Other goroutines may log a few lines after those.

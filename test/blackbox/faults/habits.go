@@ -108,6 +108,7 @@ func (l *lane) startTwice(nodes []int) error {
 // is then gone, so the original has an old disk. It may stop by itself meanwhile.
 func (l *lane) clone(nodes []int) error {
 	c, node := l.cluster, nodes[0]
+	var gaveWay bool
 	err := c.move(func() error {
 		c.restored = c.DataDir(node)
 		dir := c.restored + ".clone"
@@ -115,11 +116,15 @@ func (l *lane) clone(nodes []int) error {
 		time.Sleep(100 * time.Millisecond) // for calls that are in the kernel
 		err := os.CopyFS(dir, os.DirFS(c.restored))
 		if c.Resume(node); err == nil {
-			_, err = c.runBeside(node, dir, 3*time.Second+l.upTo(4*time.Second))
+			gaveWay, err = c.runBeside(node, dir, 3*time.Second+l.upTo(4*time.Second))
 		}
 		return errors.Join(err, os.RemoveAll(dir))
 	})
-	if c.excuseExit(node, namesTheCopy) {
+	var grace time.Duration
+	if !gaveWay {
+		grace = 5 * time.Second // the original may have heard the copy's last answer, and records that before it exits
+	}
+	if c.awaitExit(node, namesTheCopy, grace) {
 		// The operator goes back to the original, as its message says.
 		err = errors.Join(err, os.Remove(filepath.Join(c.DataDir(node), "refused")), c.Restart(node))
 	}
