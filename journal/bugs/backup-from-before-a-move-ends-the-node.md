@@ -11,6 +11,9 @@ The same followed from any greeting that failed: over a cut link, or because the
 **Fix.** A node at another address than its folder's claims nothing until a peer has told it where it is registered. Only the meta range's sole voter has nobody to ask.
 It greets that address directly and through the meta range's members, and a greeting that its own stop cut short counts for nothing. The message no longer advises emptying a folder.
 
+**A hole in that fix.** An independent model's test of it gave a cut-off copy a `--join` that named the copy itself, by host name. The copy took its own answer for a peer's, claimed the node, and ended the real one when the link healed.
+A node that has moved now greets whoever answered, and counts only another process (`TestCopyTakesNoAnswerOfItsOwnForAPeers`).
+
 **Tests.** `TestBackupFromBeforeAMoveLeavesTheNodeRunning`, `TestCopyThatCannotReachTheNodeLeavesItRunning` and `TestCopyThatIsStoppedAtOnceClaimsNothing` fail without it.
 `TestBackupFromBeforeAMoveIsRestored`, `TestSmallClustersChangeEveryAddress` and `TestEveryAddressChanges` show what must still start.
 

@@ -51,6 +51,26 @@ func TestBackupFromBeforeAMoveLeavesTheNodeRunning(t *testing.T) {
 	}
 }
 
+// One --join list for every machine names the copy too, and not by the address that it advertises.
+func TestCopyTakesNoAnswerOfItsOwnForAPeers(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "k")
+		l.stop(machines[1])
+		twin := &machine{address: "twin:7100", disk: l.copyDisk(machines[1]), join: append(addresses(machines), "alias:7100")}
+		l.start(machines[1])
+		l.healthy(c, active(3)...)
+		heal := l.isolate(twin)
+		l.start(twin)
+		alias := l.network.Attach("alias:7100", l.world.NewProcess(&twin.clock))
+		alias.Listen(twin.node)
+		l.driver.Sleep(15 * time.Second)
+		alias.Close()
+		heal()
+		l.endsAsCopy(twin)
+		l.healthy(c, active(3)...)
+	})
+}
+
 func TestCopyThatCannotReachTheNodeLeavesItRunning(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(3, client.Settings{}, "k")

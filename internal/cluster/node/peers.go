@@ -107,9 +107,17 @@ func (r *reporter) findPeers() {
 	sched.Parallel(r.rt, len(addresses), len(addresses), func(i int) {
 		if resp, err := r.router.Address(ctx, addresses[i], req); err == nil {
 			r.hear(resp.GetControl().GetMeet())
-			r.met.Store(true)
+			if r.self().Address == r.node.cfg.Address || r.isAnother(ctx, addresses[i]) {
+				r.met.Store(true)
+			}
 		}
 	})
+}
+
+// isAnother reports whether an address leads to another process, since --join may have this one under a second name.
+func (r *reporter) isAnother(ctx context.Context, address string) bool {
+	hello, err := r.node.greet(ctx, address)
+	return err == nil && hello.GetNode().GetAddress() != r.node.cfg.Address
 }
 
 // sample returns a run of at most fewPeers items from a random place in a list.
