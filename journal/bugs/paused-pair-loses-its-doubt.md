@@ -14,7 +14,12 @@ A date from 10 s before the write then had it, until the first node returned. If
 | Give the note to every node in reach | A restart of any would refuse sound dates, and each would ask all the others every second. |
 | The first acknowledgement waits until one other node has the note on disk | Built. |
 
-**Fix.** The second node keeps the note as if it had acknowledged the write itself. If none answers within a second the write is acknowledged, since a range's only voter may have none in reach, and the note is offered again at each look.
+**Fix.** The second node keeps the note as if it had acknowledged the write itself. If none is in reach the write is acknowledged, since a range's only voter may have none, and the note is offered again at each look.
+
+The first version also acknowledged the write when that node answered and failed to store the note. An independent model's test of the fix showed a wrong date that way, on a disk with no inodes and no ballast.
+Such a write now fails, with its outcome unknown, until the copy is stored or that node is out of reach (`TestWriteWaitsForANoteThatTheSecondDiskRefuses`).
+That alone passed the simulator and failed the finder's script. There the full node was asked first, and handed over a note that it had not stored itself, so the other took it for the second copy. A node now shares only what is on its own disk.
+Status does not name this cause; the error and the node's log do.
 
 **A second way.** Among three, a node warned its neighbours only until it had asked for their clocks. If the pair met later than that, a leader whose wall clock agreed made no note, and a restart of both lost the doubt with no node missing.
 A node with an unused note now goes on warning a neighbour until that has a note too.

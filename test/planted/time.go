@@ -113,7 +113,7 @@ func init() {
 			{"cluster/node/walls.go", "From, To: now}", "From, To: 0}"},
 		}},
 		{name: "dates: keeping a used note on one disk", scenario: "TestPausedPairKeepsItsDoubtWithoutEitherNode", edits: []edit{
-			{"cluster/node/walls.go", "\tm.shareNote()\n", "\n"},
+			{"cluster/node/walls.go", "unshared = m.shareNote()\n", "\n"},
 		}},
 		{name: "dates: warning a neighbour only while the news is fresh", scenario: "TestPausedPairThatMeetsLateKeepsItsDoubt", edits: []edit{
 			{"cluster/node/member.go", " || m.unheardBy(p.To)", ""},

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
@@ -53,7 +54,7 @@ type wallWatch struct {
 	unshared *pb.Doubt
 	// unused says that the note on disk has no To, and so that nothing has been acknowledged under it.
 	unused atomic.Bool
-	// using is set while the first acknowledgement under the note waits.
+	// using is set while the first acknowledgement under the note waits, or a companion fails to store the note.
 	using atomic.Bool
 	// noted is another node that had a note when they were last asked, or 0.
 	noted atomic.Uint32
@@ -148,6 +149,7 @@ func (m *member) watchWall() {
 		held, stopped := w.held, m.ctx.Err() != nil
 		w.held, w.stopped = nil, stopped
 		w.mu.Unlock()
+		var unshared error
 		if now := m.clock.Read(); m.clock.IsSet() {
 			since = cmp.Or(since, max(now-watchEvery.Microseconds(), m.clock.Steady()))
 			ahead, news := m.wallAhead(now)
@@ -165,8 +167,8 @@ func (m *member) watchWall() {
 			if len(held) > 0 {
 				m.useNote(now)
 			}
-			m.shareNote()
-			w.using.Store(false)
+			unshared = m.shareNote()
+			w.using.Store(unshared != nil)
 			if !undecided {
 				since = now
 			}
@@ -174,7 +176,7 @@ func (m *member) watchWall() {
 				w.judged.Store(ahead)
 			}
 		}
-		err := m.writeOwedNotes()
+		err := cmp.Or(m.writeOwedNotes(), unshared)
 		for _, h := range held {
 			if m.ctx.Err() != nil {
 				h.resp = pb.Failure(errStopping)
@@ -253,20 +255,25 @@ func (m *member) useNote(now int64) {
 	})
 }
 
-// shareNote has a second node keep a note that is in use. A range's only voter may have none in reach, so nothing waits for another try.
-func (m *member) shareNote() {
+// shareNote has a second node keep a note that is in use. A range's only voter may have none in reach, which is no failure.
+func (m *member) shareNote() error {
 	w := &m.walls
 	if !w.provisional.Load() {
 		w.unshared = nil
 	}
 	if w.unshared == nil || w.companion == 0 {
-		return
+		return nil
+	}
+	if err := m.writeOwedNotes(); err != nil { // the companion will count on this node's copy
+		return err
 	}
 	ctx, cancel := m.rt.WithTimeout(m.ctx, judgeLimit)
 	defer cancel()
-	if _, err := m.router.Node(ctx, w.companion, controlRequest(&pb.Control{Op: &pb.Control_ShareNote{ShareNote: w.unshared}})); err == nil {
-		w.unshared = nil
+	if _, err := m.router.Node(ctx, w.companion, controlRequest(&pb.Control{Op: &pb.Control_ShareNote{ShareNote: w.unshared}})); err != nil {
+		return fmt.Errorf("node %d has not stored its copy: %w", w.companion, err)
 	}
+	w.unshared = nil
+	return nil
 }
 
 // takeNote serves that. The node goes on as if it had acknowledged the write itself.

@@ -137,6 +137,33 @@ func TestFullDiskHidesNoGuess(t *testing.T) {
 	})
 }
 
+func TestWriteWaitsForANoteThatTheSecondDiskRefuses(t *testing.T) {
+	for full := range 2 {
+		t.Run(fmt.Sprint("disk ", full), func(t *testing.T) {
+			play(t, steady(3), func(c *cluster) {
+				c.dateBeforeTrouble()
+				pair := c.replicasOf("a")[:2]
+				defer c.separate(c.others(pair...), c.others(c.except(pair)...))()
+				free := c.leaveNoRoomFor("doubted", pair[full:][:1])
+				c.driver.Sleep(5 * time.Second)
+				c.mislead()
+				defer c.pauseAndMend(pair, pair[full:][:1])()
+				c.driver.Sleep(3 * time.Second)
+				for _, key := range "abcdefghijklm" { // so that either node is asked first, and the other after it
+					if c.admin.put("", string(key)).Err == nil {
+						c.fail("wrong time", "a write of %c is acknowledged while only one disk has the note", key)
+					}
+				}
+				free()
+				// The first client has tried the third node meanwhile, and so is ahead of the pair's time.
+				if err := c.askingFirst(pair[0]).put("", "a").Err; err != nil {
+					c.fail("no progress", "once there is room: %v", err)
+				}
+			})
+		})
+	}
+}
+
 func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
 	play(t, steady(4), func(c *cluster) {
 		left := c.leaveHalf("a")
