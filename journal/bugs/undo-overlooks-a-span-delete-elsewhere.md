@@ -10,7 +10,7 @@ The model left out such span deletes too. For the same reason, a filtered rewind
 
 **Fix.** From cluster version 3, each version and each record of a span delete has the **sum** of the spans that its transaction deleted (`keys.Sum`). A span counts for the hash of its end less that of its start, so the sums of the pieces add up to the whole, however splits, pages and rewinds cut them.
 The census takes each piece off what the transaction is missing, as it does each key. A transaction with a piece unseen is then short like any other: a repair is refused, and an undo asks what has been switched since.
-Those questions, and the searches for the rest of a transaction, now return pieces too, but only for the time of the plan's own transactions with a sum. The model counts a span delete as a write to all of its span.
+Those questions, and the searches for the rest of a transaction, now return pieces too, but [only those of the plan's own transactions](anothers-span-deletes-block-an-undo.md). The model counts a span delete as a write to all of its span.
 
 **Fixes that failed.**
 
@@ -23,9 +23,11 @@ A mark of one bit would have had the second result for every transaction with a 
 
 **Wrong guess.** That the half could show only through a later repair. The second rewind revives the key itself.
 
+**A lead that came to nothing.** A replica keeps the time of its last span delete only in memory, so after a restart, a snapshot or a split a rewind might have spared it. But a span delete counts as the range's last write, which is stored and goes to both halves, and an index that has just been opened recalls nothing up to that. `replica/testdata/fences.txt` has the restart.
+
 **Tests.** `TestUndoHeedsALaterRewindOfASpanDeleteThatFoundNoKey` and `TestRepairIsRefusedForASpanDeleteOutsideItsSpans` on real nodes, those in `repair/outside_test.go`, `TestASpanSumIsStoredOnlyFromVersion3`, and every check against the model.
 
-**Cost.** Up to five bytes in each version of such a transaction, and new fields from cluster version 3. A repair of only some keys of a deleted span is now refused unless it leaves the others or may cut. One set of missing pieces in 2^32 sums to nothing, and is overlooked as before.
+**Cost.** Up to five bytes in each version of such a transaction, and new fields from cluster version 3. A repair of only some keys of a deleted span is now refused unless it leaves the others or may cut. One set of missing pieces in 2^32 sums to nothing, and is overlooked as before. Some pinned repairs and undos [are refused](expired-span-delete-refuses-a-pinned-repair.md) past the window.
 
 **Still open.**
 

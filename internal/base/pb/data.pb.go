@@ -2363,6 +2363,8 @@ type ChainsQuery struct {
 	// With locate, or with an undo's tally: it also wants the span deletes that were made from first to last, and have a span_sum.
 	FirstSpanDelete int64 `protobuf:"varint,11,opt,name=first_span_delete,json=firstSpanDelete,proto3" json:"first_span_delete,omitempty"`
 	LastSpanDelete  int64 `protobuf:"varint,12,opt,name=last_span_delete,json=lastSpanDelete,proto3" json:"last_span_delete,omitempty"`
+	// Of those, it needs only the ones whose timestamps pass this chain.Sieve.
+	SpanDeleteSieve []byte `protobuf:"bytes,13,opt,name=span_delete_sieve,json=spanDeleteSieve,proto3" json:"span_delete_sieve,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2479,6 +2481,13 @@ func (x *ChainsQuery) GetLastSpanDelete() int64 {
 		return x.LastSpanDelete
 	}
 	return 0
+}
+
+func (x *ChainsQuery) GetSpanDeleteSieve() []byte {
+	if x != nil {
+		return x.SpanDeleteSieve
+	}
+	return nil
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -3629,7 +3638,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\xcd\x02\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\xf9\x02\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3643,7 +3652,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05dates\x18\n" +
 	" \x01(\bR\x05dates\x12*\n" +
 	"\x11first_span_delete\x18\v \x01(\x03R\x0ffirstSpanDelete\x12(\n" +
-	"\x10last_span_delete\x18\f \x01(\x03R\x0elastSpanDelete\";\n" +
+	"\x10last_span_delete\x18\f \x01(\x03R\x0elastSpanDelete\x12*\n" +
+	"\x11span_delete_sieve\x18\r \x01(\fR\x0fspanDeleteSieve\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x93\x01\n" +

@@ -740,6 +740,11 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 		}
 		r.Known = tmpContainer
 	}
+	if rhs := m.SpanDeleteSieve; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SpanDeleteSieve = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2949,6 +2954,13 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SpanDeleteSieve) > 0 {
+		i -= len(m.SpanDeleteSieve)
+		copy(dAtA[i:], m.SpanDeleteSieve)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpanDeleteSieve)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.LastSpanDelete != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSpanDelete))
 		i--
@@ -4730,6 +4742,10 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	}
 	if m.LastSpanDelete != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSpanDelete))
+	}
+	l = len(m.SpanDeleteSieve)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9691,6 +9707,40 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeleteSieve", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanDeleteSieve = append(m.SpanDeleteSieve[:0], dAtA[iNdEx:postIndex]...)
+			if m.SpanDeleteSieve == nil {
+				m.SpanDeleteSieve = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16697,6 +16747,37 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeleteSieve", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanDeleteSieve = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

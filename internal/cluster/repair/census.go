@@ -17,6 +17,12 @@ import (
 type census struct {
 	shards [shards]shard
 	bytes  atomic.Int64
+	// sieved is what sieve last returned, and of how many transactions.
+	sieved struct {
+		sync.Mutex
+		sieve chain.Sieve
+		sums  int
+	}
 }
 
 // shards divide the transactions by their highest bits.
@@ -76,8 +82,9 @@ type totals struct {
 	lastChosen int64
 	// uncounted is the time of those that did not record how many writes they have.
 	uncounted period
-	// summed is the time of those that recorded a sum of spans.
+	// summed is the time of those that recorded a sum of spans, and sums their number.
 	summed period
+	sums   int
 }
 
 // period encloses some timestamps. Its last is 0 if there are none.
@@ -92,6 +99,7 @@ func (t *totals) add(more totals) {
 	t.lastChosen = max(t.lastChosen, more.lastChosen)
 	t.uncounted.include(more.uncounted)
 	t.summed.include(more.summed)
+	t.sums += more.sums
 }
 
 func (c *census) totals() (sum totals) {
@@ -102,6 +110,27 @@ func (c *census) totals() (sum totals) {
 		s.Unlock()
 	}
 	return sum
+}
+
+// sieve returns one of the transactions that recorded a sum of spans, or nil if none did. It must not be changed.
+func (c *census) sieve() chain.Sieve {
+	last := &c.sieved
+	last.Lock()
+	defer last.Unlock()
+	if sums := c.totals().sums; sums != last.sums {
+		last.sieve, last.sums = chain.NewSieve(sums), sums
+		for i := range c.shards {
+			s := &c.shards[i]
+			s.Lock()
+			for _, e := range s.entries {
+				if e.flags&isSummed != 0 {
+					last.sieve.Add(e.at)
+				}
+			}
+			s.Unlock()
+		}
+	}
+	return last.sieve
 }
 
 // batches holds writes by shard, so that a shard is locked once for many.
@@ -172,7 +201,7 @@ func (s *shard) note(w *chain.Counted) {
 			s.uncounted.include(period{w.At, w.At})
 		}
 		if w.SpanSum != 0 {
-			e.flags |= isSummed
+			e.flags, s.sums = e.flags|isSummed, s.sums+1
 			s.summed.include(period{w.At, w.At})
 		}
 	}

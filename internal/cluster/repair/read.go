@@ -29,6 +29,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
+			query.SpanDeleteSieve = q.SpanDeleteSieve
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil && p.env.version() >= pb.Version3
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
@@ -55,7 +56,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 // withSpanDeletes makes a search also ask for the span deletes of the plan's transactions.
 func (p *Plan) withSpanDeletes(q *pb.ChainsQuery) *pb.ChainsQuery {
 	when := p.census.totals().summed
-	q.FirstSpanDelete, q.LastSpanDelete = when.first, when.last
+	q.FirstSpanDelete, q.LastSpanDelete, q.SpanDeleteSieve = when.first, when.last, p.census.sieve()
 	return q
 }
 

@@ -23,7 +23,8 @@ type changes struct {
 	// unsealable is the size that the tail was left with, and sealed when.
 	unsealable int
 	sealed     time.Duration
-	// erased is when a span was last deleted, which the index does not list.
+	// erased is when a span was last deleted, which the index does not list. It need not be stored: an index that has
+	// been opened recalls nothing up to the last write, and the deletion of a span counts as one.
 	erased int64
 }
 

@@ -9,13 +9,19 @@ import (
 // withPieces runs a search of the page's keys, which must end the page. It then adds the pieces, as far as the page went, of
 // the span deletes that the query asks for and that pass a test. The test must make each one's write name its transaction.
 func (p *page) withPieces(q *pb.ChainsQuery, wanted func(mvcc.SpanDelete) bool, search func() error) (err error) {
+	defer func() {
+		if pb.Is(err, pb.Code_LIMIT) { // it may name a key beyond the rewind's spans, which the user has no right to see
+			err = pb.Errorf(pb.Code_LIMIT, "a search for the rest of the transactions has met more writes of one key, or more of their span deletes, "+
+				"than a node of this size can hold: give the nodes more memory, or use a rewind without a filter")
+		}
+	}()
 	if q.LastSpanDelete == 0 {
 		return search()
 	}
 	var found []mvcc.SpanDelete
 	found, p.end, err = p.reader.FirstSpanDeletes(p.request.Spans, max(q.To, q.FirstSpanDelete-1), p.request.At, func(d mvcc.SpanDelete) bool {
 		w := &d.Writes[0]
-		return w.SpanSum != 0 && q.FirstSpanDelete <= w.At && w.At <= q.LastSpanDelete && wanted(d)
+		return w.SpanSum != 0 && q.FirstSpanDelete <= w.At && w.At <= q.LastSpanDelete && chain.Sieve(q.SpanDeleteSieve).Passes(w.At) && wanted(d)
 	}, p.reader.SpanLimits(p.Bytes))
 	if err != nil {
 		return err
