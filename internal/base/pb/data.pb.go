@@ -314,6 +314,7 @@ type PlanQuery_Format1 int32
 const (
 	PlanQuery_NONE PlanQuery_Format1 = 0
 	// The deletions that the rewind takes back, in keys that then exist. It fails with REFUSED if a key's result is in doubt.
+	// For an undo it lists nothing, and counts the keys in which it concerns a version of a rewind of format 1 and a write beneath that.
 	PlanQuery_REVIVALS PlanQuery_Format1 = 1
 	// The clients' deletions after to, from the first key up or the last key down. It needs no rule. It stops at
 	// a key that no span delete can have passed, and names that in PageResult.occupied.
