@@ -19,7 +19,7 @@ var hostPattern = regexp.MustCompile(`^(\*\.)?[[:alnum:]_]([[:alnum:]_.-]*[[:aln
 
 func certsCommand(a *app) *cobra.Command {
 	var (
-		dir             = nameFlag("ebb-certs")
+		dir             string
 		hosts           []string
 		renew, newToken bool
 	)
@@ -45,13 +45,13 @@ etcd's clients check the address, so name those they will use in --hosts.`,
 				}
 			}
 			if renew || newToken {
-				return a.replaceCerts(string(dir), hosts, renew, newToken)
+				return a.replaceCerts(dir, hosts, renew, newToken)
 			}
-			return a.issueCerts(string(dir), hosts)
+			return a.issueCerts(dir, hosts)
 		},
 	}
 	flags := cmd.Flags()
-	flags.Var(&dir, "dir", "the `folder` to write")
+	flags.StringVar(&dir, "dir", "ebb-certs", "the `folder` to write")
 	flags.StringSliceVar(&hosts, "hosts", nil, "the nodes' host `names` and IP addresses, with commas")
 	flags.BoolVar(&renew, "renew", false, "replace the nodes' key and certificate, adding any --hosts")
 	flags.BoolVar(&newToken, "new-token", false, "replace root's token")

@@ -68,7 +68,7 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 	}
 	flags := cmd.Flags()
 	flags.Var(&nodes, "nodes", "how many nodes to run")
-	flags.Var((*nameFlag)(&options.Dir), "dir", "the `folder` for the nodes' data and logs")
+	flags.StringVar(&options.Dir, "dir", options.Dir, "the `folder` for the nodes' data and logs")
 	flags.Var(&port, "port", "the first node's port")
 	settings.add(cmd)
 	addShorten(cmd, &yes)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -14,16 +15,16 @@ const filterHelp = `FILTER is any of --only-tag, --tag-prefix, --untagged, --onl
 
 // filterFlags are the flags that choose writes: FILTER in the help.
 type filterFlags struct {
-	tags, prefixes, users namesFlag
+	tags, prefixes, users []string
 	untagged              bool
 	until                 timeFlag // added only by the commands that look at the past
 }
 
 func (f *filterFlags) add(cmd *cobra.Command) {
-	cmd.Flags().Var(&f.tags, "only-tag", "only the writes that have this `tag` (repeatable)")
-	cmd.Flags().Var(&f.prefixes, "tag-prefix", "only the writes whose tag starts with this `prefix` (repeatable)")
+	cmd.Flags().StringArrayVar(&f.tags, "only-tag", nil, "only the writes that have this `tag` (repeatable)")
+	cmd.Flags().StringArrayVar(&f.prefixes, "tag-prefix", nil, "only the writes whose tag starts with this `prefix` (repeatable)")
 	cmd.Flags().BoolVar(&f.untagged, "untagged", false, "only the writes that have no tag, besides any tags named")
-	cmd.Flags().Var(&f.users, "only-user", "only the writes of this `user` (repeatable)")
+	cmd.Flags().StringArrayVar(&f.users, "only-user", nil, "only the writes of this `user` (repeatable)")
 }
 
 // unquoteWriters applies --quoted to the tags and users that a command's flags name.
@@ -37,12 +38,16 @@ func (a *app) unquoteWriters(cmd *cobra.Command) error {
 		return err
 	}
 	for _, flag := range []string{"only-tag", "tag-prefix", "only-user"} {
-		if f := cmd.Flags().Lookup(flag); f != nil {
-			names := *f.Value.(*namesFlag)
+		if f := cmd.Flags().Lookup(flag); f != nil && f.Changed {
+			values := f.Value.(pflag.SliceValue)
+			names := values.GetSlice()
 			for i := range names {
 				if err := unquote(flag, &names[i]); err != nil {
 					return err
 				}
+			}
+			if err := values.Replace(names); err != nil {
+				return err
 			}
 		}
 	}

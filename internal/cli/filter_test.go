@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"io"
 	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -40,7 +42,7 @@ func TestQuotedAppliesToWriters(t *testing.T) {
 }
 
 func TestEmptyNamesAreRefused(t *testing.T) {
-	for _, args := range [][]string{{"--endpoints", ""}, {"--token-file", ""}, {"--quoted", "--tag-prefix", `""`}} {
+	for _, args := range [][]string{{"--endpoints", ""}, {"--token-file", ""}, {"--ca", ""}, {"--tz="}, {"--prefix", ""}, {"--quoted", "--tag-prefix", `""`}} {
 		var out bytes.Buffer
 		// Without a span, the command would stop before it connects.
 		code := Run(append([]string{"freeze", "add", "f"}, args...), nil, &out, &out)
@@ -48,4 +50,24 @@ func TestEmptyNamesAreRefused(t *testing.T) {
 			t.Errorf("%q: exit code %d, %s", args, code, &out)
 		}
 	}
+}
+
+// No command is run, so a flag that is let through starts nothing.
+func TestEveryEmptyFlagIsRefused(t *testing.T) {
+	var walk func(*cobra.Command)
+	walk = func(cmd *cobra.Command) {
+		if err := cmd.ParseFlags(nil); err != nil { // which adds the inherited flags
+			t.Fatal(err)
+		}
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			allowed := f.Name == "prefix" || f.Name == "reason" || cmd.Name() == "node" && (f.Name == "join" || f.Name == "zone")
+			if err := refuseSlips(cmd, []string{"--" + f.Name + "="}); (err == nil) != allowed {
+				t.Errorf("%s --%s '': %v", cmd.CommandPath(), f.Name, err)
+			}
+		})
+		for _, sub := range cmd.Commands() {
+			walk(sub)
+		}
+	}
+	walk((&app{rawStdout: io.Discard, stderr: io.Discard}).root())
 }

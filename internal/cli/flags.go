@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,52 +69,19 @@ func (c *countFlag) Set(arg string) error {
 	return nil
 }
 
-// nameFlag is a string that cannot be given empty. An unset shell variable in --only-tag "$TAG"
-// must not turn a filtered rewind into a plain one.
-type nameFlag string
-
-func (n *nameFlag) Type() string   { return "string" }
-func (n *nameFlag) String() string { return string(*n) }
-
-func (n *nameFlag) Set(arg string) error {
-	if arg == "" {
-		return errors.New("it is empty")
-	}
-	*n = nameFlag(arg)
-	return nil
-}
-
-// namesFlag is a nameFlag that may be repeated.
-type namesFlag []string
-
-func (n *namesFlag) Type() string         { return "stringArray" }
-func (n *namesFlag) String() string       { return strings.Join(*n, ",") }
-func (n *namesFlag) GetSlice() []string   { return *n }
-func (n *namesFlag) Set(arg string) error { return n.Append(arg) }
-
-func (n *namesFlag) Append(arg string) error {
-	*n = append(*n, "")
-	return (*nameFlag)(&(*n)[len(*n)-1]).Set(arg)
-}
-
-func (n *namesFlag) Replace(args []string) error {
-	*n = args
-	return nil
-}
-
 func (a *app) addTagFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&a.tag, "tag", "", "label the writes, for example with the deploy that makes them (default $EBB_TAG)")
 }
 
 // fileFlag adds a flag whose value the shell completes as a file name.
 func fileFlag(cmd *cobra.Command, path *string, name, usage string) {
-	cmd.Flags().Var((*nameFlag)(path), name, usage)
+	cmd.Flags().StringVar(path, name, "", usage)
 	_ = cmd.MarkFlagFilename(name)
 }
 
 // filesFlag is a fileFlag that may be repeated.
 func filesFlag(cmd *cobra.Command, paths *[]string, name, usage string) {
-	cmd.Flags().Var((*namesFlag)(paths), name, usage)
+	cmd.Flags().StringArrayVar(paths, name, nil, usage)
 	_ = cmd.MarkFlagFilename(name)
 }
 
@@ -140,8 +108,13 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
-// refuseRepeats refuses a flag that holds one value and is given two, of which pflag would keep the last.
-func refuseRepeats(cmd *cobra.Command, args []string) error {
+// mayBeEmpty holds the flags that refuseSlips lets be empty. The shipped unit passes --join and --zone whether or not they
+// are set, and a reason is only a note. An empty --prefix is refused with advice where it names a span, and a drill may have none.
+var mayBeEmpty = []string{"join", "zone", "reason", "prefix"}
+
+// refuseSlips refuses a flag that holds one value and is given two, of which pflag would keep the last. It also refuses
+// an empty value, which would pass for no flag: an unset variable in --only-tag "$TAG" must not make a rewind a plain one.
+func refuseSlips(cmd *cobra.Command, args []string) error {
 	if cmd.DisableFlagParsing {
 		return nil
 	}
@@ -149,6 +122,9 @@ func refuseRepeats(cmd *cobra.Command, args []string) error {
 	flags.AddFlagSet(cmd.Flags())
 	given := map[string]string{}
 	return flags.ParseAll(args, func(f *pflag.Flag, value string) error {
+		if value == "" && !slices.Contains(mayBeEmpty, f.Name) {
+			return fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
+		}
 		if _, many := f.Value.(pflag.SliceValue); many {
 			return nil
 		}

@@ -47,12 +47,12 @@ func (a *app) location() *time.Location {
 // timeFlag is a time as typed. Only the cluster's clock can give it a meaning.
 type timeFlag struct {
 	name  string
-	typed nameFlag
+	typed string
 }
 
 func (t *timeFlag) add(cmd *cobra.Command, name, usage string) {
 	t.name = "--" + name
-	cmd.Flags().Var(&t.typed, name, usage)
+	cmd.Flags().StringVar(&t.typed, name, "", usage)
 }
 
 func (t *timeFlag) given() bool { return t.typed != "" }
@@ -62,14 +62,14 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	switch {
 	case !t.given():
 		return 0, nil
-	case when.IsNow(string(t.typed)):
+	case when.IsNow(t.typed):
 		return client.AsOfNow, nil
 	}
-	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(string(t.typed)) {
+	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(t.typed) {
 		return 0, usagef("%s: %s has no zone, and %w; correct it, or add --tz", t.name, t.typed, err)
 	}
 	parse := func(now time.Time) (client.Timestamp, error) {
-		at, err := when.Parse(string(t.typed), now.In(a.location()))
+		at, err := when.Parse(t.typed, now.In(a.location()))
 		if err != nil {
 			return 0, usagef("%s: %w", t.name, err)
 		}
@@ -78,14 +78,14 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	if _, err := parse(a.clock()); err != nil { // a typing mistake needs no cluster
 		return 0, err
 	}
-	now, err := view.ClockFor(ctx, a.client, string(t.typed), a.began, a.location())
+	now, err := view.ClockFor(ctx, a.client, t.typed, a.began, a.location())
 	if errors.Is(err, client.ErrClocksDisagree) {
 		err = fmt.Errorf("%s: %s may name the wrong moment, so give a timestamp, as from `ebb activity` or `ebb history`: %w", t.name, t.typed, err)
 	}
 	if err != nil {
 		return 0, err
 	}
-	if a.setClock(now); when.IsAge(string(t.typed)) { // which counts from when it was typed
+	if a.setClock(now); when.IsAge(t.typed) { // which counts from when it was typed
 		a.skew += time.Since(a.began)
 	}
 	return parse(now.Time())

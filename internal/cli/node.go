@@ -55,7 +55,7 @@ It logs to standard error, as JSON with --json.`,
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` that nodes and clients dial (default: the one listened on)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of any other nodes, with commas")
 	flags.StringVar(&config.Zone, "zone", "", "the `name` of what fails together, such as a rack; a range's replicas go in different zones")
-	flags.Var((*nameFlag)(&config.Certs), "certs", "the nodes' `folder` from ebb certs; turns on TLS and logins")
+	flags.StringVar(&config.Certs, "certs", "", "the nodes' `folder` from ebb certs; turns on TLS and logins")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without TLS or logins")
 	flags.Var(&memory, "memory", "the memory that the process aims to stay within")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")

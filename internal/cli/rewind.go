@@ -16,7 +16,7 @@ type rewindFlags struct {
 	spans              spanFlags
 	to                 timeFlag
 	filter             filterFlags
-	leave, leaveRanges namesFlag
+	leave, leaveRanges []string
 	dependents         client.Dependents
 	maxDiscards        uint64
 	only               client.TransactionID
@@ -79,8 +79,8 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 	})
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
-	cmd.Flags().Var(&what.leave, "leave", "never change the keys that start with `P` (repeatable)")
-	cmd.Flags().Var(&what.leaveRanges, "leave-range", "never change the keys in `START..END` (repeatable)")
+	cmd.Flags().StringArrayVar(&what.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
+	cmd.Flags().StringArrayVar(&what.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
 	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count, and 100)")
 	how.add(cmd)

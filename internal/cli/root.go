@@ -88,7 +88,7 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetArgs(args)
 	started := false
 	beforeEach(root, func(cmd *cobra.Command) error {
-		if err := refuseRepeats(cmd, args); err != nil {
+		if err := refuseSlips(cmd, args); err != nil {
 			return err
 		}
 		started = true
@@ -134,13 +134,13 @@ func (a *app) root() *cobra.Command {
 	root.SetOut(a.rawStdout)
 	root.SetErr(a.stderr)
 	flags := root.PersistentFlags()
-	flags.Var((*nameFlag)(&a.endpointList), "endpoints", "`addresses` of any nodes, with commas (default $EBB_ENDPOINTS or "+defaultEndpoint+")")
+	flags.StringVar(&a.endpointList, "endpoints", "", "`addresses` of any nodes, with commas (default $EBB_ENDPOINTS or "+defaultEndpoint+")")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
 	flags.BoolVar(&a.json, "json", false, "print JSON, one object a line")
 	flags.BoolVar(&a.quoted, "quoted", false, `read keys and values in double quotes as Ebb prints them, such as '"a\x00b"'`)
 	flags.Var(&a.zone, "tz", "time zone to read and show times in, such as Europe/Berlin (default local)")
 	flags.StringVar(&a.caFile, "ca", "", "`file` with the cluster's CA certificate, which turns TLS on (default $EBB_CA)")
-	flags.Var((*nameFlag)(&a.tokenFile), "token-file", "`file` with your token (default $EBB_TOKEN_FILE, or the token itself in $EBB_TOKEN)")
+	flags.StringVar(&a.tokenFile, "token-file", "", "`file` with your token (default $EBB_TOKEN_FILE, or the token itself in $EBB_TOKEN)")
 	_ = root.MarkPersistentFlagFilename("ca")
 	_ = root.MarkPersistentFlagFilename("token-file")
 	root.CompletionOptions.SetDefaultShellCompDirective(cobra.ShellCompDirectiveNoFileComp)
