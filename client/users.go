@@ -152,3 +152,16 @@ func (c *Client) Users(ctx context.Context) ([]User, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListUsers{ListUsers: &pb.ListUsers{}}})
 	return each(resp.GetUsers().GetUsers(), userOf), err
 }
+
+// Reach is the keys that a user may change. Each list is in order, and its spans do not overlap.
+type Reach struct {
+	// Rewind holds those whose rewind it may both preview and make.
+	Write, Rewind []Span
+}
+
+// Reach returns that of the client's own user. It is zero if there are no logins, or a node of the second release answers.
+func (c *Client) Reach(ctx context.Context) (Reach, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	reach := resp.GetPolicy().GetReach()
+	return Reach{Write: spansOf(reach.GetWrite()), Rewind: spansOf(reach.GetRewind())}, err
+}

@@ -141,3 +141,35 @@ func TestAQuotedPrefixIsGrantedAndRevoked(t *testing.T) {
 	s.run("ebb users revoke u read --prefix a/")
 	s.exits(2, `ebb users grant u read --quoted --prefix '""'`).says("--prefix is empty")
 }
+
+func TestImportsRewindKeepsWithinItsUsersRights(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u write,history,rewind --prefix account/ --prefix audit/ $(seq -f '--prefix t%%.0f/' 30); ebb split x")
+	s.run("(echo key,value; echo account/1,x; echo audit/1,x; seq -f t%%.0f/1,x 30) >rows")
+	takeBack := func(rewind string) {
+		t.Helper()
+		s.run("ebb get account/1; %s --yes", rewind)
+		s.run("ebb scan --all --count --json").has("count", "0")
+	}
+	takeBack(s.run("ebb import rows --token-file token --json").field("rewind"))
+	takeBack(s.run("cat rows | ebb import --token-file token --json").field("rewind"))
+
+	// The first wave is written, and the import then ends at a key that is not the user's.
+	s.run("(%s; echo audit/1,x; echo z,x) >denied", manyRows)
+	for _, line := range []string{"ebb import denied --token-file token", "ebb import --token-file token < <(cat denied)"} {
+		takeBack(s.exits(7, "%s", line).says("within the keys that you may write now").suggested("ebb rewind"))
+	}
+
+	s.run("ebb users grant u write --all")
+	takeBack(s.run("ebb import rows --token-file token --json").field("rewind"))
+}
+
+func TestImportsRewindTakesInRightsGrantedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u write,history,rewind --prefix account/; %s >rows", manyRows)
+	rewind := s.run(`{ cat rows; ebb users grant u write,history,rewind --all >&2; echo z,x; } | ebb import --token-file token --json`).field("rewind")
+	s.run("ebb get z; %s --yes", rewind)
+	s.run("ebb scan --all --count --json").has("count", "0")
+}

@@ -32,7 +32,7 @@ func (a *app) clientOptions() (client.Options, error) {
 			return opts, usagef("EBB_CLUSTER is %q, which is not a cluster's id; ebb settings shows it", id)
 		}
 	}
-	if path := cmp.Or(a.caFile, os.Getenv("EBB_CA")); path != "" {
+	if path := a.ca(); path != "" {
 		var err error
 		if opts.TLS, err = transport.ClientTLS(path); err != nil {
 			return opts, usagef("%w", err)
@@ -52,6 +52,9 @@ func (a *app) clientOptions() (client.Options, error) {
 	}
 	return opts, nil
 }
+
+// ca returns the file of the cluster's CA certificate, or "" without TLS.
+func (a *app) ca() string { return cmp.Or(a.caFile, os.Getenv("EBB_CA")) }
 
 // connect returns a client, which dials when it is first used.
 func (a *app) connect() (*client.Client, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,8 @@ Other bytes go in "key_base64" and "value_base64". If a key appears twice, the l
 
 A file is checked before anything is written; a pipe is written as it comes. An import is not atomic,
 but its writes share a tag, and it prints the rewind that takes them back. If it stops partway, the exit
-code is 7. Importing the same rows again is safe, and the first try's rewind takes back both.`,
+code is 7. Importing the same rows again is safe, and the first try's rewind takes back both,
+within the keys that the first could write.`,
 		Example: `  ebb import invoices.jsonl
   ebb import customers.csv --key-column id --value-column email
   gunzip < all.jsonl.gz | ebb import --tag restore-1`,
@@ -89,11 +91,19 @@ func (a *app) importFile(ctx context.Context, path string, f importFlags) error 
 		defer func() { _ = opened.Close() }()
 		in = opened
 	}
+	var reach client.Reach
+	if !f.dryRun && a.ca() != "" { // there are no logins without TLS
+		var err error
+		if reach, err = a.client.Reach(ctx); err != nil {
+			return err
+		}
+	}
+	none := bulk.NewExtent(reach)
 	rewindFile := rereader(in)
 	if !f.dryRun && rewindFile == nil {
-		return a.load(ctx, path, in, f.read, contents{})
+		return a.load(ctx, path, in, f.read, contents{keys: none}, none)
 	}
-	file, err := a.checkFile(ctx, in, f.read)
+	file, err := a.checkFile(ctx, in, f.read, none)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w\nNothing was written", fileName(path), err)
@@ -106,7 +116,7 @@ func (a *app) importFile(ctx context.Context, path string, f importFlags) error 
 	if err := rewindFile(); err != nil {
 		return err
 	}
-	return a.load(ctx, path, in, f.read, file)
+	return a.load(ctx, path, in, f.read, file, none)
 }
 
 // rereader returns a function that puts a regular file back where it is now, or nil for a pipe.
@@ -126,14 +136,15 @@ func rereader(r io.Reader) func() error {
 	}
 }
 
-// contents is what checking a file has shown. It is zero for a pipe.
+// contents is what checking a file has shown. For a pipe it has no rows.
 type contents struct {
 	rows int64
 	keys bulk.Extent
 	sum  bulk.Checksum
 }
 
-func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions) (file contents, _ error) {
+func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions, none bulk.Extent) (contents, error) {
+	file := contents{keys: none}
 	var rows atomic.Int64
 	progress := a.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
 	defer progress.stop()
@@ -150,17 +161,24 @@ func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions
 }
 
 // load writes the rows of in.
-func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, file contents) error {
+func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, file contents, none bulk.Extent) error {
 	before, err := a.syncClock(ctx) // a client's writes are stamped above every time it has seen
 	if err != nil {
 		return err
 	}
 	loader := bulk.NewLoader(a.client)
+	loader.Keys = none
 	if loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG")); file.rows > 0 {
 		loader.File = &file.sum
 	}
+	spans := func(keys bulk.Extent) []client.Span {
+		if loader.Keys.Unwritable { // the user's rights have grown meanwhile
+			return []client.Span{keys.Span()}
+		}
+		return keys.Spans()
+	}
 	rewind := func(keys bulk.Extent, filter client.Filter) string {
-		return a.command(planArgs(client.RewindPlan{Spans: []client.Span{keys.Span()}, To: before, Filter: filter})...)
+		return a.command(slices.Concat([]string{"rewind"}, spanArgs(spans(keys)), filterArgs(filter), []string{"--to", before.String()})...)
 	}
 	// rewindTries is for a second try too, which gets further. Of a pipe, that may be to any key.
 	rewindTries := func() string {
@@ -185,7 +203,8 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	err = loader.Load(ctx, bulk.Read(in, opts))
 	progress.stop()
 	if err != nil {
-		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewindTries())
+		partial := file.keys.Unwritable || file.rows == 0 && !spans(file.keys)[0].IsAll()
+		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewindTries(), partial)
 	}
 	written := client.Filter{Tags: []string{loader.Tag}}
 	if loader.File == nil || loader.Tries == "" { // only a whole file's checksum is a tag that no other rows will get
@@ -206,8 +225,8 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	return nil
 }
 
-// importFailure says what a failed import has left behind.
-func importFailure(err error, l *bulk.Loader, rewind string) error {
+// importFailure says what a failed import has left behind. If partial, a try with more rights could write outside the rewind's spans.
+func importFailure(err error, l *bulk.Loader, rewind string, partial bool) error {
 	if l.Tried == 0 || l.Rows.Load() == 0 && !l.InDoubt.Load() {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
@@ -223,6 +242,9 @@ func importFailure(err error, l *bulk.Loader, rewind string) error {
 	what := "them back, now or after that"
 	if l.Tries == "" { // nothing tells a second try from the tag's other writes
 		what = "back all that has the tag " + view.Tag(l.Tag) + " from this import on"
+	}
+	if partial {
+		what += ", within the keys that you may write now"
 	}
 	return unfinished("%w\n%s Importing again is safe. To take %s:\n  %s", err, written, what, rewind)
 }

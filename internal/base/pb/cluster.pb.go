@@ -125,7 +125,7 @@ func (x Lookup_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lookup_Source.Descriptor instead.
 func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Problem_Kind int32
@@ -216,7 +216,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -604,7 +604,9 @@ type Policy struct {
 	// Only in an answer: the node could not read the meta range, and gives what it last heard.
 	Stale bool `protobuf:"varint,15,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The set of keys whose ranges can never serve again. It came with cluster version 3.
-	Abandoned     []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Only in an answer to a user, and never from the second release.
+	Reach         *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +697,67 @@ func (x *Policy) GetAbandoned() []*Span {
 	return nil
 }
 
+func (x *Policy) GetReach() *Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+// Reach is the sets of keys that a user may change.
+type Reach struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Write []*Span                `protobuf:"bytes,1,rep,name=write,proto3" json:"write,omitempty"`
+	// It may both preview and make a rewind of these.
+	Rewind        []*Span `protobuf:"bytes,2,rep,name=rewind,proto3" json:"rewind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Reach) GetWrite() []*Span {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *Reach) GetRewind() []*Span {
+	if x != nil {
+		return x.Rewind
+	}
+	return nil
+}
+
 // Abandoned is how the meta range stores Policy.abandoned.
 type Abandoned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +768,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +780,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +793,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Abandoned) GetSpans() []*Span {
@@ -749,7 +812,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +824,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +837,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type HelloResult struct {
@@ -792,7 +855,7 @@ type HelloResult struct {
 
 func (x *HelloResult) Reset() {
 	*x = HelloResult{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +867,7 @@ func (x *HelloResult) String() string {
 func (*HelloResult) ProtoMessage() {}
 
 func (x *HelloResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +880,7 @@ func (x *HelloResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResult.ProtoReflect.Descriptor instead.
 func (*HelloResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HelloResult) GetCluster() uint64 {
@@ -878,7 +941,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +953,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +966,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Init) GetAddresses() []string {
@@ -956,7 +1019,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1031,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1044,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lookup) GetSpan() *Span {
@@ -1033,7 +1096,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1108,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1121,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupResult) GetCluster() uint64 {
@@ -1106,7 +1169,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1181,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1194,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1150,7 +1213,7 @@ type Now struct {
 
 func (x *Now) Reset() {
 	*x = Now{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1225,7 @@ func (x *Now) String() string {
 func (*Now) ProtoMessage() {}
 
 func (x *Now) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1238,7 @@ func (x *Now) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Now.ProtoReflect.Descriptor instead.
 func (*Now) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 // Configure changes the non-zero settings and returns the policy.
@@ -1190,7 +1253,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1265,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1278,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configure) GetSettings() *Settings {
@@ -1246,7 +1309,7 @@ type PutPin struct {
 
 func (x *PutPin) Reset() {
 	*x = PutPin{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1321,7 @@ func (x *PutPin) String() string {
 func (*PutPin) ProtoMessage() {}
 
 func (x *PutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1334,7 @@ func (x *PutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPin.ProtoReflect.Descriptor instead.
 func (*PutPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutPin) GetPin() *Pin {
@@ -1314,7 +1377,7 @@ type PinRights struct {
 
 func (x *PinRights) Reset() {
 	*x = PinRights{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1389,7 @@ func (x *PinRights) String() string {
 func (*PinRights) ProtoMessage() {}
 
 func (x *PinRights) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1402,7 @@ func (x *PinRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
 func (*PinRights) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinRights) GetUser() string {
@@ -1367,7 +1430,7 @@ type DropPin struct {
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1442,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1455,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropPin) GetName() string {
@@ -1424,7 +1487,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1499,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1512,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type SetNode struct {
@@ -1464,7 +1527,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1539,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1552,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1521,7 +1584,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1596,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1609,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 // RangeState is what a leader says of its range.
@@ -1569,7 +1632,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1644,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1657,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -1671,7 +1734,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1746,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1759,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -1722,7 +1785,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1797,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1810,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -1769,7 +1832,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1844,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1857,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -1871,7 +1934,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1946,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1959,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -2137,7 +2200,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2212,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2225,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2251,7 +2314,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2326,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2339,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2344,7 +2407,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2419,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2432,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2388,7 +2451,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2463,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2476,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2461,7 +2524,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2536,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2610,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\x90\x02\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xb5\x02\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2556,7 +2619,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05began\x18\f \x01(\x03R\x05began\x12%\n" +
 	"\x06doubts\x18\r \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x14\n" +
 	"\x05stale\x18\x0f \x01(\bR\x05stale\x12*\n" +
-	"\tabandoned\x18\x10 \x03(\v2\f.ebb.v1.SpanR\tabandonedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"/\n" +
+	"\tabandoned\x18\x10 \x03(\v2\f.ebb.v1.SpanR\tabandoned\x12#\n" +
+	"\x05reach\x18\x11 \x01(\v2\r.ebb.v1.ReachR\x05reachJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"Q\n" +
+	"\x05Reach\x12\"\n" +
+	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
+	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +
 	"\tAbandoned\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\a\n" +
 	"\x05Hello\"\xc1\x01\n" +
@@ -2744,7 +2811,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -2755,77 +2822,81 @@ var file_cluster_proto_goTypes = []any{
 	(*Pin)(nil),           // 6: ebb.v1.Pin
 	(*Pinned)(nil),        // 7: ebb.v1.Pinned
 	(*Policy)(nil),        // 8: ebb.v1.Policy
-	(*Abandoned)(nil),     // 9: ebb.v1.Abandoned
-	(*Hello)(nil),         // 10: ebb.v1.Hello
-	(*HelloResult)(nil),   // 11: ebb.v1.HelloResult
-	(*Init)(nil),          // 12: ebb.v1.Init
-	(*Lookup)(nil),        // 13: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 14: ebb.v1.LookupResult
-	(*Split)(nil),         // 15: ebb.v1.Split
-	(*Now)(nil),           // 16: ebb.v1.Now
-	(*Configure)(nil),     // 17: ebb.v1.Configure
-	(*PutPin)(nil),        // 18: ebb.v1.PutPin
-	(*PinRights)(nil),     // 19: ebb.v1.PinRights
-	(*DropPin)(nil),       // 20: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 21: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 22: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 23: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 24: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 25: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 26: ebb.v1.RangeList
-	(*Problem)(nil),       // 27: ebb.v1.Problem
-	(*StoreState)(nil),    // 28: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 29: ebb.v1.NodeStatus
-	(*Status)(nil),        // 30: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 31: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 32: ebb.v1.Order
-	(*Pinned_Part)(nil),   // 33: ebb.v1.Pinned.Part
-	(*Span)(nil),          // 34: ebb.v1.Span
-	(*Doubt)(nil),         // 35: ebb.v1.Doubt
-	(*Route)(nil),         // 36: ebb.v1.Route
-	(*Waiting)(nil),       // 37: ebb.v1.Waiting
+	(*Reach)(nil),         // 9: ebb.v1.Reach
+	(*Abandoned)(nil),     // 10: ebb.v1.Abandoned
+	(*Hello)(nil),         // 11: ebb.v1.Hello
+	(*HelloResult)(nil),   // 12: ebb.v1.HelloResult
+	(*Init)(nil),          // 13: ebb.v1.Init
+	(*Lookup)(nil),        // 14: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 15: ebb.v1.LookupResult
+	(*Split)(nil),         // 16: ebb.v1.Split
+	(*Now)(nil),           // 17: ebb.v1.Now
+	(*Configure)(nil),     // 18: ebb.v1.Configure
+	(*PutPin)(nil),        // 19: ebb.v1.PutPin
+	(*PinRights)(nil),     // 20: ebb.v1.PinRights
+	(*DropPin)(nil),       // 21: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 22: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 23: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 24: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 25: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 26: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 27: ebb.v1.RangeList
+	(*Problem)(nil),       // 28: ebb.v1.Problem
+	(*StoreState)(nil),    // 29: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 30: ebb.v1.NodeStatus
+	(*Status)(nil),        // 31: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 32: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 33: ebb.v1.Order
+	(*Pinned_Part)(nil),   // 34: ebb.v1.Pinned.Part
+	(*Span)(nil),          // 35: ebb.v1.Span
+	(*Doubt)(nil),         // 36: ebb.v1.Doubt
+	(*Route)(nil),         // 37: ebb.v1.Route
+	(*Waiting)(nil),       // 38: ebb.v1.Waiting
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	34, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	33, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	35, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	34, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	35, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	34, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
-	34, // 7: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 8: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 9: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 10: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	34, // 11: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 12: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	36, // 13: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	36, // 14: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 15: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 16: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 17: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	19, // 18: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	34, // 19: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	19, // 20: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 21: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	36, // 22: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	34, // 23: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	24, // 24: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 25: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	27, // 26: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	37, // 27: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 28: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	28, // 29: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 30: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	27, // 31: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	29, // 32: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 33: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	34, // 34: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	36, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	35, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	9,  // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
+	35, // 8: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	35, // 9: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	35, // 10: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 11: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 12: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 13: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	35, // 14: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 15: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	37, // 16: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	37, // 17: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 18: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 19: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 20: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	20, // 21: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	35, // 22: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	20, // 23: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 24: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	37, // 25: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	35, // 26: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	25, // 27: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 28: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	28, // 29: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	38, // 30: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 31: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	29, // 32: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	5,  // 33: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	28, // 34: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	30, // 35: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 36: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	35, // 37: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2842,7 +2913,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

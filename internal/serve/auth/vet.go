@@ -38,7 +38,7 @@ func (a asker) policy() (*pb.Response, error) {
 }
 
 // vetPolicy shows pins as far as u may read their history: a repair looks for damage in what they hold, and a renewal names their spans.
-// An owner who may read none of a pin still sees it, so as to release it.
+// An owner who may read none of a pin still sees it, so as to release it. The answer also tells u which keys it may change.
 func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp, err := node.policy()
 	if err != nil {
@@ -46,6 +46,7 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	}
 	resp = resp.CloneVT()
 	policy := resp.GetPolicy()
+	policy.Reach = &pb.Reach{Write: u.spans[pb.Grant_WRITE], Rewind: keys.Common(u.spans[pb.Grant_HISTORY], u.spans[pb.Grant_REWIND])}
 	for _, pin := range policy.Pins {
 		if u.Can(pb.Grant_HISTORY, pin.Spans...) {
 			continue

@@ -1,20 +1,41 @@
 package bulk
 
 import (
-	"errors"
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/client"
 )
 
-// Whoever has rights over only these two prefixes is denied a rewind of every key.
-func TestImportsRewindExceedsItsUsersRights(t *testing.T) {
-	var keys Extent
-	keys.Add([]byte("account/1"))
-	keys.Add([]byte("invoice/1"))
-	var verdict error
-	if keys.Span().IsAll() {
-		verdict = errors.New("the rewind names every key")
+func TestExtentKeepsWithinTheRights(t *testing.T) {
+	prefixes := func(list string) (spans []client.Span) {
+		for p := range strings.FieldsSeq(list) {
+			if p == "*" {
+				return []client.Span{client.All()}
+			}
+			spans = append(spans, client.Prefix([]byte(p)))
+		}
+		return spans
 	}
-	knownbug.Shows(t, "every key", verdict)
+	for _, c := range []struct{ write, rewind, keys, want string }{
+		{"", "", "a/1 c/1", "*"},
+		{"*", "*", "a/1 a/2", "a/"},
+		{"*", "*", "", "*"},
+		{"a/ c/ e/", "*", "a/1 c/1", "a/ c/"},
+		{"a/ c/", "a/ c/", "c/11 c/12", "c/1"},
+		{"a/ c/", "a/ c/", "a/1 b/1 c/1", "a/ c/"},
+		{"*", "a/ c/", "a/1 c/1", "a/ c/"},
+		{"*", "a/ c/", "a/1 b/1 c/1", "*"}, // it is better denied than incomplete
+		{"a/ c/", "a/", "a/1 c/1", "a/ c/"},
+		{"a/ c/", "a/", "", "a/ c/"},
+	} {
+		e := NewExtent(client.Reach{Write: prefixes(c.write), Rewind: prefixes(c.rewind)})
+		for key := range strings.FieldsSeq(c.keys) {
+			e.Add([]byte(key))
+		}
+		if got := e.Spans(); !slices.EqualFunc(got, prefixes(c.want), func(a, b client.Span) bool { return a.String() == b.String() }) {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
 }

@@ -62,37 +62,12 @@ type Loader struct {
 
 	// Set when Load returns.
 	Done, Tried int              // every row up to line Done is written, and none after line Tried
-	Keys        Extent           // of the rows tried
+	Keys        Extent           // gains the rows that were sent and not denied
 	At          client.Timestamp // of the last commit
 
 	store     store
 	waveBytes int
 	flight    flight
-}
-
-// Extent is the lowest and the highest of some keys.
-type Extent struct{ First, Last []byte }
-
-// Add takes in a key.
-func (e *Extent) Add(key []byte) {
-	if e.First == nil || bytes.Compare(key, e.First) < 0 {
-		e.First = key
-	}
-	if bytes.Compare(key, e.Last) > 0 {
-		e.Last = key
-	}
-}
-
-// Span returns a span that is easy to read and holds the keys, or every key if none has been added.
-func (e *Extent) Span() client.Span {
-	n := 0
-	for n < min(len(e.First), len(e.Last)) && e.First[n] == e.Last[n] {
-		n++
-	}
-	if n == 0 {
-		return client.All()
-	}
-	return client.Prefix(e.First[:n])
 }
 
 // NewLoader returns a Loader that writes through c.
@@ -176,6 +151,7 @@ type batch struct {
 	size int
 	turn int // how many batches of the wave go to the same range before it
 	at   client.Timestamp
+	sent bool // and not denied
 }
 
 // divide cuts a wave at range boundaries, and orders the batches so that ranges take turns.
@@ -234,8 +210,6 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 		l.start(w)
 	}
 	l.Tried = w.lastLine
-	l.Keys.Add(w.rows[0].Key)
-	l.Keys.Add(w.rows[len(w.rows)-1].Key)
 	// A failure stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
 	g, admit := errgroup.WithContext(ctx)
 	for _, b := range batches {
@@ -246,6 +220,7 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 		g.Go(func() error {
 			defer arrived()
 			at, err := l.store.put(context.WithoutCancel(ctx), l.Tag, b.rows)
+			b.sent = !errors.Is(err, client.ErrDenied)
 			if err == nil {
 				b.at = at
 				l.Rows.Add(int64(len(b.rows)))
@@ -255,7 +230,13 @@ func (l *Loader) write(ctx context.Context, w wave) error {
 			return err
 		})
 	}
-	if err = cmp.Or(g.Wait(), err); err != nil {
+	err = cmp.Or(g.Wait(), err)
+	for _, b := range batches {
+		for i := 0; b.sent && i < len(b.rows); i++ {
+			l.Keys.Add(b.rows[i].Key)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	for _, b := range batches {
