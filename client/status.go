@@ -16,7 +16,7 @@ type Status struct {
 	Problems []Problem
 	Nodes    []NodeStatus
 	Policy   Policy
-	// Earliest is the start of the window that is really available.
+	// Earliest is the start of the window that is really available, or 0 if Init has not finished.
 	Now, Earliest                        Timestamp
 	Ranges, Unavailable, UnderReplicated int
 	// ClusterVersion rises once every node runs a build that has the next. Problems say what holds it back.

@@ -185,3 +185,9 @@ func TestStatusKeepsANodesCountOfFurtherProblems(t *testing.T) {
 		t.Errorf("status prints:\n%s", out)
 	}
 }
+
+func TestStatusGivesNoAgeOfAnUnknownWindow(t *testing.T) {
+	if got := printed(func(a *app) { _ = a.printStatus(client.Status{Now: 1.8e15}) }); strings.Contains(got, "readable from") {
+		t.Errorf("status says:\n%s", got)
+	}
+}

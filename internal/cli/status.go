@@ -75,7 +75,11 @@ func (a *app) printStatus(s client.Status) error {
 	t.row("Nodes", fmt.Sprintf("%s of %s up", text.Number(all.Live), text.Number(len(s.Nodes))))
 	t.row("Ranges", fmt.Sprintf("%s (%s unavailable, %s under-replicated)", text.Number(s.Ranges), text.Number(s.Unavailable), text.Number(s.UnderReplicated)))
 	t.row("Load", fmt.Sprintf("%s ops/s, %s on disk", text.Number(all.Load), text.Bytes(all.Disk)))
-	t.row("History", fmt.Sprintf("retention %s, readable from %s", when.Duration(s.Policy.Retention), a.describe(s.Earliest)))
+	history := "retention " + when.Duration(s.Policy.Retention)
+	if s.Earliest != 0 {
+		history += ", readable from " + a.describe(s.Earliest)
+	}
+	t.row("History", history)
 	if pins := s.Policy.Pins; len(pins) > 0 {
 		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
 		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(oldest.At)))

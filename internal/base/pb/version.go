@@ -36,6 +36,9 @@ func (v *Versions) Format() string { return fmt.Sprintf("%d to %d", v.GetOldest(
 // ClusterVersion returns the cluster version as of the policy's reading.
 func (p *Policy) ClusterVersion() uint32 { return max(p.GetSettings().GetVersion(), Version1) }
 
+// IsRead reports whether the policy comes from the meta range. The one that a founder starts with has no window.
+func (p *Policy) IsRead() bool { return p.GetHorizon() != 0 || p.GetBegan() != 0 }
+
 // Require refuses a feature, such as "an add", that came with a version which the cluster has yet to reach.
 // Callers try again, since the version moves within seconds of the last node's upgrade.
 func (p *Policy) Require(version uint32, feature string) error {

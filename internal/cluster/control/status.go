@@ -42,9 +42,12 @@ type Facts struct {
 func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	members := len(slices.DeleteFunc(slices.Clone(f.Nodes), (*pb.Node).Gone))
 	d := &diagnosis{
-		status: &pb.Status{Policy: f.Policy, Now: f.Now, Earliest: meta.Earliest(f.Policy, f.Now)},
+		status: &pb.Status{Policy: f.Policy, Now: f.Now},
 		live:   map[uint32]bool{}, wanted: min(meta.Replicas, members),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
+	}
+	if f.Policy.IsRead() {
+		d.status.Earliest = meta.Earliest(f.Policy, f.Now)
 	}
 	for _, n := range f.Nodes {
 		d.live[n.Id] = p.live(now, n) && f.failures[n.Id] != pb.Code_UNREACHABLE && f.failures[n.Id] != pb.Code_WRONG_NODE

@@ -46,7 +46,10 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
-		state.Neighbours, state.Earliest = uint32(len(env.Leases.Peers())), env.Window.Earliest(clock.Now(), s.now())
+		state.Neighbours = uint32(len(env.Leases.Peers()))
+		if env.Window.Policy.IsRead() {
+			state.Earliest = env.Window.Earliest(clock.Now(), s.now())
+		}
 		state.ShortOfRoom = s.disk.room.short()
 		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
