@@ -4,8 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // halvesAnErasure undoes the rewind of an erasure's record, after another rewind has taken back its span delete.
@@ -46,15 +44,24 @@ func TestRepairIsRefusedForASpanDeleteOutsideItsSpans(t *testing.T) {
 	s.run("ebb rewind --prefix erased/ --prefix cart/ --only-tag bad --yes; ebb scan --prefix erased/").says("the one chosen transaction", "0 keys")
 }
 
-func TestPlainPreviewCountsNoCutOfASpanDeleteThatFoundNoKey(t *testing.T) {
+func TestPlainPreviewCountsTheCutOfASpanDeleteThatFoundNoKey(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.run("ebb put cart/1 secret")
+	s.run("ebb split cart/5; ebb put cart/1 secret")
 	before := s.now()
 	s.run("ebb del cart/1; ebb txn put erased/cart yes del-prefix cart/")
-	var verdict error
-	if r := s.run("ebb rewind --prefix cart/ --to %s --dry-run", before); !strings.Contains(r.stdout+r.stderr, "only in part") {
-		verdict = errors.New("the preview names no cut")
+	for spans, outside := range map[string]string{
+		"--prefix cart/":                   "erased/",
+		"--prefix erased/":                 "cart/",
+		"--prefix erased/ --prefix cart/1": "cart/",
+		"--prefix erased/ --prefix cart/":  "",
+		"--prefix erased/ --leave cart/":   "",
+	} {
+		r := s.run("ebb rewind %s --to %s --dry-run", spans, before)
+		if outside != "" {
+			r.says("1 transaction after that time also wrote outside the spans", "only in part", outside)
+		} else if strings.Contains(r.stdout+r.stderr, "only in part") {
+			t.Errorf("the preview of %s names a cut: %s%s", spans, r.stdout, r.stderr)
+		}
 	}
-	knownbug.Shows(t, "names no cut", verdict)
 }

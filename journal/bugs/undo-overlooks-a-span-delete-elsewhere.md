@@ -29,7 +29,6 @@ A mark of one bit would have had the second result for every transaction with a 
 
 **Cost.** Up to five bytes in each version of such a transaction, and new fields from cluster version 3. A repair of only some keys of a deleted span is now refused unless it leaves the others or may cut. One set of missing pieces in 2^32 sums to nothing, and is overlooked as before. Some pinned repairs and undos [are refused](expired-span-delete-refuses-a-pinned-repair.md) past the window.
 
-**Still open.**
+The preview of a plain rewind had the same gap, and [was fixed later](plain-preview-overlooks-a-span-delete.md).
 
-- What was written below cluster version 3 has no sum, and only the failed fixes could help it (`TestUndoOverlooksASpanDeleteOfTheSecondReleaseThatFoundNoKey`).
-- The preview of a plain rewind counts cut transactions by their keys alone (`TestPlainPreviewCountsNoCutOfASpanDeleteThatFoundNoKey`). A page that reads span deletes is refused if they are too many, and a plain rewind is the way out of that refusal. It would need a pass of its own over the records, in pages by time. That was not built.
+**Still open.** What was written below cluster version 3 has no sum, and only the failed fixes could help it (`TestUndoOverlooksASpanDeleteOfTheSecondReleaseThatFoundNoKey`).

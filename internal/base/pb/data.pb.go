@@ -2366,8 +2366,11 @@ type ChainsQuery struct {
 	LastSpanDelete  int64 `protobuf:"varint,12,opt,name=last_span_delete,json=lastSpanDelete,proto3" json:"last_span_delete,omitempty"`
 	// Of those, it needs only the ones whose timestamps pass this chain.Sieve.
 	SpanDeleteSieve []byte `protobuf:"bytes,13,opt,name=span_delete_sieve,json=spanDeleteSieve,proto3" json:"span_delete_sieve,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a rewind without a filter: the census is of the span deletes that have a span_sum, and not of the keys. If they are many,
+	// it lacks those from PageResult.first_write on. It needs cluster version 3.
+	SpanDeletes   bool `protobuf:"varint,14,opt,name=span_deletes,json=spanDeletes,proto3" json:"span_deletes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainsQuery) Reset() {
@@ -2489,6 +2492,13 @@ func (x *ChainsQuery) GetSpanDeleteSieve() []byte {
 		return x.SpanDeleteSieve
 	}
 	return nil
+}
+
+func (x *ChainsQuery) GetSpanDeletes() bool {
+	if x != nil {
+		return x.SpanDeletes
+	}
+	return false
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -2712,7 +2722,7 @@ type PageResult struct {
 	Buckets  []*Bucket      `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	Chains   []byte         `protobuf:"bytes,20,opt,name=chains,proto3" json:"chains,omitempty"` // packed; see package chain
 	Writes   []*ListedWrite `protobuf:"bytes,21,rep,name=writes,proto3" json:"writes,omitempty"`
-	// For a ChosenQuery, the timestamp of the first.
+	// For a ChosenQuery, the timestamp of the first. For a page of writes or of span deletes, that from which it is not whole, or 0.
 	FirstWrite int64 `protobuf:"varint,22,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
 	// For a VacantQuery, a key in each span that is not vacant.
 	Occupied [][]byte `protobuf:"bytes,23,rep,name=occupied,proto3" json:"occupied,omitempty"`
@@ -3639,7 +3649,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\xf9\x02\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\"\x9c\x03\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3654,7 +3664,8 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\bR\x05dates\x12*\n" +
 	"\x11first_span_delete\x18\v \x01(\x03R\x0ffirstSpanDelete\x12(\n" +
 	"\x10last_span_delete\x18\f \x01(\x03R\x0elastSpanDelete\x12*\n" +
-	"\x11span_delete_sieve\x18\r \x01(\fR\x0fspanDeleteSieve\";\n" +
+	"\x11span_delete_sieve\x18\r \x01(\fR\x0fspanDeleteSieve\x12!\n" +
+	"\fspan_deletes\x18\x0e \x01(\bR\vspanDeletes\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x93\x01\n" +

@@ -731,6 +731,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.Dates = m.Dates
 	r.FirstSpanDelete = m.FirstSpanDelete
 	r.LastSpanDelete = m.LastSpanDelete
+	r.SpanDeletes = m.SpanDeletes
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2954,6 +2955,16 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanDeletes {
+		i--
+		if m.SpanDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.SpanDeleteSieve) > 0 {
 		i -= len(m.SpanDeleteSieve)
 		copy(dAtA[i:], m.SpanDeleteSieve)
@@ -4746,6 +4757,9 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	l = len(m.SpanDeleteSieve)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SpanDeletes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9741,6 +9755,26 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 				m.SpanDeleteSieve = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16778,6 +16812,26 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SpanDeleteSieve = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -93,6 +93,8 @@ type Spec struct {
 	Spans, Leave []*pb.Span
 	To           int64
 	Rule         *pb.Rule
+	// KeysOnly keeps the plan of a plain rewind from asking for span deletes, which needs cluster version 3.
+	KeysOnly bool
 	// Later, if set, returns the rewinds that committed in (after, upTo] or still may, with all their spans.
 	Later func(ctx context.Context, after, upTo int64) ([]*pb.Job, error)
 }
@@ -144,6 +146,7 @@ type Plan struct {
 func New(env *Env, spec Spec) *Plan {
 	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
 	p.init(spec.Rule.ByKey())
+	p.census.keysOnly = spec.KeysOnly
 	return p
 }
 

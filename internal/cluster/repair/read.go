@@ -24,7 +24,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 	p.mu.Lock()
 	known := p.sortedLong()
 	p.mu.Unlock()
-	return pass{
+	err := pass{
 		Plan: p, at: r.At,
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
@@ -51,6 +51,37 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			return p.takePage(ctx, covered, q, page, take)
 		},
 	}.all(ctx, r.Spans)
+	if err != nil || q.Rule.Selective() || q.Locate || p.census.keysOnly {
+		return err
+	}
+	return p.readPieces(ctx, r, q, q.Since)
+}
+
+// readPieces adds to a plain rewind's reading of the keys the span deletes that were made after a timestamp. Its pages go by time.
+func (p *Plan) readPieces(ctx context.Context, r Reading, q *pb.ChainsQuery, since int64) error {
+	query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: since, Tally: q.Tally, Remains: q.Remains, SpanDeletes: true}
+	var unfinished []Reading
+	err := pass{
+		Plan: p, at: r.At,
+		query: func([]*pb.Span, *pb.PageResult) *pb.Page { return &pb.Page{Query: &pb.Page_Chains{Chains: query}} },
+		take: func(covered *pb.Span, page *pb.PageResult) error {
+			if page.Earliest != 0 {
+				p.leftGone.Store(true)
+			}
+			if page.FirstWrite != 0 {
+				p.mu.Lock()
+				unfinished = append(unfinished, Reading{keys.Clip(r.Spans, covered), page.FirstWrite - 1})
+				p.mu.Unlock()
+			}
+			return p.takePage(ctx, covered, query, page, p.take)
+		},
+	}.all(ctx, r.Spans)
+	if err != nil {
+		return err
+	}
+	return p.parallel(ctx, len(unfinished), readers, func(ctx context.Context, i int) error {
+		return p.readPieces(ctx, Reading{unfinished[i].Spans, r.At}, q, unfinished[i].At)
+	})
 }
 
 // withSpanDeletes makes a search also ask for the span deletes of the plan's transactions.

@@ -20,8 +20,8 @@ type Account struct {
 	Cut []Entry
 	// Conflicts has the keys with a write that should have been switched and is not.
 	Conflicts []string
-	// Outside has the keys, beyond the spans and the left prefixes, that the switched transactions wrote. Unless the rewind
-	// is plain, that includes those that a span delete passed over.
+	// Outside has the keys, beyond the spans and the left prefixes, that the switched transactions wrote.
+	// That includes those that a span delete passed over.
 	Outside []string
 	// Negative has the changed keys that are left below zero, and OnlyAdds those that would be absent but for
 	// adds after To. A plain rewind has neither.
@@ -82,14 +82,12 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 		e.partial = slices.ContainsFunc(writes[0].unit.writes, func(w *write) bool { return !concerned(w) })
 		e.left = slices.ContainsFunc(writes[0].unit.writes, func(w *write) bool { return j.Leaves(w.Key) })
 		stayed = stayed || slices.ContainsFunc(writes[0].unit.writes, func(x *write) bool { return j.tears(x, writes[0]) })
-		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && !w.passes() && w.at() > j.To })
+		takenBack := slices.ContainsFunc(writes, func(w *write) bool { return j.off[w] && w.at() > j.To })
 		for _, w := range writes[0].unit.writes {
 			if !moved || j.Undoes != nil || !j.outside(w.Key) {
 				continue
 			}
-			if stayed = true; w.Op != pass || !j.plain() {
-				e.Outside, outside[w.Key] = takenBack || !j.plain(), true
-			}
+			stayed, e.Outside, outside[w.Key] = true, takenBack || !j.plain(), true
 		}
 		switch {
 		case !moved:

@@ -98,7 +98,7 @@ func (c *Chain) assignPlain(to int64) {
 	c.rollBack(to)
 	for i := range c.Writes {
 		w := &c.Writes[i]
-		switch w.Counted = w.At > to && w.Count != 1; {
+		switch w.Counted = w.At > to && (w.Count != 1 || w.SpanSum != 0); {
 		case w.Moved && w.On:
 			w.Role = Goes
 		case w.Moved && !w.On:

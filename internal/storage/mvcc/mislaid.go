@@ -21,7 +21,7 @@ func (r *Reader) Mislaid(of *pb.Range) (found []*pb.SpanDelete, err error) {
 		return nil, nil
 	}
 	past := &pb.Span{Start: of.Span.End}
-	err = r.eachRecord(spanDeletesFrom(of.Id, 0), spanDeletesFrom(of.Id, math.MaxInt64), false, func(_ []byte, _ int64, d *pb.SpanDelete) error {
+	err = r.eachRecord(spanDeletesFrom(of.Id, 0), spanDeletesFrom(of.Id, math.MaxInt64), noSets, func(_ []byte, _ int64, d *pb.SpanDelete) error {
 		// A shared set stays within its range.
 		d.Parts = slices.DeleteFunc(d.Parts, shares)
 		if d = clipped(d, past); len(d.Parts) > 0 {

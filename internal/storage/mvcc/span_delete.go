@@ -152,10 +152,15 @@ func (b *Batch) eachPending(lower, upper []byte, visit func(key, value []byte) e
 
 // eachSpanDelete visits the records that were made or last switched between two timestamps, but for those of shared sets.
 func (r *Reader) eachSpanDelete(after, before int64, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
-	return r.eachRecord(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, before), false, visit)
+	return r.eachRecord(spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, before), noSets, visit)
 }
 
-func (r *Reader) eachRecord(lower, upper []byte, setsToo bool, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
+// A shared set has a negative number where a record's name says when it was made.
+func noSets(made int64) bool { return made >= 0 }
+func setsToo(int64) bool     { return true }
+
+// eachRecord decodes and visits those whose names pass a test.
+func (r *Reader) eachRecord(lower, upper []byte, wanted func(made int64) bool, visit func(key []byte, changed int64, d *pb.SpanDelete) error) error {
 	if r.view.Dividing {
 		return Dividing(r.view.Range)
 	}
@@ -166,7 +171,7 @@ func (r *Reader) eachRecord(lower, upper []byte, setsToo bool, visit func(key []
 	for it.First(); it.Valid() && err == nil; it.Next() {
 		_, name, _ := splitRecordKey(it.Key())
 		changed, made := timesOf(name)
-		if made < 0 && !setsToo {
+		if !wanted(made) {
 			continue
 		}
 		d := new(pb.SpanDelete)
@@ -268,8 +273,13 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 // VisitSpanDeletes visits, as of upTo, the span deletes within spans that were made or switched after a timestamp.
 // It passes over those that a filter does not choose, unless that is nil.
 func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.Filter, visit func(SpanDelete) error) error {
+	return r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, r.eachPart(spans, after, upTo, only, visit))
+}
+
+// eachPart returns what VisitSpanDeletes does with a record.
+func (r *Reader) eachPart(spans []*pb.Span, after, upTo int64, only *pb.Filter, visit func(SpanDelete) error) func([]byte, int64, *pb.SpanDelete) error {
 	within := map[*spanSet]*keys.Summed{nil: {Set: spans}}
-	return r.eachSpanDelete(r.view.storedAfter(after, upTo), math.MaxInt64, func(_ []byte, changed int64, d *pb.SpanDelete) error {
+	return func(_ []byte, changed int64, d *pb.SpanDelete) error {
 		if d.At > upTo || only != nil && !only.Matches(d.Tag, d.User, d.At) {
 			return nil
 		}
@@ -290,7 +300,7 @@ func (r *Reader) VisitSpanDeletes(spans []*pb.Span, after, upTo int64, only *pb.
 			}
 		}
 		return err
-	})
+	}
 }
 
 var errEditsFull = errors.New("the step has enough edits")
@@ -335,7 +345,7 @@ func (r *Reader) collectSpanDeletes(edits *Edits, since, held, upTo int64, budge
 		return 0, err
 	}
 	lower, upper = spanDeletesFrom(r.view.Range, max(since, held)+1), spanDeletesFrom(r.view.Range, upTo+1)
-	err = r.eachRecord(lower, upper, true, func(key []byte, changed int64, d *pb.SpanDelete) error {
+	err = r.eachRecord(lower, upper, setsToo, func(key []byte, changed int64, d *pb.SpanDelete) error {
 		if budget--; budget < 0 && next != 0 && changed > next {
 			return errEditsFull
 		}

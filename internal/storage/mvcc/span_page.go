@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -87,4 +88,31 @@ func keepFirst(all []SpanDelete, most int) (kept []SpanDelete, size int, end []b
 		sum += all[i].size()
 	}
 	return slices.Delete(all, n, len(all)), size, end
+}
+
+// OldestSpanDeletes visits, as of upTo, the span deletes within spans that were made after a timestamp and before next.
+// That is 0 if none is left out. It reads about most records, and only the names of the others.
+//
+// It goes by when they were made, since settling moves a record, and another replica may be asked for the rest.
+func (r *Reader) OldestSpanDeletes(spans []*pb.Span, after, upTo int64, most int, visit func(SpanDelete) error) (next int64, err error) {
+	lower, upper := spanDeletesFrom(r.view.Range, after+1), spanDeletesFrom(r.view.Range, math.MaxInt64)
+	last := upTo
+	wanted := func(made int64) bool { return after < made && made <= last }
+	var times []int64
+	err = r.eachRecord(lower, upper, func(made int64) bool {
+		if wanted(made) {
+			if times = append(times, made); len(times) > 2*most {
+				slices.Sort(times)
+				times, last = times[:most], times[most]
+			}
+		}
+		return false
+	}, nil)
+	if err != nil || len(times) == 0 {
+		return 0, err
+	}
+	if last < upTo {
+		next = last + 1
+	}
+	return next, r.eachRecord(lower, upper, wanted, r.eachPart(spans, after, upTo, nil, visit))
 }

@@ -95,7 +95,7 @@ func (r *Reader) loadSet(name storedSet) (*spanSet, error) {
 		return set, nil
 	}
 	set, lower := new(spanSet), spanDeleteKey(r.view.Range, name.changed, name.id, nil)
-	err := r.eachRecord(lower, spanDeleteKey(r.view.Range, name.changed, name.id+1, nil), true, func(_ []byte, _ int64, d *pb.SpanDelete) error {
+	err := r.eachRecord(lower, spanDeleteKey(r.view.Range, name.changed, name.id+1, nil), setsToo, func(_ []byte, _ int64, d *pb.SpanDelete) error {
 		set.spans = append(set.spans, d.Parts[0].Spans...)
 		return nil
 	})

@@ -42,6 +42,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	c := &chainsPage{page: p, query: q, known: q.Known}
 	p.result.Census = new(pb.Census)
 	defer c.finish()
+	if q.SpanDeletes {
+		return c.countPieces()
+	}
 	if c.skipKnown(p.request.Spans[0].Start); q.Summary {
 		c.totals = p.newChanges(true)
 	}
@@ -269,9 +272,6 @@ func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	c.passes.enter(writes)
 	for _, w := range writes.Writes {
 		w.Counted = w.Counted && w.At > q.Since
-		if !q.Rule.Selective() { // it must not depend on how many span deletes there are, so it counts only keys
-			w.SpanSum = 0
-		}
 		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {
 			w.Role, w.Moved = chain.StaysOff, false
 		}

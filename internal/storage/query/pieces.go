@@ -1,6 +1,7 @@
 package query
 
 import (
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -35,4 +36,33 @@ func (p *page) withPieces(q *pb.ChainsQuery, wanted func(mvcc.SpanDelete) bool, 
 		}
 	}
 	return nil
+}
+
+// countPieces makes the page a census of the oldest span deletes, for a plain rewind. That is the way out when they are too
+// many for any other, so it holds none of them, and it reads them once for all keys.
+func (c *chainsPage) countPieces() (err error) {
+	const pieceBytes = 24
+	if c.expired() {
+		return nil
+	}
+	// Rewinds may have cut one into many parts, which are counted as one.
+	q, piece := c.query, make([]chain.Write, 1)
+	c.result.FirstWrite, err = c.reader.OldestSpanDeletes(c.request.Spans, max(q.To, q.Since), c.request.At, keyPages*c.Bytes/(2*pieceBytes)+1, func(d mvcc.SpanDelete) error {
+		d.Assign(q.To, q.Rule)
+		w, last := &d.Writes[0], &piece[0]
+		if w.SpanSum == 0 {
+			return nil
+		}
+		if w.At != last.At || w.Txn != last.Txn {
+			c.count(piece)
+			*last = *w
+			last.Role, last.Number = chain.StaysOff, 0
+		}
+		if last.Number += int64(d.Sum(keys.All())); w.Role == chain.Goes && !q.Tally {
+			last.Role = chain.Goes
+		}
+		return nil
+	})
+	c.count(piece)
+	return err
 }
