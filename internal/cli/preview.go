@@ -120,10 +120,10 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 		return false, p.Refusal
 	case yes:
 		return true, nil
-	case p.Total.Keys() == 0:
+	case view.Extent(p) == "":
 		return false, nil
 	}
-	question := "Rewind " + text.Count(p.Total.Keys(), "key")
+	question := "Rewind " + view.Extent(p)
 	if n := p.Account.Discarded; n > 0 {
 		question += ", and discard " + text.Count(n, "other transaction")
 	}
@@ -152,9 +152,12 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 		a.printf("%s", strings.Join(slices.Concat([]string{outcome.Result()}, outcome.Exceptions(), outcome.Doubts()), "\n"))
 		a.printRediscarded(outcome)
 	}
-	if p.Total.Keys() > 0 {
+	switch {
+	case p.Total.Keys() > 0:
 		a.printf("This changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
-	} else {
+	case view.Extent(p) != "":
+		a.printf("No key changes now, but later repairs go by the result.")
+	default:
 		a.printf("There is nothing to change.")
 	}
 	a.printSummary(p.Summary, rewindStyle)

@@ -183,3 +183,10 @@ func TestConsolePreviewPinsUntilItIsConfirmed(t *testing.T) {
 	wantText(t, b.visit(t, "support", startRewind), "Rewind 1")
 	wantPins()
 }
+
+func TestConsoleOffersARewindThatChangesNoKey(t *testing.T) {
+	b := startConsole(t)
+	_, err := b.root.Txn(t.Context(), client.Txn{Tag: "erasure", Then: []client.Write{client.DeleteSpan(client.Prefix([]byte("a/none/")))}})
+	check(t, err)
+	wantText(t, b.visit(t, auth.Root, "GET rewind?prefix=a/&at=T&tag=erasure"), "Rewind 1 transaction</button>")
+}

@@ -63,6 +63,7 @@ func (v *visit) preview() error {
 // previewed is a preview as its page shows it.
 type previewed struct {
 	*client.Preview
+	Extent       string
 	Outcome      view.Outcome
 	Alternatives []alternative
 	Cautions     []client.Warning
@@ -89,7 +90,7 @@ type previewed struct {
 func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	self := planLink(p.Plan)
 	d = previewed{
-		Preview: p, Scope: view.AllSpans(p.Spans),
+		Preview: p, Extent: view.Extent(p), Scope: view.AllSpans(p.Spans),
 		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
 		Keys: self.To("rewind/keys").With("until", p.At.String()), Listed: self.To("rewind/transactions").With("until", p.At.String()),
 		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()), Phrase: phrase(p.Plan),
@@ -117,7 +118,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	if seen := p.Confirmed().Seen; seen != nil {
 		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
 	}
-	if d.Allowed && p.Refusal == nil && p.Total.Keys() > 0 {
+	if d.Allowed && p.Refusal == nil && d.Extent != "" {
 		d.Held = v.hold(p)
 	}
 	if d.Outcome.Listed() > 0 {

@@ -305,3 +305,15 @@ func FreezeState(f client.Freeze) string {
 	}
 	return "frozen"
 }
+
+// Extent says how much a preview's rewind changes, or returns "" if there is nothing to do. A transaction counts even if
+// no key changes with it: whether it is in force decides what a later repair revives.
+func Extent(p *client.Preview) string {
+	switch n := p.Account.Undone + p.Account.Cut + p.Account.Discarded; {
+	case p.Total.Keys() > 0:
+		return text.Count(p.Total.Keys(), "key")
+	case n > 0:
+		return text.Count(n, "transaction")
+	}
+	return ""
+}
