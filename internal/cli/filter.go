@@ -69,7 +69,8 @@ func (a *app) filter(ctx context.Context, f *filterFlags) (filter client.Filter,
 func filterArgs(f client.Filter) (args []string) {
 	repeat := func(flag string, names []string) {
 		for _, name := range names {
-			if strings.HasPrefix(name, `"`) { // it must read the same beside a span that needs --quoted
+			// It must read the same beside a span that needs --quoted, and an argument ends at a zero byte.
+			if strings.HasPrefix(name, `"`) || strings.Contains(name, "\x00") {
 				args = append(args, flag, strconv.Quote(name), "--quoted")
 			} else {
 				args = append(args, flag, name)

@@ -71,3 +71,10 @@ func TestEveryEmptyFlagIsRefused(t *testing.T) {
 	}
 	walk((&app{rawStdout: io.Discard, stderr: io.Discard}).root())
 }
+
+func TestPrintedTagSurvivesAShell(t *testing.T) {
+	want := []string{"--only-tag", `"a\x00b"`, "--quoted"}
+	if got := filterArgs(client.Filter{Tags: []string{"a\x00b"}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("printed %q, want %q", got, want)
+	}
+}
