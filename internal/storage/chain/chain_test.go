@@ -1,8 +1,12 @@
 package chain
 
 import (
+	"encoding/binary"
 	"reflect"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // The rule is checked against a model, in package query.
@@ -30,6 +34,7 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(Append(nil, Long, []byte("key"), Value{From: 5, Number: -3, Kind: Number}, []Write{
 		{At: 9, Txn: 6, Number: -1, Kind: Add, Role: Returns, Counted: true}, {At: 12, Kind: Text, Role: StaysOn, Moved: true},
 	}, 7))
+	f.Add(AppendPiece(nil, &pb.Span{Start: []byte("a"), End: []byte("b")}, 3, Write{At: 9, Txn: 6, Kind: Pass, Counted: true, Count: 1, SpanSum: 4}, 7))
 	f.Add([]byte{0, 0xff, 0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		var page, again Page
@@ -39,6 +44,9 @@ func FuzzUnpack(f *testing.F) {
 		packed = nil
 		for start, heads := 0, page.Chains; len(heads) > 0; start, heads = heads[0].End, heads[1:] {
 			packed = Append(packed, heads[0].Form, heads[0].Key, heads[0].Base, page.Writes[start:heads[0].End], 7)
+			if piece := heads[0].Piece; piece != nil {
+				packed = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(rows.AppendField(packed, piece.End), piece.Sum), piece.Total)
+			}
 		}
 		if err := again.Unpack(packed, 7); err != nil || !reflect.DeepEqual(page, again) {
 			t.Fatalf("%+v came back as %+v, %v", page, again, err)
