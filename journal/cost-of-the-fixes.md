@@ -65,7 +65,21 @@ The ladder's spread is too wide to show a change in the peak. Nine nodes cost wh
 So all the fixes together cost nine busy nodes about 60% more CPU, and a repair about 15% more time. These last ones add little or nothing to that, but for ranges with very many span deletes.
 An independent model's test of the paging took 4.7 s in place of 1.3 past 200,000 of them, and 16 s in place of 7 past 600,000, on a crowded machine.
 
-Not measured: a cluster of one, which syncs twice for each write; an undo that asks other ranges; a confirmed plain rewind's extra round trip in its fence;
+### The sums of span deletes
+
+`70d38f7` adds those sums, and notes of wrong time on two disks. The drills are the same, with no warm-up. Neither deletes a span or has a wrong clock.
+
+| | `07d86dc` | `70d38f7` |
+|---|---|---|
+| Nine nodes at 60,000: p99, ms | 16, 8.2, 8.7 | 13, 15, 12 |
+| Thousand operations a CPU-second | 7.1, 10.1, 10.1 | 6.0, 5.8, 6.0 |
+| The filtered drill: preview, ms | 237, 253, 245 | 299, 279, 297 |
+| Repair, ms | 192, 203, 157 | 222, 183, 196 |
+| Longest stall, ms | 38, 44, 37 | 53, 48, 52 |
+
+That is about what `8e72c30` cost.
+
+Not measured: a plain preview's extra question to each range; a cluster of one, which syncs twice for each write; an undo that asks other ranges; a confirmed plain rewind's extra round trip in its fence;
 etcd's calls; copying large answers in the client; and a pin without a time, which reads all pins. One test that added 2,000 of those went from 0.4 s to 16.
 
 ## Availability
@@ -79,9 +93,12 @@ etcd's calls; copying large answers in the client; and a pin without a time, whi
 - After a full stop, with nodes still off, clocks over 5 s apart keep the rest from serving.
 - No range takes a second stand-in, so after two disks are replaced, some wait for `ebb nodes lost`.
 - No node can be declared lost while some keys are unreported, or [a range lacks two of three nodes](bugs/loss-judged-by-stale-routes.md).
+- A node that starts at a new address first asks its peers for the old one, which can take 4 s.
+- A node with a note of wrong time acknowledges no write while the node that shares the note is in reach and fails to store it.
+- A repair of only some keys of a deleted span is refused, unless it leaves the others or may cut. Past the window, [some pinned ones](bugs/expired-span-delete-refuses-a-pinned-repair.md) are too.
 - The meta range's members call the first node's address about 20 times a second, unless it votes there.
 
 ## Formats
 
 The disk format is still 2. The log's `.newest` file is longer, and Pebble's folder has a `synced-manifest`. From cluster version 3 there are new fields in
-users, jobs, filters, exceptions and the records of span deletes, and the second release cannot rejoin.
+users, jobs, filters, exceptions, the records of span deletes and the versions of a transaction that deletes a span, and the second release cannot rejoin.
