@@ -14,6 +14,9 @@ It greets that address directly and through the meta range's members, and a gree
 **A hole in that fix.** An independent model's test of it gave a cut-off copy a `--join` that named the copy itself, by host name. The copy took its own answer for a peer's, claimed the node, and ended the real one when the link healed.
 A node that has moved now greets whoever answered, and counts only another process (`TestCopyTakesNoAnswerOfItsOwnForAPeers`).
 
+**A second hole.** An independent model's test of the operator's tools took the backup while the cluster had one node, and gave it a `--join` that named the running one. A sole voter asked nobody, so it claimed the node, and the real one exited.
+It now asks once like any other, and goes on alone only if none answers (`TestBackupOfASoleNodeFromBeforeAMoveLeavesItRunning`). That can add 2 s to the move of a cluster of one.
+
 **Tests.** `TestBackupFromBeforeAMoveLeavesTheNodeRunning`, `TestCopyThatCannotReachTheNodeLeavesItRunning` and `TestCopyThatIsStoppedAtOnceClaimsNothing` fail without it.
 `TestBackupFromBeforeAMoveIsRestored`, `TestSmallClustersChangeEveryAddress` and `TestEveryAddressChanges` show what must still start.
 

@@ -195,3 +195,17 @@ func TestSmallClustersChangeEveryAddress(t *testing.T) {
 		})
 	}
 }
+
+// The folder knows of no other node, and only --join leads to the one that runs.
+func TestBackupOfASoleNodeFromBeforeAMoveLeavesItRunning(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(1, client.Settings{}, "k")
+		m := machines[0]
+		backup := l.move(m, nil)
+		l.put(l.client(m), "k", "after the move")
+		backup.address, backup.join = "trial:7100", []string{m.address}
+		l.start(backup)
+		l.endsAsCopy(backup)
+		l.expect(l.client(m), "k", "after the move")
+	})
+}

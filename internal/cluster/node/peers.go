@@ -149,7 +149,7 @@ func (n *Node) greetAll(ctx context.Context, addresses []string, width int) []*p
 func (r *reporter) claimAddress() bool {
 	cfg := r.node.cfg
 	here := func(n *pb.Node) bool { return n.Address == cfg.Address && n.Zone == cfg.Zone }
-	if !here(r.self()) && !r.knowsItsAddress() {
+	if !here(r.self()) && !r.reached && !r.met.Load() { // a sole voter asks too, for --join may lead to the node
 		if r.findPeers(); !r.knowsItsAddress() {
 			return r.ctx.Err() == nil
 		}
