@@ -59,7 +59,7 @@ func TestASpreadsheetsOtherCellsWidenNoRange(t *testing.T) {
 	s.write("rows", "key,value\nx,1\n\"y,1\",2\n\"y,2\",3\n")
 	rewind := s.run("ebb import rows").suggested("ebb rewind")
 	s.run("ebb put z:1 4")
-	for _, saved := range []string{"w..x,", "w..x,,\r", "w..x;", "w..x ,", "w..x,a note", "..x; a note", "y,1..y,2;"} {
+	for _, saved := range []string{"w..x,", "w..x,,\r", "w..x;", "w..x ,", "w..x,a note", "..x; a note", "y,1..y,2;", "w..x|a note", "w..x # a note"} {
 		s.write("spans", "range "+saved+"\n")
 		s.exits(2, "ebb scan --spans-from spans").says("line 1", "second cell")
 	}

@@ -33,7 +33,7 @@ func printed(print func(a *app)) string {
 
 func TestShownKeysAndSpansReadBack(t *testing.T) {
 	key := rapid.Custom(func(t *rapid.T) []byte {
-		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", ",", ";", "{", `\`, "\x00", "\xff", "é"})
+		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", ",", ";", "|", "#", "{", `\`, "\x00", "\xff", "é"})
 		return []byte(strings.Join(rapid.SliceOfN(piece, 1, 4).Draw(t, "pieces"), ""))
 	})
 	rapid.Check(t, func(t *rapid.T) {

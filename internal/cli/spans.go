@@ -100,7 +100,7 @@ func parseSpanLine(line string) (client.Span, error) {
 	case !slices.Contains(spanKinds, kind):
 		return client.Span{}, errors.New("write prefix P, range START..END or key K; for a list of keys use --keys-from")
 	case kind == "range" && view.EndsInCells(arg):
-		return client.Span{}, errors.New(`the comma or semicolon may start a second cell; save only the column of spans, or if it is part of the key write range START.."END"`)
+		return client.Span{}, errors.New(`the comma, semicolon, | or # may start a second cell or a comment; save only the column of spans, or if it is part of the key write range START.."END"`)
 	default:
 		return view.ParseSpan(kind, arg, true)
 	}

@@ -11,6 +11,8 @@ Ebb prints an ambiguous end in double quotes, so what it shows reads back. `--ra
 
 Prefixes and keys are left alone, as they are for [other stray marks](table-with-a-title-read-as-a-listing.md). More cells can only narrow them, as a rule to nothing, and the preview says so.
 
+**A hole in that fix.** An independent model's test of the clients tried `range a..b|note` and `range a..b # note`, which still took `b`. A bar, and a `#` after a space, now count as the comma does.
+
 **Cost.** A file that means `range a..b,` must now say `range a.."b,"`.
 
 **Tests.** `TestASpreadsheetsOtherCellsWidenNoRange` and `TestShownKeysAndSpansReadBack`.

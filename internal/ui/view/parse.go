@@ -67,9 +67,9 @@ func parseRange(arg string, quoted bool) (span client.Span, err error) {
 	return span, nil
 }
 
-// EndsInCells reports whether the START..END in a file's line could also be a shorter range, and then more cells of a spreadsheet's row.
+// EndsInCells reports whether the START..END in a file's line could also be a shorter range, and then more cells of a row, or a comment.
 func EndsInCells(arg string) bool {
-	for _, separator := range []string{",", ";"} {
+	for _, separator := range []string{",", ";", "|", " #"} {
 		if cell, _, found := strings.Cut(arg, separator); found {
 			if _, err := parseRange(strings.TrimSpace(cell), true); err == nil {
 				return true
