@@ -8,4 +8,4 @@
 
 **Fix.** The test packs the extent, compares it like the rest, and has a piece among its seeds.
 
-`FuzzAwaitCall` also ended with "context deadline exceeded" as its three minutes ran out, after 1.7 million inputs. It named no input, which points to the fuzzer's own deadline.
+`FuzzAwaitCall` also ended with "context deadline exceeded" as its three minutes ran out, after 1.7 million inputs. It named no input, which points to the fuzzer's own deadline. Three more minutes found nothing.

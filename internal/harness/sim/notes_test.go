@@ -177,3 +177,27 @@ func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
 		c.requireRefused("after the restart", c.hideByAFullStop("a", left[1]))
 	})
 }
+
+// On a disk that another program keeps full, each of these writes costs a piece of the ballast.
+func TestNoteIsWrittenAgainWhileTimeSlews(t *testing.T) {
+	play(t, steady(1), func(c *cluster) {
+		var notes atomic.Int64
+		c.machines[0].disk.NoRoom = func(name string) bool {
+			if strings.HasPrefix(name, dataDir+"/doubted") {
+				notes.Add(1)
+			}
+			return false
+		}
+		c.write("a")
+		back := c.stepEach(c.machines, time.Minute)
+		c.driver.Sleep(15 * time.Second)
+		notes.Store(0)
+		c.driver.Sleep(time.Minute)
+		var verdict error
+		if n := notes.Load(); n > 2 {
+			verdict = fmt.Errorf("the note was written %d more times in a minute", n)
+		}
+		back()
+		knownbug.Shows(t, "more times", verdict)
+	})
+}
