@@ -107,7 +107,7 @@ func (p program) awaitHealth(last bool) {
 func (p program) checkWithin(limit time.Duration, last bool) error {
 	for deadline := time.Now().Add(limit); ; time.Sleep(200 * time.Millisecond) {
 		out, err := p.command("status", "--check").CombinedOutput()
-		if err == nil && (!last || strings.Contains(string(out), fmt.Sprint("cluster version ", pb.Version3))) {
+		if err == nil && (!last || strings.Contains(string(out), fmt.Sprint("cluster version ", pb.BuildVersions().Newest))) {
 			return nil
 		}
 		if time.Now().After(deadline) {

@@ -15,10 +15,12 @@ const (
 	Version2 = 2
 	// Version3 brought the records and commands that the release with disk format 2 lacks.
 	Version3 = 3
+	// Version4 is that of everything that is stored or logged and that release 0.3.0 lacks.
+	Version4 = 4
 )
 
 // BuildVersions returns the cluster versions at which this build can run.
-func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version3} }
+func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version4} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {

@@ -26,7 +26,7 @@ func TestStepDuringAnUpgradeLeavesADoubt(t *testing.T) {
 		_, err := c.StepClock(ctx, 30*time.Second)
 		l.must(err)
 		l.upgrade(machines[2], nil)
-		l.atVersion(c, pb.Version3)
+		l.atVersion(c, pb.BuildVersions().Newest)
 		l.within(15*time.Second, func() error { return c.CheckDate(ctx, l.put(c, "k", "later")) })
 		l.refused(c.CheckDate(ctx, date), client.ErrClocksDisagree)
 		l.must(c.CheckDate(ctx, before))
