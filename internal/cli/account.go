@@ -2,14 +2,11 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -66,42 +63,6 @@ func (a *app) printAlternatives(alternatives []view.Alternative) {
 	for _, alt := range alternatives {
 		a.printf("%s:\n  %s", alt.Why, a.previewCommand(alt.Plan))
 	}
-}
-
-// addPlan adds the members that say which transactions a rewind is for.
-func addPlan(o object, plan client.RewindPlan, onlyTag string) object {
-	o["only_tag"], o["leave"], o["dependents"] = onlyTag, spansJSON(plan.Leave), plan.Dependents.String()
-	if plan.MaxDiscards != nil {
-		o["max_discards"] = *plan.MaxDiscards
-	}
-	return withFilter(o, plan.Filter)
-}
-
-// addAccount adds the members that say what became of them.
-func addAccount(o object, account client.Account) object {
-	o["transactions_undone"], o["transactions_kept"], o["transactions_cut"] = account.Undone, account.Kept, account.Cut
-	o["transactions_discarded"], o["transactions_outside"] = account.Discarded, account.Outside
-	o["transactions_unchecked"] = account.Unchecked
-	o["holding"], o["outside"] = prefixesJSON(account.Holding), prefixesJSON(account.OutsidePrefixes)
-	o["negative"], o["negative_keys"] = account.Negative, keysJSON(account.NegativeKeys)
-	o["adds_only"], o["adds_only_keys"] = account.AddsOnly, keysJSON(account.AddsOnlyKeys)
-	return o
-}
-
-func prefixesJSON(counts []client.PrefixCount) []json.RawMessage {
-	all := make([]json.RawMessage, len(counts))
-	for i, c := range counts {
-		all[i] = fmt.Appendf(text.AppendJSONField([]byte("{"), "prefix", c.Prefix), `,"count":%d}`, c.Count)
-	}
-	return all
-}
-
-func keysJSON(keys [][]byte) []json.RawMessage {
-	all := make([]json.RawMessage, len(keys))
-	for i, key := range keys {
-		all[i] = append(text.AppendJSONField([]byte("{"), "key", key), '}')
-	}
-	return all
 }
 
 func (a *app) outcomeOf(ctx context.Context, plan client.RewindPlan, account client.Account, done bool) view.Outcome {

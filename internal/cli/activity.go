@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -64,7 +65,7 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 	earlier := view.FetchEarlier(ctx, a.client, spans, activity)
 	progress.stop()
 	if a.json {
-		return a.printJSON(activityJSON(activity, earlier))
+		return a.printJSON(result.ActivityOf(activity, earlier))
 	}
 	a.printf("Writes to %s\n  from %s\n  to   %s\n", view.Spans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
 	if len(activity.Tags) == 0 {
@@ -89,22 +90,6 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: client.Filter{Tags: []string{tag.Tag}}}))
 	}
 	return nil
-}
-
-func activityJSON(activity client.Activity, earlier view.Earlier) object {
-	tags := []object{}
-	for _, t := range activity.Tags {
-		users := []object{}
-		for _, u := range t.Users {
-			users = append(users, object{"user": u.User, "total": u.Total, "first_write": u.FirstWrite, "last_write": u.LastWrite})
-		}
-		tag := object{"tag": t.Tag, "total": t.Total, "first_write": t.FirstWrite, "last_write": t.LastWrite, "writes": t.Writes, "users": users}
-		if !earlier.Unknown {
-			tag["earlier"] = earlier.Tags[t.Tag].Total
-		}
-		tags = append(tags, tag)
-	}
-	return object{"from": activity.From, "to": activity.To, "bucket_us": activity.Width.Microseconds(), "tags": tags}
 }
 
 func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activityFlags) (client.Activity, error) {

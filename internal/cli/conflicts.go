@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -22,7 +23,7 @@ func (a *app) listConflicts(all iter.Seq2[view.Conflict, error]) error {
 	}
 	appendLine := appendConflict
 	if a.json {
-		appendLine = appendConflictJSON
+		appendLine = result.AppendConflict
 	}
 	n, err := list(a, open, func(c view.Conflict) int { return 2 * changeSize(c.Change) }, appendLine)
 	if err == nil && settled > 0 {
@@ -42,12 +43,4 @@ func appendConflict(dst []byte, c view.Conflict) []byte {
 		dst = append(dst, "(not known)"...)
 	}
 	return bulk.Unmistakable(append(append(dst, '\t'), view.Tag(rewindStyle.Tag(c.Change))...), start)
-}
-
-func appendConflictJSON(dst []byte, c view.Conflict) []byte {
-	dst = rewindStyle.appendJSON(dst, c.Change)
-	if dst = appendVersionJSON(append(dst[:len(dst)-len("}")], `,"holds":{`...), c.Holds); c.Repaired != nil {
-		dst = appendVersionJSON(append(dst, `,"repaired":{`...), *c.Repaired)
-	}
-	return append(dst, '}')
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -88,7 +89,7 @@ func (a *app) diffSummary(ctx context.Context, spans []client.Span, from, to cli
 		return err
 	}
 	if a.json {
-		return a.printJSON(changeStyle{}.addSummary(object{"from": from, "to": summary.At}, summary))
+		return a.printJSON(result.DiffSummaryOf(from, summary))
 	}
 	a.printf("Changes in %s\n  from %s\n  to   %s", view.Spans(spans, len(spans)), a.describe(from), a.describe(summary.At))
 	if summary.Total.Keys() == 0 {

@@ -90,14 +90,3 @@ func filterArgs(f client.Filter) (args []string) {
 	}
 	return args
 }
-
-// withFilter adds a filter's members to a JSON object. Lists are never null.
-func withFilter(o object, f client.Filter) object {
-	list := func(names []string) []string { return append([]string{}, names...) }
-	o["only_tags"], o["tag_prefixes"], o["only_users"] = list(f.Tags), list(f.TagPrefixes), list(f.Users)
-	o["untagged"], o["until"] = f.Untagged, f.Until
-	if f.Transaction.Given() {
-		o["only_transaction"] = f.Transaction.String()
-	}
-	return o
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -62,7 +63,7 @@ Running the same command again can make the freeze last longer.
 			}
 			a.done()
 			if a.json {
-				return a.printJSON(freezeJSON(f))
+				return a.printJSON(result.FreezeOf(f))
 			}
 			a.printf("Froze %s\n  against %s\n  from    %s\n  until   %s", view.Spans(spans, len(spans)), view.Chosen(f.Filter, a.showTime), a.describe(f.At), a.describe(f.Expires))
 			a.printf("To release it: %s", a.commandOn(f.Name, "freeze", "release"))
@@ -75,12 +76,6 @@ Running the same command again can make the freeze last longer.
 	return cmd
 }
 
-func freezeJSON(f client.Freeze) object {
-	return withFilter(object{
-		"name": f.Name, "state": view.FreezeState(f), "at": f.At, "expires": f.Expires, "owner": f.Owner, "spans": spansJSON(f.Spans), "partial": f.Partial,
-	}, f.Filter)
-}
-
 func (a *app) listFreezes(ctx context.Context) error {
 	freezes, err := a.client.Freezes(ctx)
 	if err != nil {
@@ -90,7 +85,7 @@ func (a *app) listFreezes(ctx context.Context) error {
 		a.notef("There are no freezes.")
 		return nil
 	}
-	return printAll(a, freezes, freezeJSON, []any{"NAME", "STATE", "FROM", "EXPIRES", "OWNER", "SPANS", "REFUSES"}, func(f client.Freeze) []any {
+	return printAll(a, freezes, result.FreezeOf, []any{"NAME", "STATE", "FROM", "EXPIRES", "OWNER", "SPANS", "REFUSES"}, func(f client.Freeze) []any {
 		return []any{
 			text.Value(f.Name), view.FreezeState(f), a.showTime(f.At), a.showSecond(f.Expires), cmp.Or(f.Owner, "-"),
 			view.FreezeScope(f), view.Chosen(f.Filter, a.showTime),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -54,7 +55,7 @@ func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOption
 	size := func(v client.Version) int { oldest = v.At; return versionSize(v) } // called in order
 	n, err := list(a, versions.All(), size, func(dst []byte, v client.Version) []byte {
 		if a.json {
-			return appendVersionJSON(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
+			return result.AppendKeyVersion(dst, key, v)
 		}
 		dst = appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), view.Writer(v.Tag, v.User)), v)
 		return appendAmount(dst, v)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/spf13/cobra"
 )
 
@@ -20,7 +21,7 @@ func nowCommand(a *app) *cobra.Command {
 				return err
 			}
 			if a.json {
-				return a.printJSON(object{"at": at})
+				return a.printJSON(result.Instant{At: at})
 			}
 			a.printf("%s", at)
 			if isTerminal(a.rawStdout) {

@@ -73,7 +73,7 @@ func (t table) flush() { _ = t.w.Flush() }
 type object = map[string]any
 
 // printAll prints items as a table, or as one object a line.
-func printAll[T any](a *app, items []T, asJSON func(T) object, header []any, asRow func(T) []any) error {
+func printAll[T, J any](a *app, items []T, asJSON func(T) J, header []any, asRow func(T) []any) error {
 	if a.json {
 		for _, item := range items {
 			if err := a.printJSON(asJSON(item)); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -64,7 +65,7 @@ ends sooner or loses a key. To hold less, add a pin under another name and relea
 			}
 			a.done()
 			if a.json {
-				return a.printJSON(pinJSON(pin))
+				return a.printJSON(result.PinOf(pin))
 			}
 			from := pin.At
 			if policy, err := a.client.Policy(ctx); err == nil { // there is no history from before the cluster began
@@ -99,10 +100,6 @@ func (a *app) spansToPin(ctx context.Context, name string, selected *spanFlags) 
 	return a.spansOrAll(selected)
 }
 
-func pinJSON(p client.Pin) object {
-	return object{"name": p.Name, "at": p.At, "expires": p.Expires, "owner": p.Owner, "spans": spansJSON(p.Spans), "partial": p.Partial}
-}
-
 func (a *app) listPins(ctx context.Context) error {
 	policy, err := a.client.Policy(ctx)
 	if err != nil {
@@ -113,7 +110,7 @@ func (a *app) listPins(ctx context.Context) error {
 		a.notef("There are no pins.")
 		return nil
 	}
-	return printAll(a, policy.Pins, pinJSON, []any{"NAME", "FROM", "EXPIRES", "OWNER", "SPANS"}, func(p client.Pin) []any {
+	return printAll(a, policy.Pins, result.PinOf, []any{"NAME", "FROM", "EXPIRES", "OWNER", "SPANS"}, func(p client.Pin) []any {
 		expires := "never"
 		if p.Expires != 0 {
 			expires = a.showSecond(p.Expires)

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -56,7 +57,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 		return err
 	}
 	plan.Reason = f.reason
-	given, result := plan, object{}
+	given, report := plan, &result.RewindReport{}
 	if !f.noPreview {
 		progress := a.busy("Counting what would change")
 		preview, err := a.client.Preview(ctx, plan)
@@ -71,7 +72,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 		if proceed, err := a.approve(ctx, preview, f.yes); !proceed {
 			return err
 		}
-		result["warnings"], plan = warningsJSON(preview.Warnings), preview.Plan // which bounds the discards by what was shown
+		report.Warnings, plan = result.Each(preview.Warnings, result.WarningOf), preview.Plan // which bounds the discards by what was shown
 		if !f.yes {
 			plan = preview.Confirmed()
 		}
@@ -95,9 +96,9 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	}
 	a.done()
 	if f.noPreview {
-		result["warnings"] = warningsJSON(a.noteSlips(ctx, given))
+		report.Warnings = result.Each(a.noteSlips(ctx, given), result.WarningOf)
 	}
-	return a.reportRewind(ctx, job, plan, result, !f.noPreview)
+	return a.reportRewind(ctx, job, plan, report, !f.noPreview)
 }
 
 // slipsTime bounds the search for slips in a plan that was not previewed.
@@ -139,7 +140,7 @@ func (a *app) explainNoMatch(err error, plan client.RewindPlan) error {
 // reportRefusal is for a rewind that its preview, if it had one, did not find fault with.
 func (a *app) reportRefusal(job client.Rewind, plan client.RewindPlan, err error) error {
 	if a.json {
-		_ = a.printJSON(addRewind(object{}, job))
+		_ = a.printJSON(result.RewindOf(job))
 	}
 	return fmt.Errorf("%w\nTo see why, and what else can be done: %s", err, a.refusedCommand(plan))
 }
@@ -158,14 +159,14 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 	}
 	id := strconv.FormatUint(job.ID, 10)
 	if a.json {
-		_ = a.printJSON(addRewind(object{}, *latest.Load()))
+		_ = a.printJSON(result.RewindOf(*latest.Load()))
 	}
 	return last, exitf(exitUnknown, "stopped waiting, but rewind %s carries on in the cluster and may still commit. Last seen: %s\n  Follow it: %s\n  Cancel it: %s",
 		id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
 }
 
 // reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
-func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, result object, count bool) error {
+func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, report *result.RewindReport, count bool) error {
 	id := strconv.FormatUint(job.ID, 10)
 	undo := a.command("undo", id)
 	switch {
@@ -182,11 +183,11 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.R
 		_ = out.stdout.Flush()
 	}
 	if count {
-		a.countRewound(ctx, job, result)
+		a.countRewound(ctx, job, report)
 	}
 	if a.json {
-		result["undo"] = undo
-		return a.printJSON(addRewind(result, job))
+		report.Rewind, report.Undo = result.RewindOf(job), undo
+		return a.printJSON(report)
 	}
 	if job.Attempt > 1 {
 		a.printf("It took %d attempts. To see why: %s", job.Attempt, a.command("rewinds", id))

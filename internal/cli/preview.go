@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -78,7 +79,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
 		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{}))
 	case a.json:
-		err = a.printJSON(previewJSON(p))
+		err = a.printJSON(result.PreviewOf(p))
 	default:
 		a.printPreview(ctx, p)
 		a.printf("")
@@ -86,17 +87,6 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		a.printf("This was a dry run. Nothing was changed.")
 	}
 	return cmp.Or(err, p.Refusal)
-}
-
-func previewJSON(p *client.Preview) object {
-	o := object{
-		"dry_run": true, "to": p.To, "as_of": p.At, "warnings": warningsJSON(p.Warnings),
-		"earlier": p.Earlier, "unmatched": spansJSON(p.Unmatched), "lowered": prefixesJSON(p.Lowered),
-	}
-	if p.Refusal != nil {
-		o["refusal"] = p.Refusal.Error()
-	}
-	return rewindStyle.addSummary(addAccount(addPlan(o, p.Plan, p.OnlyTag), p.Account), p.Summary)
 }
 
 // approve shows a preview where the person will see it, and asks unless told not to.
@@ -186,12 +176,4 @@ func (a *app) printWarnings(warnings []client.Warning) {
 	for _, w := range warnings {
 		a.printf("WARNING: %s", w.Message)
 	}
-}
-
-func warningsJSON(all []client.Warning) []object {
-	warnings := []object{}
-	for _, w := range all {
-		warnings = append(warnings, object{"kind": w.Kind.String(), "message": w.Message})
-	}
-	return warnings
 }

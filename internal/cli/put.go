@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 func init() { register(groupData, putCommand) }
@@ -64,7 +65,7 @@ func (a *app) reportCommit(at client.Timestamp, err error) error {
 	}
 	a.done()
 	if a.json {
-		return a.printJSON(object{"at": at})
+		return a.printJSON(result.Instant{At: at})
 	}
 	a.printf("Committed at %s", a.describe(at))
 	return nil

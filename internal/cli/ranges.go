@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 func init() { register(groupCluster, rangesCommand) }
@@ -64,7 +65,7 @@ func (a *app) rangesIn(ctx context.Context, spans []client.Span) ([]client.Range
 
 func rangeJSON(r client.Range) object {
 	return object{
-		"id": r.ID, "span": spansJSON([]client.Span{r.Span})[0], "generation": r.Generation, "leader": r.Leader, "term": r.Term,
+		"id": r.ID, "span": result.SpanOf(r.Span), "generation": r.Generation, "leader": r.Leader, "term": r.Term,
 		"voters": append([]uint32{}, r.Voters...), "learners": append([]uint32{}, r.Learners...),
 		"bytes": r.Bytes, "ops_per_s": r.Load, "closed": r.Closed, "threshold": r.Threshold, "markers": r.Markers, "locks": r.Locks,
 	}

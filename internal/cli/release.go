@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 // releaseCommand is the release of a pin or a freeze.
@@ -19,7 +20,7 @@ func releaseCommand(a *app, parent, short string, release func(*client.Client, c
 			}
 			a.done()
 			if a.json {
-				return a.printJSON(object{"released": args[0]})
+				return a.printJSON(result.Released{Released: args[0]})
 			}
 			a.printf("Released %s.", text.Value(args[0]))
 			return nil

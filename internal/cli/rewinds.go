@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -70,7 +71,7 @@ func cancelCommand(a *app) *cobra.Command {
 			}
 			a.done()
 			if a.json {
-				return a.printJSON(addRewind(object{}, job))
+				return a.printJSON(result.RewindOf(job))
 			}
 			a.printf("Rewind %d is %s. It changed nothing.", id, job.Phase)
 			return nil
@@ -87,43 +88,13 @@ func parseRewindID(arg string) (uint64, error) {
 	return id, nil
 }
 
-func addRewind(o object, r client.Rewind) object {
-	o["id"], o["phase"], o["to"], o["requested"] = r.ID, r.Phase.String(), r.To, r.Requested
-	o["user"], o["reason"], o["partial"], o["partial_leave"] = r.User, r.Reason, r.Partial, r.PartialLeave
-	plan := view.PlanOf(r)
-	plan.MaxDiscards = r.MaxDiscards
-	addAccount(addPlan(o, plan, r.OnlyTag), r.Account)
-	if r.ListedKeys > 0 {
-		o["listed_keys"] = r.ListedKeys
-	}
-	o["spans"], o["span_count"], o["ranges"] = spansJSON(r.Spans), r.SpanCount, r.Ranges
-	if r.Committed() {
-		o["at"] = r.At
-	}
-	if r.Undoes != 0 {
-		o["undoes"] = r.Undoes
-	}
-	if r.WaitingForRange != 0 {
-		o["waiting_for_range"] = r.WaitingForRange
-	}
-	if r.Detail != "" {
-		o["detail"] = r.Detail
-	}
-	setbacks := []object{}
-	for _, s := range r.Setbacks {
-		setbacks = append(setbacks, object{"at": s.At, "attempt": s.Attempt, "phase": s.Phase.String(), "why": s.Why})
-	}
-	o["attempts"], o["setbacks"] = r.Attempt, setbacks
-	return o
-}
-
 func (a *app) listRewinds(ctx context.Context, limit int) error {
 	t := a.table()
 	defer t.flush()
 	n := 0
 	for r, err := range a.client.Rewinds(ctx) {
 		if err == nil && a.json {
-			err = a.printJSON(addRewind(object{}, r))
+			err = a.printJSON(result.RewindOf(r))
 		} else if err == nil {
 			if n == 0 {
 				t.row("ID", "REQUESTED", "BY", "STATE", "WHAT", "REASON")
@@ -179,7 +150,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 			return a.client.RewindChanges(ctx, id, opts)
 		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{}))
 	}
-	result := addRewind(object{}, job)
+	report := &result.RewindReport{Rewind: result.RewindOf(job)}
 	if !a.json {
 		_, _ = a.syncClock(ctx) // without it there are just no ages
 		a.printRewind(job)
@@ -195,16 +166,16 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		}
 	}
 	if job.Committed() {
-		a.countRewound(ctx, job, result)
+		a.countRewound(ctx, job, report)
 	}
 	if a.json {
-		return a.printJSON(result)
+		return a.printJSON(report)
 	}
 	return nil
 }
 
 // countRewound reports a committed job's counts if it can. Its record outlives the history that they come from.
-func (a *app) countRewound(ctx context.Context, job client.Rewind, result object) {
+func (a *app) countRewound(ctx context.Context, job client.Rewind, report *result.RewindReport) {
 	progress := a.busy("Counting what it changed; Ctrl-C skips this")
 	summary, err := a.client.RewindSummary(ctx, job.ID)
 	progress.stop()
@@ -213,7 +184,7 @@ func (a *app) countRewound(ctx context.Context, job client.Rewind, result object
 		a.notef("Could not count its changes: %v", err)
 	case a.json:
 		summary.Samples = nil
-		rewindStyle.addSummary(result, summary)
+		report.RewindSummary = new(result.RewindSummaryOf(summary))
 	default:
 		a.printOutcome(job, summary)
 	}

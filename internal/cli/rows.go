@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"iter"
 	"strconv"
@@ -10,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/inorder"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -61,52 +61,16 @@ func appendKey(dst, key []byte) []byte {
 
 func (a *app) appendRow(dst []byte, row client.Row) []byte {
 	if a.json {
-		return append(appendTagJSON(bulk.AppendJSON(dst, row), row.Tag), '}')
+		return result.AppendRow(dst, row)
 	}
 	return bulk.Unmistakable(text.AppendValue(append(appendKey(dst, row.Key), '\t'), row.Value), len(dst))
 }
 
 func (a *app) appendRowKey(dst []byte, row client.Row) []byte {
 	if a.json {
-		return append(appendAtJSON(text.AppendJSONField(append(dst, '{'), "key", row.Key), row.At), '}')
+		return result.AppendRowKey(dst, row)
 	}
 	return bulk.Unmistakable(appendKey(dst, row.Key), len(dst))
-}
-
-func appendAtJSON(dst []byte, at client.Timestamp) []byte {
-	return append(strconv.AppendInt(append(dst, `,"at":"`...), int64(at), 10), '"')
-}
-
-func appendTagJSON(dst []byte, tag string) []byte {
-	if tag == "" {
-		return dst
-	}
-	return text.AppendJSONField(append(dst, ','), "tag", []byte(tag))
-}
-
-// appendVersionJSON appends a version's members, and closes their object.
-func appendVersionJSON(dst []byte, v client.Version) []byte {
-	dst = strconv.AppendBool(append(dst, `"exists":`...), v.Exists)
-	if v.Exists {
-		dst = text.AppendJSONField(append(dst, ','), "value", v.Value)
-	}
-	return append(appendWriterJSON(appendAmountJSON(dst, v), v), '}')
-}
-
-// appendAmountJSON writes an amount as a string, like a timestamp, since JavaScript would round it.
-func appendAmountJSON(dst []byte, v client.Version) []byte {
-	if !v.Added {
-		return dst
-	}
-	return append(strconv.AppendInt(append(dst, `,"amount":"`...), v.Amount, 10), '"')
-}
-
-// appendWriterJSON appends the members that say when a version was written, and by whom.
-func appendWriterJSON(dst []byte, v client.Version) []byte {
-	if dst = appendTagJSON(appendAtJSON(dst, v.At), v.Tag); v.User == "" {
-		return dst
-	}
-	return text.AppendJSONField(append(dst, ','), "user", []byte(v.User))
 }
 
 func appendAmount(dst []byte, v client.Version) []byte {
@@ -131,33 +95,11 @@ func appendVersionValue(dst []byte, v client.Version) []byte {
 // changeStyle says how changes are shown: as a diff's, or as a rewind's.
 type changeStyle struct{ view.Style }
 
-func (s changeStyle) appendJSON(dst []byte, c client.Change) []byte {
-	dst = text.AppendJSONField(append(dst, '{'), "key", c.Key)
-	dst = append(append(dst, `,"change":"`...), s.Kind(c)...)
-	dst = appendVersionJSON(append(dst, `","before":{`...), c.Before)
-	dst = appendVersionJSON(append(dst, `,"after":{`...), c.After)
-	if c.Negative {
-		dst = append(dst, `,"negative":true`...)
-	}
-	if c.AddsOnly {
-		dst = append(dst, `,"adds_only":true`...)
-	}
-	separator := `,"discarded":[{`
-	for _, v := range c.Discarded {
-		dst, separator = appendVersionJSON(append(dst, separator...), v), ",{"
-	}
-	if len(c.Discarded) > 0 {
-		dst = append(dst, ']')
-	}
-	if c.Omitted > 0 {
-		dst = fmt.Appendf(dst, `,"omitted":%d`, c.Omitted)
-	}
-	return append(dst, '}')
-}
-
 func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeStyle) (int, error) {
-	if a.json {
-		return list(a, changes, changeSize, style.appendJSON)
+	if a.json && style.Rewind {
+		return list(a, changes, changeSize, result.AppendRewindChange)
+	} else if a.json {
+		return list(a, changes, changeSize, result.AppendDiffChange)
 	}
 	return list(a, changes, changeSize, func(dst []byte, c client.Change) []byte {
 		start := len(dst)
@@ -176,16 +118,4 @@ func (a *app) listChanges(changes iter.Seq2[client.Change, error], style changeS
 		}
 		return dst
 	})
-}
-
-func spansJSON(spans []client.Span) []json.RawMessage {
-	all := make([]json.RawMessage, len(spans))
-	for i, s := range spans {
-		if s.IsAll() {
-			s = client.Span{}
-		}
-		object := text.AppendJSONField([]byte("{"), "start", s.Start)
-		all[i] = append(text.AppendJSONField(append(object, ','), "end", s.End), '}')
-	}
-	return all
 }

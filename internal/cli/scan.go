@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 func init() { register(groupData, scanCommand) }
@@ -92,7 +93,7 @@ func (a *app) count(ctx context.Context, s snapshot, limit countFlag) error {
 		n = min(n, uint64(limit))
 	}
 	if a.json {
-		err = a.printJSON(object{"count": n, "at": readAt})
+		err = a.printJSON(result.Count{Count: n, At: readAt})
 	} else {
 		a.printf("%d", n)
 	}

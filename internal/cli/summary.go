@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,28 +15,6 @@ const (
 	shownSamples = 5
 	sampleBytes  = 40
 )
-
-// addSummary adds a summary's members to o, and returns it.
-func (s changeStyle) addSummary(o object, summary client.Summary) object {
-	add := func(o object, counts client.Counts) object {
-		for _, c := range s.Counts(counts) {
-			o[c.Name] = c.N
-		}
-		return o
-	}
-	tags := []object{}
-	for _, t := range summary.Tags {
-		tags = append(tags, add(object{"tag": t.Tag, "first_write": t.FirstWrite, "last_write": t.LastWrite}, t.Counts))
-	}
-	var samples []json.RawMessage
-	for _, c := range summary.Samples {
-		samples = append(samples, s.appendJSON(nil, c))
-	}
-	if o["tags"] = tags; samples != nil {
-		o["samples"] = samples
-	}
-	return add(o, summary.Total)
-}
 
 func (a *app) printSummary(summary client.Summary, style changeStyle) {
 	a.printTags(summary, style)

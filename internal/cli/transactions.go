@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -21,7 +22,7 @@ func (a *app) listTransactions(all iter.Seq2[client.Transaction, error]) error {
 	}
 	appendLine := appendTransaction
 	if a.json {
-		appendLine = appendTransactionJSON
+		appendLine = result.AppendTransaction
 	}
 	n, err := list(a, all, size, appendLine)
 	if err == nil {
@@ -74,30 +75,4 @@ func stepWord(b []byte) string {
 		return shown
 	}
 	return strconv.Quote(string(b))
-}
-
-func appendTransactionJSON(dst []byte, t client.Transaction) []byte {
-	dst = appendWriterJSON(fmt.Appendf(dst, `{"id":"%s","fate":"%s"`, t.ID, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
-	dst = fmt.Appendf(dst, `,"elsewhere":%d,"unlisted":%d,"writes":[`, t.Elsewhere, t.Unlisted)
-	for i, w := range t.Writes {
-		if i > 0 {
-			dst = append(dst, ',')
-		}
-		dst = fmt.Appendf(dst, `{"op":"%s",`, view.Op(w))
-		if w.Span != nil {
-			dst = append(append(dst, `"span":`...), spansJSON([]client.Span{*w.Span})[0]...)
-		} else {
-			dst = text.AppendJSONField(dst, "key", w.Key)
-		}
-		if w.Version.Exists {
-			dst = appendAmountJSON(text.AppendJSONField(append(dst, ','), "value", w.Version.Value), w.Version)
-		}
-		dst = strconv.AppendBool(append(dst, `,"in_force":`...), w.InForce)
-		if w.Cause.At != 0 {
-			members := appendWriterJSON(nil, w.Cause)
-			dst = append(append(append(dst, `,"cause":{`...), members[len(","):]...), '}')
-		}
-		dst = append(dst, '}')
-	}
-	return append(dst, "]}"...)
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -210,27 +210,27 @@ func (p *txnParser) add(name string, o txnOperandValues) {
 }
 
 func (a *app) runTxn(ctx context.Context, txn client.Txn, adds addedKeys) error {
-	result, err := a.client.Txn(ctx, txn)
+	done, err := a.client.Txn(ctx, txn)
 	if err != nil && !errors.Is(err, client.ErrConditionFailed) {
 		return err
 	}
-	return a.reportTxn(txn, adds, result, err)
+	return a.reportTxn(txn, adds, done, err)
 }
 
 // reportTxn prints what a transaction did and read. err is nil, or says that a condition failed.
-func (a *app) reportTxn(txn client.Txn, adds addedKeys, result client.TxnResult, err error) error {
-	if err == nil && (len(txn.Then) > 0 && result.Succeeded || len(txn.Else) > 0 && !result.Succeeded) {
+func (a *app) reportTxn(txn client.Txn, adds addedKeys, done client.TxnResult, err error) error {
+	if err == nil && (len(txn.Then) > 0 && done.Succeeded || len(txn.Else) > 0 && !done.Succeeded) {
 		a.done()
 	}
-	reads := []json.RawMessage{}
-	if result.Reads != nil {
-		rows, readErr := result.Reads.Collect()
+	reads := []result.Encoded[result.Row]{}
+	if done.Reads != nil {
+		rows, readErr := done.Reads.Collect()
 		switch {
 		case readErr == nil:
 		case a.changed:
 			err, reads = unfinished("the transaction committed, but its reads failed: %w", readErr), nil
 		case err != nil:
-			return fmt.Errorf("a condition failed at %s, so nothing was written, and then the reads failed: %w", a.describe(result.At), readErr)
+			return fmt.Errorf("a condition failed at %s, so nothing was written, and then the reads failed: %w", a.describe(done.At), readErr)
 		default:
 			return readErr
 		}
@@ -239,35 +239,29 @@ func (a *app) reportTxn(txn client.Txn, adds addedKeys, result client.TxnResult,
 		}
 	}
 	added := adds.then
-	if !result.Succeeded {
+	if !done.Succeeded {
 		added = adds.otherwise
 	}
 	if a.json {
-		sums := []json.RawMessage{}
-		for i, sum := range result.Sums {
-			sums = append(sums, fmt.Appendf(text.AppendJSONField([]byte{'{'}, "key", added[i]), `,"value":"%d"}`, sum))
-		}
-		o := object{"succeeded": result.Succeeded, "at": result.At, "sums": sums}
-		if reads != nil {
-			o["reads"] = reads
-		}
+		o := result.TxnOf(done, added)
+		o.Reads = reads
 		return errors.Join(err, a.printJSON(o))
 	}
 	for _, line := range reads {
 		_, _ = a.stdout.Write(append(line, '\n'))
 	}
-	for i, sum := range result.Sums {
+	for i, sum := range done.Sums {
 		a.printf("%s is now %d", text.Value(added[i]), sum)
 	}
 	switch {
-	case result.Succeeded && len(txn.Then) > 0:
-		a.printf("Committed at %s", a.describe(result.At))
-	case result.Succeeded:
-		a.printf("Read at %s", a.describe(result.At))
+	case done.Succeeded && len(txn.Then) > 0:
+		a.printf("Committed at %s", a.describe(done.At))
+	case done.Succeeded:
+		a.printf("Read at %s", a.describe(done.At))
 	case len(txn.Else) > 0:
-		a.printf("A condition failed. Committed the %s after else at %s", text.Count(len(txn.Else), "write"), a.describe(result.At))
+		a.printf("A condition failed. Committed the %s after else at %s", text.Count(len(txn.Else), "write"), a.describe(done.At))
 	default:
-		return exitf(exitCondition, "a condition failed at %s, so nothing was written", a.describe(result.At))
+		return exitf(exitCondition, "a condition failed at %s, so nothing was written", a.describe(done.At))
 	}
 	return err
 }

@@ -1,0 +1,170 @@
+package result
+
+import (
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// Filter says which writes a rewind or a freeze chooses.
+type Filter struct {
+	OnlyTags        []string         `json:"only_tags"`
+	TagPrefixes     []string         `json:"tag_prefixes"`
+	Untagged        bool             `json:"untagged"`
+	OnlyUsers       []string         `json:"only_users"`
+	Until           client.Timestamp `json:"until" doc:"It is 0 if there is no such bound."`
+	OnlyTransaction string           `json:"only_transaction,omitzero"`
+}
+
+// FilterOf converts a filter.
+func FilterOf(f client.Filter) Filter {
+	list := func(names []string) []string { return append([]string{}, names...) }
+	filter := Filter{OnlyTags: list(f.Tags), TagPrefixes: list(f.TagPrefixes), Untagged: f.Untagged, OnlyUsers: list(f.Users), Until: f.Until}
+	if f.Transaction.Given() {
+		filter.OnlyTransaction = f.Transaction.String()
+	}
+	return filter
+}
+
+// Plan says which transactions a rewind is for.
+type Plan struct {
+	Filter
+	OnlyTag     string  `json:"only_tag" doc:"The filter's tag, if it tests nothing else."`
+	Leave       []Span  `json:"leave"`
+	Dependents  string  `json:"dependents" enum:"keep,undo,cut"`
+	MaxDiscards *uint64 `json:"max_discards,omitzero"`
+}
+
+func planOf(plan client.RewindPlan, onlyTag string) Plan {
+	return Plan{Filter: FilterOf(plan.Filter), OnlyTag: onlyTag, Leave: Each(plan.Leave, SpanOf), Dependents: plan.Dependents.String(), MaxDiscards: plan.MaxDiscards}
+}
+
+// Account says what became of a rewind's transactions.
+type Account struct {
+	TransactionsUndone    uint64        `json:"transactions_undone" doc:"The chosen transactions that are taken back whole."`
+	TransactionsKept      uint64        `json:"transactions_kept" doc:"Those that stay, because a later one builds on them."`
+	TransactionsCut       uint64        `json:"transactions_cut" doc:"Those that are taken back in part."`
+	TransactionsDiscarded uint64        `json:"transactions_discarded" doc:"Others that are taken back, because they build on one that is."`
+	TransactionsOutside   uint64        `json:"transactions_outside" doc:"Those to be taken back that also wrote outside the spans."`
+	TransactionsUnchecked uint64        `json:"transactions_unchecked" doc:"Those of them that may be whole: the history that would show it is gone."`
+	Holding               []PrefixCount `json:"holding" doc:"The prefixes through which most transactions are kept or discarded."`
+	Outside               []PrefixCount `json:"outside"`
+	Negative              uint64        `json:"negative" doc:"The keys that are left below zero."`
+	NegativeKeys          []Key         `json:"negative_keys"`
+	AddsOnly              uint64        `json:"adds_only" doc:"The keys that are left in existence only through adds."`
+	AddsOnlyKeys          []Key         `json:"adds_only_keys"`
+}
+
+func accountOf(a client.Account) Account {
+	return Account{
+		TransactionsUndone: a.Undone, TransactionsKept: a.Kept, TransactionsCut: a.Cut,
+		TransactionsDiscarded: a.Discarded, TransactionsOutside: a.Outside, TransactionsUnchecked: a.Unchecked,
+		Holding: Each(a.Holding, prefixCountOf), Outside: Each(a.OutsidePrefixes, prefixCountOf),
+		Negative: a.Negative, NegativeKeys: Each(a.NegativeKeys, KeyOf),
+		AddsOnly: a.AddsOnly, AddsOnlyKeys: Each(a.AddsOnlyKeys, KeyOf),
+	}
+}
+
+// PrefixCount is a number of transactions or keys under a prefix.
+type PrefixCount struct {
+	Prefix       *string `json:"prefix,omitzero"`
+	PrefixBase64 []byte  `json:"prefix_base64,omitzero"`
+	Count        uint64  `json:"count"`
+}
+
+func prefixCountOf(c client.PrefixCount) PrefixCount {
+	text, binary := Twins(c.Prefix)
+	return PrefixCount{text, binary, c.Count}
+}
+
+// Warning is a reason to think twice before a rewind.
+type Warning struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+// WarningOf converts a warning.
+func WarningOf(w client.Warning) Warning { return Warning{w.Kind.String(), w.Message} }
+
+// Preview is what a rewind would do.
+type Preview struct {
+	DryRun bool             `json:"dry_run"`
+	To     client.Timestamp `json:"to"`
+	AsOf   client.Timestamp `json:"as_of" doc:"The time as of which the preview was made."`
+	Plan
+	Account
+	RewindSummary
+	Refusal   string        `json:"refusal,omitzero" doc:"Why the rewind would be refused, if it would."`
+	Warnings  []Warning     `json:"warnings"`
+	Earlier   uint64        `json:"earlier" doc:"The chosen writes that came at or before the time to go back to, and so would stay."`
+	Unmatched []Span        `json:"unmatched" doc:"The spans that hold nothing."`
+	Lowered   []PrefixCount `json:"lowered" doc:"The prefixes in which what may be counters would be lowered."`
+}
+
+// PreviewOf converts a preview.
+func PreviewOf(p *client.Preview) Preview {
+	preview := Preview{
+		DryRun: true, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
+		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf), Lowered: Each(p.Lowered, prefixCountOf),
+	}
+	if p.Refusal != nil {
+		preview.Refusal = p.Refusal.Error()
+	}
+	return preview
+}
+
+// Rewind is the record of a rewind.
+type Rewind struct {
+	ID           uint64           `json:"id"`
+	Phase        string           `json:"phase"`
+	At           client.Timestamp `json:"at,omitzero" doc:"The commit timestamp. It is present once the rewind is visible to every read."`
+	To           client.Timestamp `json:"to"`
+	Requested    client.Timestamp `json:"requested"`
+	User         string           `json:"user"`
+	Reason       string           `json:"reason"`
+	Undoes       uint64           `json:"undoes,omitzero" doc:"The rewind that this one undoes."`
+	Spans        []Span           `json:"spans" doc:"A list of rewinds has only the first few spans of each."`
+	SpanCount    int              `json:"span_count"`
+	ListedKeys   uint64           `json:"listed_keys,omitzero" doc:"If present, the rewind covers only so many of the keys in its spans."`
+	Ranges       int              `json:"ranges"`
+	Partial      bool             `json:"partial" doc:"It also covers keys that the caller may not see."`
+	PartialLeave bool             `json:"partial_leave" doc:"It also leaves keys that the caller may not see."`
+	Plan
+	Account
+	WaitingForRange uint64    `json:"waiting_for_range,omitzero"`
+	Detail          string    `json:"detail,omitzero" doc:"What holds the rewind up, or why it failed."`
+	Attempts        uint64    `json:"attempts"`
+	Setbacks        []Setback `json:"setbacks"`
+}
+
+// Setback is something that ended an attempt at a rewind, or held it up.
+type Setback struct {
+	At      client.Timestamp `json:"at"`
+	Attempt uint64           `json:"attempt"`
+	Phase   string           `json:"phase"`
+	Why     string           `json:"why"`
+}
+
+// RewindOf converts a rewind's record.
+func RewindOf(r client.Rewind) Rewind {
+	plan := view.PlanOf(r)
+	plan.MaxDiscards = r.MaxDiscards
+	rewind := Rewind{
+		ID: r.ID, Phase: r.Phase.String(), To: r.To, Requested: r.Requested, User: r.User, Reason: r.Reason, Undoes: r.Undoes,
+		Spans: Each(r.Spans, SpanOf), SpanCount: r.SpanCount, ListedKeys: r.ListedKeys, Ranges: r.Ranges, Partial: r.Partial, PartialLeave: r.PartialLeave,
+		Plan: planOf(plan, r.OnlyTag), Account: accountOf(r.Account), WaitingForRange: r.WaitingForRange, Detail: r.Detail, Attempts: r.Attempt,
+		Setbacks: Each(r.Setbacks, func(s client.Setback) Setback { return Setback{s.At, s.Attempt, s.Phase.String(), s.Why} }),
+	}
+	if r.Committed() {
+		rewind.At = r.At
+	}
+	return rewind
+}
+
+// RewindReport is a rewind's record, with whatever else a command has found out about it.
+type RewindReport struct {
+	Rewind
+	*RewindSummary
+	Warnings []Warning `json:"warnings,omitzero"`
+	// Undo is the command that undoes the rewind.
+	Undo string `json:"undo,omitzero"`
+}

@@ -1,0 +1,60 @@
+package result
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// Transaction is one that a rewind keeps, discards or cuts.
+type Transaction struct {
+	ID   client.TransactionID `json:"id"`
+	Fate string               `json:"fate"`
+	Writer
+	Elsewhere uint64             `json:"elsewhere" doc:"How many keys it wrote outside the spans."`
+	Unlisted  uint64             `json:"unlisted" doc:"How many of its writes cannot be listed, because left keys have lost their history."`
+	Writes    []TransactionWrite `json:"writes"`
+}
+
+// TransactionWrite is one write of a Transaction. It has a key or a span.
+type TransactionWrite struct {
+	Op string `json:"op" enum:"put,add,del,del-range"`
+	Key
+	Span *Span `json:"span,omitzero"`
+	Value
+	Amount  *Amount `json:"amount,omitzero"`
+	InForce bool    `json:"in_force" doc:"Whether the write counts after the rewind."`
+	Cause   *Writer `json:"cause,omitzero" doc:"The other write to the key that is why the transaction is kept or discarded."`
+}
+
+// AppendTransaction appends a Transaction.
+func AppendTransaction(dst []byte, t client.Transaction) []byte {
+	dst = appendWriter(fmt.Appendf(dst, `{"id":"%s","fate":"%s"`, t.ID, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
+	dst = fmt.Appendf(dst, `,"elsewhere":%d,"unlisted":%d,"writes":[`, t.Elsewhere, t.Unlisted)
+	for i, w := range t.Writes {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = fmt.Appendf(dst, `{"op":"%s",`, view.Op(w))
+		if w.Span != nil {
+			dst = appendSpan(append(dst, `"span":`...), *w.Span)
+		} else {
+			dst = text.AppendJSONField(dst, "key", w.Key)
+		}
+		dst = strconv.AppendBool(append(appendContent(dst, w.Version), `,"in_force":`...), w.InForce)
+		if w.Cause.At != 0 {
+			members := appendWriter(nil, w.Cause)
+			dst = append(append(append(dst, `,"cause":{`...), members[len(","):]...), '}')
+		}
+		dst = append(dst, '}')
+	}
+	return append(dst, "]}"...)
+}
+
+func appendSpan(dst []byte, span client.Span) []byte {
+	start, end := boundsOf(span)
+	return append(text.AppendJSONField(append(text.AppendJSONField(append(dst, '{'), "start", start), ','), "end", end), '}')
+}
