@@ -36,6 +36,8 @@ type disk struct {
 	unsealed int
 
 	ceiling int64 // the highest logged, durable or not
+	// durableCeiling is what Ceiling returns.
+	durableCeiling atomic.Int64
 
 	fs    vfs.FS
 	calls stall.Watch
@@ -136,8 +138,17 @@ func (s *Store) raiseCeiling(physical int64) {
 	ceiling := needed + (ceilingSlack / 2).Microseconds()
 	s.disk.ceiling = ceiling
 	s.log.SetCeiling(ceiling)
-	s.afterSync(func() { s.env.Leases.SetCeiling(ceiling) })
+	s.afterSync(func() { s.ceilingIsDurable(ceiling) })
 }
+
+func (s *Store) ceilingIsDurable(ceiling int64) {
+	s.env.Leases.SetCeiling(ceiling)
+	s.disk.durableCeiling.Store(ceiling)
+}
+
+// Ceiling returns a time that the node's clock will pass after any restart. It is 0 until the clock has passed
+// the earlier life's, and 0 again before a clean stop reads the clock to lower it.
+func (s *Store) Ceiling() int64 { return s.disk.durableCeiling.Load() }
 
 func (s *Store) dropLog(rangeID uint64) {
 	if log := s.log.Find(rangeID); log != nil {

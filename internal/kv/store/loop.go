@@ -43,6 +43,7 @@ func (s *Store) run() {
 		return s.untilDue()
 	})
 
+	s.disk.durableCeiling.Store(0)
 	s.inbox.setState(false, true)
 	s.inbox.swap(&m)
 	for _, q := range m.requests {
@@ -76,7 +77,7 @@ func (s *Store) passCeiling() {
 	}
 	clock.Lift(ceiling)
 	s.disk.ceiling = ceiling
-	s.env.Leases.SetCeiling(ceiling)
+	s.ceilingIsDurable(ceiling)
 }
 
 func (s *Store) untilDue() time.Duration {

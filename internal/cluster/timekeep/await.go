@@ -1,0 +1,38 @@
+package timekeep
+
+import (
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Round waits for a round that leaves after the call. heard is at or above every write that the keepers had covered by then,
+// and at or above the node's clock as it was. The clock has now passed it.
+func (r *Rounds) Round(ctx context.Context) (heard int64, epoch *pb.Epoch, err error) {
+	last, err := r.await(ctx, waiter{})
+	return last.highest, last.epoch, err
+}
+
+// AwaitCover returns once every write that has yet to begin will be stamped above a timestamp.
+func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
+	if r.Covered(at) {
+		return nil
+	}
+	_, err := r.await(ctx, waiter{cover: at})
+	return err
+}
+
+func (r *Rounds) await(ctx context.Context, w waiter) (result, error) {
+	var last result
+	var err error
+	ended := r.Runtime.NewSignal()
+	r.wait(w, func(got result, failure error) {
+		last, err = got, failure
+		ended.Notify()
+	})
+	if !ended.Wait(ctx, sched.Forever) {
+		return result{}, r.Unavailable()
+	}
+	return last, err
+}

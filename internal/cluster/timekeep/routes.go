@@ -1,0 +1,62 @@
+package timekeep
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// directUpTo is the largest cluster in which every node is its own relay. journal/relays.md has the measurements.
+	directUpTo = 20
+	// standIns is how many relays a group has. The later ones serve only while the earlier are late.
+	standIns = 3
+)
+
+// relayCount returns about how many relays a cluster has. The square root gives a keeper as many to answer as each has askers.
+func relayCount(nodes int) int {
+	if nodes <= directUpTo {
+		return nodes
+	}
+	return int(math.Ceil(math.Sqrt(float64(nodes))))
+}
+
+// members caches the nodes that have not left the cluster.
+type members struct {
+	all, active []*pb.Node
+	// changes counts the times that they have been worked out.
+	changes int
+}
+
+func (h *host) size() int {
+	if all, m := h.Nodes(), &h.members; len(all) != len(m.all) || len(all) > 0 && &all[0] != &m.all[0] {
+		*m = members{all, slices.DeleteFunc(slices.Clone(all), (*pb.Node).Gone), m.changes + 1}
+	}
+	return len(h.members.active)
+}
+
+// relaysOf returns the relays that a node asks, best first. The node itself is among them.
+//
+// The nodes of a zone are cut into groups in the order of their ids, and a group's relays are its first nodes that are
+// not keepers. Each node works that out for itself. Nodes that disagree, as while one joins, only make some more rounds.
+func relaysOf(self uint32, nodes []*pb.Node, epoch *pb.Epoch) (relays []uint32) {
+	isSelf := func(n *pb.Node) bool { return n.Id == self }
+	if i := slices.IndexFunc(nodes, isSelf); i >= 0 && len(nodes) > directUpTo {
+		zone := slices.DeleteFunc(slices.Clone(nodes), func(n *pb.Node) bool { return n.Zone != nodes[i].Zone })
+		if len(zone) <= standIns { // as where each machine is a zone of its own
+			zone = nodes
+		}
+		groups := max(1, (relayCount(len(nodes))*len(zone)+len(nodes)/2)/len(nodes))
+		own := slices.IndexFunc(zone, isSelf) * groups / len(zone)
+		for i, n := range zone {
+			if i*groups/len(zone) == own && epoch.Keeper(n.Id) == nil && len(relays) < standIns {
+				relays = append(relays, n.Id)
+			}
+		}
+	}
+	if !slices.Contains(relays, self) {
+		relays = append(relays, self)
+	}
+	return relays
+}
