@@ -47,7 +47,7 @@ func init() {
 		// History.
 		inRule("the replay starts at a stale value", "storage/mvcc/replay.go", "floor, at = min(floor, s.RewoundTo), h.leave(at)", "at = h.leave(at)"),
 		inRule("collection takes what an undo needs", "storage/mvcc/collect.go", "if h.view.Rewound > upTo {", "if false {"),
-		inRule("settling forgets what was switched", "storage/mvcc/settle.go", "version.Switched = switched", "_ = switched"),
+		inRule("settling forgets what was switched", "storage/mvcc/copy.go", "settled.Switched = switched", "_ = switched"),
 		fault{name: "repair: settling leaves a span delete on", unit: "TestManySpanDeletesHoldUpNoStep", unitIn: "cluster/repair", edits: []edit{
 			{spanDeletes, "if !r.applyMarker(d, &parts, m) {", "if true {"},
 		}},

@@ -341,6 +341,8 @@ func checkPage(p *pb.Page) error {
 		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag), checkRule(p.GetPlan().Rule))
 	case p.GetChosen() != nil:
 		return cmp.Or(checkPast(p.GetChosen().From, p.At), checkTime(p.GetChosen().HeldAfter), CheckFilter(p.GetChosen().Filter))
+	case p.GetVersions() != nil:
+		return checkVersions(p.GetVersions(), p.At)
 	case p.GetVacant() != nil:
 		return checkPast(p.GetVacant().From, p.At)
 	case p.GetChains() != nil:

@@ -127,5 +127,6 @@ func Oldest(p *pb.Page) int64 {
 	if p.GetChains().GetRemains() {
 		return 0
 	}
-	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetChains().GetTo())
+	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetChains().GetTo(),
+		p.GetVersions().GetFrom())
 }

@@ -1648,6 +1648,7 @@ type Page struct {
 	//	*Page_Chosen
 	//	*Page_Vacant
 	//	*Page_Chains
+	//	*Page_Versions
 	Query         isPage_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1783,6 +1784,15 @@ func (x *Page) GetChains() *ChainsQuery {
 	return nil
 }
 
+func (x *Page) GetVersions() *VersionsQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_Versions); ok {
+			return x.Versions
+		}
+	}
+	return nil
+}
+
 type isPage_Query interface {
 	isPage_Query()
 }
@@ -1819,6 +1829,10 @@ type Page_Chains struct {
 	Chains *ChainsQuery `protobuf:"bytes,22,opt,name=chains,proto3,oneof"`
 }
 
+type Page_Versions struct {
+	Versions *VersionsQuery `protobuf:"bytes,200,opt,name=versions,proto3,oneof"`
+}
+
 func (*Page_Rows) isPage_Query() {}
 
 func (*Page_History) isPage_Query() {}
@@ -1834,6 +1848,8 @@ func (*Page_Chosen) isPage_Query() {}
 func (*Page_Vacant) isPage_Query() {}
 
 func (*Page_Chains) isPage_Query() {}
+
+func (*Page_Versions) isPage_Query() {}
 
 type RowsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2734,7 +2750,9 @@ type PageResult struct {
 	// With ChosenQuery.held_after, the keys whose value rests on writes from before the history kept whose writers are not known.
 	Unattributed uint64 `protobuf:"varint,51,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
 	// With ChainsQuery.dates.
-	Undated       []*Undated `protobuf:"bytes,52,rep,name=undated,proto3" json:"undated,omitempty"`
+	Undated []*Undated `protobuf:"bytes,52,rep,name=undated,proto3" json:"undated,omitempty"`
+	// For a VersionsQuery, unless it found nothing.
+	KeyVersions   *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2891,6 +2909,13 @@ func (x *PageResult) GetUnattributed() uint64 {
 func (x *PageResult) GetUndated() []*Undated {
 	if x != nil {
 		return x.Undated
+	}
+	return nil
+}
+
+func (x *PageResult) GetKeyVersions() *VersionsResult {
+	if x != nil {
+		return x.KeyVersions
 	}
 	return nil
 }
@@ -3465,7 +3490,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
-	"rule.proto\".\n" +
+	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"t\n" +
@@ -3588,7 +3613,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\x12R\x04sums\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xc8\x03\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xfe\x03\n" +
 	"\x04Page\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -3600,7 +3625,8 @@ const file_data_proto_rawDesc = "" +
 	"\bactivity\x18\b \x01(\v2\x15.ebb.v1.ActivityQueryH\x00R\bactivity\x12-\n" +
 	"\x06chosen\x18\x14 \x01(\v2\x13.ebb.v1.ChosenQueryH\x00R\x06chosen\x12-\n" +
 	"\x06vacant\x18\x15 \x01(\v2\x13.ebb.v1.VacantQueryH\x00R\x06vacant\x12-\n" +
-	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chainsB\a\n" +
+	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x124\n" +
+	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversionsB\a\n" +
 	"\x05query\"a\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
@@ -3680,7 +3706,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xde\x04\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\x9a\x05\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3701,7 +3727,8 @@ const file_data_proto_rawDesc = "" +
 	"\x10format1_revivals\x18\x1e \x01(\x04R\x0fformat1Revivals\x12\x1a\n" +
 	"\bearliest\x182 \x01(\x03R\bearliest\x12\"\n" +
 	"\funattributed\x183 \x01(\x04R\funattributed\x12)\n" +
-	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\"\xd1\x02\n" +
+	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\x12:\n" +
+	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -3841,9 +3868,11 @@ var file_data_proto_goTypes = []any{
 	(*Summary)(nil),           // 37: ebb.v1.Summary
 	(*TagSummary)(nil),        // 38: ebb.v1.TagSummary
 	(*Bucket)(nil),            // 39: ebb.v1.Bucket
-	(*Rule)(nil),              // 40: ebb.v1.Rule
-	(*Exceptions)(nil),        // 41: ebb.v1.Exceptions
-	(*Filter)(nil),            // 42: ebb.v1.Filter
+	(*VersionsQuery)(nil),     // 40: ebb.v1.VersionsQuery
+	(*Rule)(nil),              // 41: ebb.v1.Rule
+	(*Exceptions)(nil),        // 42: ebb.v1.Exceptions
+	(*Filter)(nil),            // 43: ebb.v1.Filter
+	(*VersionsResult)(nil),    // 44: ebb.v1.VersionsResult
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3871,36 +3900,38 @@ var file_data_proto_depIdxs = []int32{
 	27, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
 	28, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	29, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	40, // 25: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	41, // 26: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	26, // 27: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 28: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	42, // 29: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	40, // 30: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	11, // 31: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	34, // 32: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	37, // 33: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	39, // 34: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	35, // 35: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	31, // 36: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	30, // 37: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	11, // 38: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 39: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 40: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 41: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 42: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 43: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	38, // 44: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	34, // 45: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	36, // 46: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	36, // 47: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	36, // 48: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	36, // 49: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	40, // 25: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	41, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	42, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	26, // 28: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 29: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	43, // 30: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	41, // 31: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	11, // 32: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	34, // 33: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	37, // 34: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	39, // 35: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	35, // 36: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	31, // 37: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	30, // 38: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	44, // 39: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	11, // 40: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 41: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 42: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 43: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 44: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 45: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	38, // 46: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	34, // 47: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	36, // 48: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	36, // 49: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	36, // 50: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	36, // 51: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3910,6 +3941,7 @@ func file_data_proto_init() {
 	}
 	file_filter_proto_init()
 	file_rule_proto_init()
+	file_versions_proto_init()
 	file_data_proto_msgTypes[16].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
@@ -3919,6 +3951,7 @@ func file_data_proto_init() {
 		(*Page_Chosen)(nil),
 		(*Page_Vacant)(nil),
 		(*Page_Chains)(nil),
+		(*Page_Versions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -137,15 +137,21 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 // Newest returns the present key's version as of Walk.UpTo.
 func (c *Cursor) Newest() Version { return c.newest }
 
+// Spent reports whether the walk has used up its budget. A visit that reads many versions of one key calls it
+// between them, which also lets other work run.
+func (c *Cursor) Spent() bool {
+	if c.work >= c.yieldAt {
+		c.yieldAt = c.work + c.walk.step()
+		c.yield()
+	}
+	return c.work-c.spared >= c.walk.Budget
+}
+
 // next moves to the next key of the pass. It returns false at the end, once the budget is
 // spent, or after a failure.
 func (c *Cursor) next() bool {
 	for c.err == nil && c.resume == nil {
-		if c.work >= c.yieldAt {
-			c.yieldAt = c.work + c.walk.step()
-			c.yield()
-		}
-		before, spent := c.work, c.work-c.spared >= c.walk.Budget
+		before, spent := c.work, c.Spent()
 		if !c.inSpan && (len(c.spans) == 0 && c.rest == nil || spent) {
 			c.stopBetweenSpans()
 			return false

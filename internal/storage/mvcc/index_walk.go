@@ -24,6 +24,8 @@ type Selection struct {
 	Filter *pb.Filter
 	// Times, unless it is nil, leaves only those that have one of these timestamps. It is sorted.
 	Times []int64
+	// Partition, unless it is nil, leaves only the versions that it has.
+	Partition *pb.Partition
 }
 
 // WrittenAt selects the writes that have one of some timestamps, which are sorted and at least one.
@@ -216,7 +218,7 @@ func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
 func (k *changedKeys) advance(b *selectedBody, from []byte) bool {
 	for b.next() {
 		// A writer that the summary lacks is not trusted to be one that can be left out.
-		if (b.writer >= uint64(len(b.writers)) || b.writers[b.writer]) && b.hasTime(b.at) && bytes.Compare(b.key, from) >= 0 {
+		if (b.writer >= uint64(len(b.writers)) || b.writers[b.writer]) && b.hasTime(b.at) && bytes.Compare(b.key, from) >= 0 && b.Partition.Has(b.key, b.at) {
 			return true
 		}
 	}

@@ -51,14 +51,7 @@ func (r *Reader) storeVersions(marker int, from []byte, budget int) (edits *Edit
 			return false
 		}
 		if v := c.Newest(); v.marker == marker+1 && (marker == 0 || c.threshold() >= m.At) && !c.buried(m.At) {
-			var switched []byte
-			if m.Rule.Selective() {
-				writes := c.Chain(m.To, m.At)
-				writes.Reopen(m.At)
-				switched = writes.Flipped()
-			}
-			version := c.Load(v)
-			version.Switched = switched
+			version := c.LoadSettled(v)
 			c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), v.At, version))
 			if edits.Added += Size(c.Key(), *version); !version.Exists {
 				edits.Deletions.Note(c.Key())

@@ -193,6 +193,7 @@ type SpanDelete struct {
 	*chain.Chain
 	// UnsureUntil, if set, says that the chain may lack switches up to then.
 	UnsureUntil int64
+	request     Request
 }
 
 // Has reports whether it passed over a key.
@@ -296,7 +297,7 @@ func (r *Reader) eachPart(spans []*pb.Span, after, upTo int64, only *pb.Filter, 
 				within[p.set] = &keys.Summed{Set: keys.Common(p.set.spans, spans)}
 			}
 			if hull := commonHull(p.bounds, within[p.set].Set); hull != nil && err == nil {
-				err = visit(SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil})
+				err = visit(SpanDelete{hull, p.bounds, within[p.set], c, d.UnsureUntil, Request{d.Client, d.Sequence}})
 			}
 		}
 		return err

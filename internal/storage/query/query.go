@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// Limits say where a page ends. It ends only between keys, and always gets past at least one.
+// Limits say where a page ends. It always gets past at least one key, or for a query of versions, one version.
 type Limits struct {
 	// Bytes is the size at which a page takes no more items.
 	Bytes int
@@ -62,6 +62,8 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		err = p.vacant(q.Vacant)
 	case *pb.Page_Chains:
 		err = p.chains(q.Chains)
+	case *pb.Page_Versions:
+		err = p.versions(q.Versions)
 	default:
 		err = pb.Errorf(pb.Code_INVALID, "the page has no query")
 	}
