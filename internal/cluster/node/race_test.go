@@ -101,7 +101,7 @@ func TestLossIsCheckedAgainAsItCommits(t *testing.T) {
 		var committing bool
 		l.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			if from == r.at[0].address && req.GetMeta() && req.GetTxn() != nil && !committing {
+			if from == r.at[0].address && req.GetMeta() && req.GetTxn() != nil { // every try, or a second one overtakes the first
 				committing = true
 				return time.Second, false
 			}
