@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -179,7 +180,7 @@ func (c *Client) bounded(ctx context.Context) (context.Context, context.CancelFu
 
 // ask checks a request that any node serves, and sends it.
 func (c *Client) ask(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	if err := keys.Check(req); err != nil {
+	if err := kinds.Check(req); err != nil {
 		return nil, failure(ctx, err)
 	}
 	resp, err := c.router.Any(ctx, req)

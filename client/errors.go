@@ -46,7 +46,7 @@ var (
 	ErrRefused = fmt.Errorf("%w: refused", ErrRewindFailed)
 )
 
-var kinds = map[pb.Code]error{
+var sentinels = map[pb.Code]error{
 	pb.Code_INVALID:         ErrInvalid,
 	pb.Code_LIMIT:           ErrLimit,
 	pb.Code_TOO_OLD:         ErrTooOld,
@@ -104,7 +104,7 @@ func failure(ctx context.Context, err error) error {
 		return own
 	}
 	wire := pb.AsError(err)
-	e := &Error{Kind: kinds[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest)}
+	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest)}
 	if errors.Is(e, ErrUnavailable) || errors.Is(e, ErrUnknownOutcome) {
 		e.ended = ctx.Err()
 	}

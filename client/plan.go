@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -88,7 +89,7 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 		start.Leave, err = wireSpans(p.Leave)
 	}
 	if err == nil {
-		err = keys.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
+		err = kinds.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
 	}
 	return start, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -69,12 +70,12 @@ func (o oddity) fill(m protoreflect.Message) {
 	}
 }
 
-// request returns one that keys.Check lets through, since the others get no further.
+// request returns one that kinds.Check lets through, since the others get no further.
 func (o oddity) request(op protoreflect.Name) *pb.Request {
 	for {
 		req := &pb.Request{TimeoutMs: 20_000, Pinned: o.IntN(2) == 0}
 		m := req.ProtoReflect()
-		if o.fill(m.Mutable(m.Descriptor().Fields().ByName(op)).Message()); keys.Check(req) == nil {
+		if o.fill(m.Mutable(m.Descriptor().Fields().ByName(op)).Message()); kinds.Check(req) == nil {
 			return req
 		}
 	}

@@ -13,19 +13,21 @@ const (
 	MaxFreezeBytes = 256 << 10
 )
 
-func checkFreezeName(name string) error {
+// CheckFreezeName refuses a freeze's name that is malformed or past a limit.
+func CheckFreezeName(name string) error {
 	if name == "" {
 		return invalid("a freeze needs a name")
 	}
 	return checkText("the freeze's name", name, MaxFreezeName)
 }
 
-func checkAddFreeze(f *pb.AddFreeze) error {
+// CheckAddFreeze refuses a freeze that is malformed or past a limit.
+func CheckAddFreeze(f *pb.AddFreeze) error {
 	if f.GetFilter().GetUntil() != 0 {
 		return invalid("a freeze refuses writes yet to come, so its filter takes no end time")
 	}
 	return cmp.Or(
-		checkFreezeName(f.GetName()), CheckFilter(f.GetFilter()),
+		CheckFreezeName(f.GetName()), CheckFilter(f.GetFilter()),
 		within("the freeze", f.SizeVT(), "bytes", MaxFreezeBytes), CheckSpans(f.GetSpans()),
 	)
 }

@@ -31,38 +31,6 @@ const (
 // maxToken bounds the token that makes starting a rewind idempotent.
 const maxToken = 64
 
-// Check is the one validation of users' data requests. Its error is INVALID or LIMIT, and names the
-// rule that was broken. Other kinds of request pass.
-func Check(req *pb.Request) error {
-	switch op := req.GetOp().(type) {
-	case nil:
-		return invalid("the request has no operation")
-	case *pb.Request_AddFreeze:
-		return checkAddFreeze(op.AddFreeze)
-	case *pb.Request_ReleaseFreeze:
-		return checkFreezeName(op.ReleaseFreeze.GetName())
-	case *pb.Request_Get:
-		return checkGet(op.Get)
-	case *pb.Request_Txn:
-		return CheckTxn(op.Txn)
-	case *pb.Request_Page:
-		return checkPage(op.Page)
-	case *pb.Request_Instant:
-		return CheckSpans(op.Instant.GetSpans())
-	case *pb.Request_FindLeader:
-		return within("the key", len(op.FindLeader.GetKey()), "bytes", MaxKey+1)
-	case *pb.Request_Split:
-		return CheckKey(op.Split.GetKey())
-	case *pb.Request_StartRewind:
-		return checkRewind(op.StartRewind)
-	case *pb.Request_PreviewRewind:
-		return checkPreview(op.PreviewRewind)
-	case *pb.Request_PutPin:
-		return checkPin(op.PutPin)
-	}
-	return nil
-}
-
 func invalid(format string, args ...any) error { return pb.Errorf(pb.Code_INVALID, format, args...) }
 
 // within refuses a size or a count above its limit.
@@ -80,6 +48,9 @@ func CheckKey(key []byte) error {
 	}
 	return within("the key", len(key), "bytes", MaxKey)
 }
+
+// CheckBound refuses a position among the keys that is longer than the one after the longest key.
+func CheckBound(key []byte) error { return within("the key", len(key), "bytes", MaxKey+1) }
 
 func checkText(what, text string, limit int) error {
 	if !utf8.ValidString(text) {
@@ -118,7 +89,7 @@ func checkSpan(start, end []byte) error {
 	return nil
 }
 
-// CheckSpans is Check for the set of spans that a request covers.
+// CheckSpans refuses a request's spans unless they are a set, within the limits.
 func CheckSpans(spans []*pb.Span) error {
 	if len(spans) == 0 {
 		return invalid("no spans are given")
@@ -137,7 +108,7 @@ func CheckSpans(spans []*pb.Span) error {
 	return nil
 }
 
-// CheckRead is Check for a get whose keys are not yet in order.
+// CheckRead is CheckGet for a get whose keys are not yet in order.
 func CheckRead(keys [][]byte, at int64) error {
 	if len(keys) == 0 {
 		return invalid("no keys are given")
@@ -150,7 +121,8 @@ func CheckRead(keys [][]byte, at int64) error {
 	return cmp.Or(within("the get", len(keys), "keys", MaxTxnOps), checkTime(at))
 }
 
-func checkGet(g *pb.Get) error {
+// CheckGet refuses a get that is malformed or past a limit.
+func CheckGet(g *pb.Get) error {
 	if (g.GetClaim() != nil || g.GetCountClaims()) && g.At != 0 {
 		return invalid("only a current read can claim keys")
 	}
@@ -170,7 +142,7 @@ func CheckTag(tag string) error {
 	return checkText("the tag", tag, MaxTag)
 }
 
-// CheckTxn is Check for a transaction.
+// CheckTxn refuses a transaction that is malformed or past a limit.
 func CheckTxn(t *pb.Txn) error {
 	ops := len(t.GetThen()) + len(t.GetOtherwise()) + len(t.GetReads())
 	if ops+len(t.GetConditions()) == 0 {
@@ -320,7 +292,8 @@ func CheckOrder(writes []*pb.Write) error {
 	return nil
 }
 
-func checkPage(p *pb.Page) error {
+// CheckPage refuses a query for a page that is malformed or past a limit.
+func CheckPage(p *pb.Page) error {
 	if err := cmp.Or(CheckSpans(p.GetSpans()), checkTime(p.GetAt())); err != nil {
 		return err
 	}
@@ -360,7 +333,8 @@ func checkPage(p *pb.Page) error {
 	return invalid("the page has no query")
 }
 
-func checkPin(p *pb.PutPin) error {
+// CheckPin refuses a pin that is malformed or past a limit.
+func CheckPin(p *pb.PutPin) error {
 	pin := p.GetPin()
 	if pin.GetName() == "" {
 		return invalid("a pin needs a name")

@@ -16,7 +16,8 @@ const MaxSpanBytes = MaxTxnBytes * 3 / 4
 // maxLeaveBytes bounds the spans that a rewind leaves, since its record holds them all.
 const maxLeaveBytes = 64 << 10
 
-func checkRewind(r *pb.StartRewind) error {
+// CheckRewind refuses a rewind that is malformed or past a limit.
+func CheckRewind(r *pb.StartRewind) error {
 	r = cmp.Or(r, new(pb.StartRewind))
 	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
 	if err != nil {
@@ -76,7 +77,8 @@ func checkLeave(spans, leave []*pb.Span) error {
 	return nil
 }
 
-func checkPreview(p *pb.PreviewRewind) error {
+// CheckPreview refuses a preview that is malformed or past a limit.
+func CheckPreview(p *pb.PreviewRewind) error {
 	if p.GetAt() <= 0 {
 		return invalid("a preview needs a timestamp")
 	}

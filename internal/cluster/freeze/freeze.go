@@ -36,7 +36,7 @@ type Service struct {
 	Abandoned []*pb.Span
 }
 
-// Handle serves AddFreeze, ReleaseFreeze and ListFreezes. The request has passed keys.Check.
+// Handle serves AddFreeze, ReleaseFreeze and ListFreezes. The request has passed kinds.Check.
 func (s Service) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	list := new(pb.FreezeList)
 	var err error

@@ -9,35 +9,41 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// administer serves the requests that read or change the cluster's records.
-func (m *member) administer(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	records := m.records.For(req.Call)
-	switch op := req.Op.(type) {
-	case *pb.Request_GetStatus:
+// The requests that read or change the cluster's records.
+func init() {
+	serveInTask[pb.Request_GetStatus](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		return m.clusterStatus(ctx)
-	case *pb.Request_ListRanges:
-		return m.listRanges(ctx, op.ListRanges)
-	case *pb.Request_GetPolicy:
+	})
+	serveInTask[pb.Request_ListRanges](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return m.listRanges(ctx, req.GetListRanges())
+	})
+	serveInTask[pb.Request_GetPolicy](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		return m.currentPolicy(ctx), nil
-	case *pb.Request_Configure:
-		if err := m.publish(ctx, records.Configure(ctx, op.Configure)); err != nil {
+	})
+	serveInTask[pb.Request_Configure](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		if err := m.publish(ctx, m.records.For(req.Call).Configure(ctx, req.GetConfigure())); err != nil {
 			return nil, err
 		}
 		return m.currentPolicy(ctx), nil
-	case *pb.Request_PutPin:
-		pin, err := m.putPin(ctx, req, op.PutPin)
+	})
+	serveInTask[pb.Request_PutPin](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		pin, err := m.putPin(ctx, req, req.GetPutPin())
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
-	case *pb.Request_DropPin:
-		return &pb.Response{}, m.dropPin(ctx, req, op.DropPin)
-	case *pb.Request_SetNode:
-		return &pb.Response{}, m.setNode(ctx, records, op.SetNode)
-	case *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser:
-		return m.changeUser(ctx, req)
-	case *pb.Request_ListUsers:
+	})
+	serveInTask[pb.Request_DropPin](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return &pb.Response{}, m.dropPin(ctx, req, req.GetDropPin())
+	})
+	serveInTask[pb.Request_SetNode](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return &pb.Response{}, m.setNode(ctx, m.records.For(req.Call), req.GetSetNode())
+	})
+	serveInTask[pb.Request_PutUser]((*member).changeUser)
+	serveInTask[pb.Request_ChangeUser]((*member).changeUser)
+	serveInTask[pb.Request_DropUser]((*member).changeUser)
+	serveInTask[pb.Request_ListUsers](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		users, err := m.records.Users(ctx)
 		return &pb.Response{Result: &pb.Response_Users{Users: &pb.UserList{Users: users}}}, err
-	}
-	return nil, pb.Errorf(pb.Code_INVALID, "this node does not serve %T", req.Op)
+	})
+	serveInTask[pb.Request_Split]((*member).split)
 }
 
 // publish follows a change that ended in err. If the change was made, it waits for the live nodes to

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -40,6 +40,10 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		return
 	}
 	id := req.Id
+	if m == nil && req.GetHello() != nil { // nor with the answer to a stranger's greeting
+		done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
+		return
+	}
 	reply := func(resp *pb.Response) {
 		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), m != nil && m.store.Busy()
 		done(resp)
@@ -51,43 +55,20 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		}
 		reply = m.inOrder(req, reply)
 	}
-	switch req.Op.(type) {
-	case *pb.Request_Get, *pb.Request_Txn, *pb.Request_Page, *pb.Request_Prepare, *pb.Request_Resolve,
-		*pb.Request_Forget, *pb.Request_Probe, *pb.Request_Hold, *pb.Request_Release,
-		*pb.Request_FindLeader, *pb.Request_SnapshotChunk, *pb.Request_Stage, *pb.Request_Mend, *pb.Request_Freeze:
-		m.store.Submit(req, reply)
-	case *pb.Request_Commit:
-		if req.GetCommit().Group.GetDelegated() {
-			m.coordinator.Adopt(req, reply)
-		} else {
-			m.store.Submit(req, reply)
-		}
-	case *pb.Request_Decide:
-		if err := m.coordinator.CheckDecide(req.GetDecide()); err != nil {
-			reply(pb.Failure(err))
-		} else {
-			m.store.Submit(req, reply)
-		}
-	case *pb.Request_Renew:
-		m.coordinator.Renew(req.GetRenew(), req.User)
-		reply(&pb.Response{})
-	case *pb.Request_Hello:
-		if m != nil {
-			n.clock.Observe(req.Clock)
-			reply(&pb.Response{ClusterVersion: m.policy().ClusterVersion(), Result: &pb.Response_Hello{Hello: n.hello()}})
-		} else {
-			done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
-		}
-	case *pb.Request_ReadClock:
-		reply(m.readClock(req.GetReadClock()))
-	case *pb.Request_Announce:
-		m.announcer.Answer(req.GetAnnounce(), reply)
-	case *pb.Request_Init:
-		n.serve(n.ctx, req, reply, n.found)
-	case *pb.Request_Bootstrap:
-		n.serve(n.ctx, req, reply, n.bootstrap)
+	switch h := handlers.For(req); {
+	case h.inline != nil:
+		h.inline(m, req, reply)
+	case h.inTask != nil:
+		n.serve(m.ctx, req, reply, func(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+			if req.Meta {
+				return m.control.Handle(ctx, req)
+			}
+			return h.inTask(m, ctx, req)
+		})
+	case h.onAnyNode != nil:
+		h.onAnyNode(n, req, reply)
 	default:
-		n.serve(m.ctx, req, reply, m.handle)
+		m.store.Submit(req, reply)
 	}
 }
 
@@ -105,11 +86,8 @@ func (n *Node) relayFor(req *pb.Request) *member {
 // admit checks that a request is meant for this node and well formed. It returns no member for
 // the requests that any node answers, whatever its cluster.
 func (n *Node) admit(req *pb.Request) (*member, error) {
-	switch req.Op.(type) {
-	case *pb.Request_Hello, *pb.Request_Init, *pb.Request_Bootstrap:
-		if req.Node == 0 {
-			return nil, nil
-		}
+	if req.Node == 0 && kinds.Of(req).Service == kinds.AnyNode {
+		return nil, nil
 	}
 	m, err := n.active()
 	switch {
@@ -120,7 +98,7 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 	case req.Node != 0 && req.Node != m.id:
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
 	}
-	return m, check(req)
+	return m, kinds.Check(req)
 }
 
 // wayOn lets a node that was decommissioned while it ran still name the nodes that remain, for it may
@@ -164,44 +142,4 @@ func (n *Node) serve(life context.Context, req *pb.Request, reply func(*pb.Respo
 			reply(pb.Failure(err))
 		}
 	})
-}
-
-// handle serves the requests that may block.
-func (m *member) handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	if req.Meta {
-		return m.control.Handle(ctx, req)
-	}
-	switch op := req.Op.(type) {
-	case *pb.Request_Lookup:
-		result, err := m.lookup(ctx, op.Lookup)
-		return &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, err
-	case *pb.Request_Split:
-		return m.split(ctx, req)
-	case *pb.Request_Instant:
-		at, err := m.coordinator.Instant(ctx, op.Instant)
-		return &pb.Response{At: at}, err
-	case *pb.Request_Now:
-		m.clock.Observe(req.Clock)
-		at, err := m.now(ctx)
-		return &pb.Response{At: at}, err
-	case *pb.Request_GetClocks:
-		return m.clocks(ctx, op.GetClocks)
-	case *pb.Request_StepClock:
-		return m.stepClock(ctx, op.StepClock)
-	case *pb.Request_GetNodeStatus:
-		status, err := m.status(ctx)
-		return &pb.Response{Result: &pb.Response_NodeStatus{NodeStatus: status}}, err
-	case *pb.Request_Trust:
-		return &pb.Response{}, m.store.Trust(op.Trust)
-	case *pb.Request_Join:
-		return m.sponsor(ctx, op.Join)
-	case *pb.Request_Control:
-		result, err := m.answerPeer(ctx, op.Control)
-		return &pb.Response{Result: &pb.Response_Control{Control: result}}, err
-	case *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind, *pb.Request_ListRewinds, *pb.Request_PreviewRewind:
-		return m.jobs.Handle(ctx, req)
-	case *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze, *pb.Request_ListFreezes:
-		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
-	}
-	return m.administer(ctx, req)
 }

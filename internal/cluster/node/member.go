@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -150,30 +151,34 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt,
 	})
 	m.store.SetPolicy(m.policy())
+	if err := m.openServices(); err != nil {
+		m.cancel()
+		return errors.Join(err, m.store.Close())
+	}
 	n.member.Store(m)
 	n.tasks.Go(m.run)
 	m.log.Info("serving", "cluster", fmt.Sprintf("%016x", m.cluster), "address", cfg.Address)
 	return nil
 }
 
+func init() {
+	register(service{run: (*member).keepTime})
+	register(service{run: (*member).watchWall})
+	register(service{run: (*member).saveVouches})
+	register(service{run: func(m *member) { m.announcer.Run(m.ctx) }})
+	register(service{run: (*member).keepUsersChecked})
+	register(service{run: (*member).accountForOthers})
+	register(service{run: (*member).keepCallingFirst})
+	register(service{run: func(m *member) {
+		if m.isSealed() {
+			m.keepSealed()
+		}
+	}})
+}
+
 // run lasts as long as the membership is in force.
 func (m *member) run() {
-	beside := sched.NewGroup(m.rt)
-	beside.Go(m.keepTime)
-	beside.Go(m.watchWall)
-	beside.Go(m.saveVouches)
-	beside.Go(func() { m.announcer.Run(m.ctx) })
-	beside.Go(m.keepUsersChecked)
-	beside.Go(m.accountForOthers)
-	beside.Go(m.keepCallingFirst)
-	if m.isSealed() {
-		beside.Go(m.keepSealed)
-	}
-	newReporter(m).run()
-	beside.Wait()
-	m.refusal.CompareAndSwap(nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping"))
-	m.coordinator.Close()
-	m.jobs.Close()
+	m.runServices()
 	if m.closeError = m.store.Close(); m.closeError == nil {
 		m.recordStop()
 	}

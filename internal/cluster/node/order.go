@@ -1,6 +1,9 @@
 package node
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"github.com/ebbkv/ebb/internal/base/kinds"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 // keepsOrder reports whether every node takes announcements.
 func (m *member) keepsOrder() bool { return m.policy().ClusterVersion() >= pb.Version3 }
@@ -8,21 +11,15 @@ func (m *member) keepsOrder() bool { return m.policy().ClusterVersion() >= pb.Ve
 // inOrder returns reply, made to keep back the news of a commit until every later write will be stamped above it,
 // and its timestamp names the right date or is known not to.
 func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
-	switch req.Op.(type) {
-	case *pb.Request_Txn, *pb.Request_StartRewind, *pb.Request_GetRewind, *pb.Request_CancelRewind:
-	case *pb.Request_Announce:
+	if req.GetAnnounce() != nil {
 		return func(resp *pb.Response) { m.afterWalls(resp, reply) }
-	default:
-		return reply
 	}
-	if req.Meta || !m.keepsOrder() {
+	committedAt := kinds.Of(req).CommittedAt
+	if committedAt == nil || req.Meta || !m.keepsOrder() {
 		return reply
 	}
 	return func(resp *pb.Response) {
-		at := resp.GetJob().GetAt()
-		if t := resp.GetTxn(); t.GetAt() > t.GetReadAt() {
-			at = t.At
-		}
+		at := committedAt(resp)
 		if at == 0 {
 			reply(resp)
 			return

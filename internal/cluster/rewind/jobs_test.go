@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -49,7 +50,7 @@ func TestRefusals(t *testing.T) {
 		for i := range 2000 {
 			huge = append(huge, keys.Point(fmt.Appendf(nil, "%04000d", i)))
 		}
-		tooLong := keys.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: &pb.StartRewind{Spans: huge, To: c.epoch}}})
+		tooLong := kinds.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: &pb.StartRewind{Spans: huge, To: c.epoch}}})
 		c.check(pb.Is(tooLong, pb.Code_LIMIT), "spans that no record holds: %v", tooLong)
 		_, early := c.try(0, &pb.StartRewind{Spans: span(0, 1), To: c.epoch, Seen: &pb.Seen{At: math.MaxInt64}})
 		c.check(pb.Is(early, pb.Code_FUTURE), "a preview in the future: %v", early)

@@ -27,7 +27,7 @@ const (
 	longestMatch = 750 * time.Millisecond
 )
 
-// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds and PreviewRewind. The request has passed keys.Check.
+// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds and PreviewRewind. The request has passed kinds.Check.
 func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var job *pb.Job
 	var err error

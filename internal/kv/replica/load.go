@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -38,7 +39,7 @@ func (l *load) count(q *Request) {
 	if len(l.keys) < samples {
 		l.keys = append(l.keys, nil)
 	}
-	key := FirstKey(q.Request)
+	key := kinds.FirstKey(q.Request)
 	l.keys[l.next] = append(l.keys[l.next][:0], key...)
 	l.next = (l.next + 1) % samples
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -99,67 +100,12 @@ func waiterOf(q *Request) waiter {
 	}
 }
 
-// FirstKey returns the key whose range serves a request.
-func FirstKey(req *pb.Request) []byte {
-	switch op := req.Op.(type) {
-	case *pb.Request_Get:
-		return op.Get.Keys[0]
-	case *pb.Request_Txn:
-		return keys.Anchor(op.Txn)
-	case *pb.Request_Commit:
-		return op.Commit.Anchor
-	default:
-		return spansOf(req)[0].Start
-	}
-}
-
-func spansOf(req *pb.Request) []*pb.Span {
-	switch op := req.Op.(type) {
-	case *pb.Request_Get:
-		spans := make([]*pb.Span, len(op.Get.Keys))
-		for i, key := range op.Get.Keys {
-			spans[i] = keys.Point(key)
-		}
-		return spans
-	case *pb.Request_Txn:
-		return keys.OfTxn(op.Txn)
-	case *pb.Request_Commit:
-		return keys.OfTxn(op.Commit.Txn)
-	case *pb.Request_Page:
-		return op.Page.Spans
-	case *pb.Request_Prepare:
-		return op.Prepare.Lock.Spans
-	case *pb.Request_Resolve:
-		return op.Resolve.Spans
-	case *pb.Request_Probe:
-		return op.Probe.Spans
-	case *pb.Request_Hold:
-		return op.Hold.Spans
-	case *pb.Request_Release:
-		return op.Release.Spans
-	case *pb.Request_Freeze:
-		return op.Freeze.Spans
-	case *pb.Request_Stage:
-		return op.Stage.Spans
-	case *pb.Request_Mend:
-		return []*pb.Span{op.Mend.Span}
-	case *pb.Request_FindLeader:
-		return []*pb.Span{keys.Point(op.FindLeader.GetKey())}
-	case *pb.Request_Decide:
-		return []*pb.Span{keys.Point(op.Decide.Anchor)}
-	case *pb.Request_Forget:
-		return []*pb.Span{keys.Point(op.Forget.Anchor)}
-	default:
-		return []*pb.Span{keys.Point(req.GetSplit().GetKey())}
-	}
-}
-
 // keys returns the set of keys that the request touches. Most requests meet no conflict and never need it.
 func (q *Request) keys() []*pb.Span {
 	if q.spans == nil && q.part != nil {
 		q.spans = keys.OfTxn(q.part)
 	} else if q.spans == nil {
-		q.spans = spansOf(q.Request)
+		q.spans = kinds.Spans(q.Request)
 	}
 	return q.spans
 }
@@ -372,18 +318,8 @@ func (r *Replica) serve(q *Request) (answered bool) {
 	if crosses {
 		return r.passOn(q, q.GetTxn(), safe)
 	}
-	switch op := q.Op.(type) {
-	case *pb.Request_Get, *pb.Request_Page:
-		if c := q.GetGet().GetClaim(); c != nil {
-			return r.claim(q, c, safe)
-		}
-		return r.readCurrent(q, safe)
-	case *pb.Request_Probe:
-		return r.probe(q, op.Probe, safe)
-	case *pb.Request_Release:
-		return r.release(q, op.Release)
-	case *pb.Request_Forget:
-		return r.forget(q, op.Forget)
+	if serve := handlersDuringHandover.For(q.Request); serve != nil {
+		return serve(r, q, safe)
 	}
 	if r.lead.move.handingOver() {
 		return q.wait("a change of leader")
@@ -400,39 +336,10 @@ func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
 	if r.storingBulk() && q.isBulk() {
 		return q.wait("earlier writes to be stored")
 	}
-	switch op := q.Op.(type) {
-	case *pb.Request_Txn:
-		return r.awaitClocks(q) || r.transact(q, op.Txn, safe)
-	case *pb.Request_Commit:
-		if op.Commit.Group != nil {
-			return r.commitGroup(q, op.Commit)
-		}
-		if err := r.checkOrder(op.Commit.Txn); err != nil {
-			return q.fail(err)
-		}
-		return r.commit(q, op.Commit, safe)
-	case *pb.Request_Prepare:
-		if op.Prepare.Group != nil {
-			return r.prepareGroup(q, op.Prepare)
-		}
-		return r.prepare(q, op.Prepare, safe)
-	case *pb.Request_Resolve:
-		return r.resolve(q, op.Resolve)
-	case *pb.Request_Decide:
-		return r.decide(q, op.Decide)
-	case *pb.Request_Hold:
-		return r.hold(q, op.Hold)
-	case *pb.Request_Freeze:
-		return r.freeze(q, op.Freeze)
-	case *pb.Request_Stage:
-		return r.stage(q, op.Stage)
-	case *pb.Request_Mend:
-		return r.mend(q, op.Mend)
-	case *pb.Request_Split:
-		return r.split(q, op.Split.Key)
-	default:
-		return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", op))
+	if serve := changeHandlers.For(q.Request); serve != nil {
+		return serve(r, q, safe)
 	}
+	return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", q.Op))
 }
 
 // storingBulk reports whether large writes must wait. Even a member that the quorum can do without would have to keep

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/kvtest"
@@ -70,9 +71,9 @@ func (s *script) run(t *testing.T, input string) string {
 
 func (s *script) showOpen() {
 	for _, q := range s.open {
-		if slices.ContainsFunc(s.find(FirstKey(q.Request.Request)).waiters, func(w waiter) bool { return w.Request == q.Request }) {
+		if slices.ContainsFunc(s.find(kinds.FirstKey(q.Request.Request)).waiters, func(w waiter) bool { return w.Request == q.Request }) {
 			s.printf("%s waits for %s", q.name, q.why)
-		} else if r := s.find(FirstKey(q.Request.Request)); r.lead != nil && len(r.lead.inflight) > 0 {
+		} else if r := s.find(kinds.FirstKey(q.Request.Request)); r.lead != nil && len(r.lead.inflight) > 0 {
 			s.printf("%s is in the log", q.name)
 		} else {
 			s.printf("%s is being read", q.name)
@@ -92,7 +93,7 @@ func (s *script) submit(name string, l *kvtest.Line) {
 		}
 	}
 	s.open = append(s.open, openRequest{name, q})
-	s.find(FirstKey(q.Request)).Submit(q)
+	s.find(kinds.FirstKey(q.Request)).Submit(q)
 	if name == "_" {
 		s.turn()
 		s.sync()

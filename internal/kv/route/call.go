@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -60,6 +61,9 @@ type call struct {
 	// req is the pattern for each try. If txn is set, it is the operation.
 	req pb.Request
 	txn *pb.Txn
+	// other has the operation unless it is a get or a transaction. Passing req itself to the table of kinds would move every call to the heap.
+	other  *pb.Request
+	effect kinds.Effect
 	// origin is set if the call is a change that a node makes for someone else, and barred once that has refused a try.
 	origin *Origin
 	barred bool
@@ -108,7 +112,10 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 func (c *call) begin() {
 	c.age = c.r.clock.Now()
 	if c.txn != nil {
-		c.begun = c.r.rt.Mono()
+		c.begun, c.effect = c.r.rt.Mono(), kinds.EffectOfTxn(c.txn)
+	} else if c.req.GetGet() == nil {
+		c.other = &pb.Request{Op: c.req.Op}
+		c.effect = kinds.EffectOf(c.other)
 	}
 	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())/LargeTxn)
 	changes := c.hasEffect()
@@ -168,9 +175,10 @@ func (c *call) tryLimit() time.Duration {
 	switch {
 	case c.req.TimeoutMs != 0:
 		return time.Duration(c.req.TimeoutMs) * time.Millisecond
-	case c.req.GetInit() != nil, c.req.GetBootstrap() != nil, c.req.GetSnapshotChunk() != nil, c.req.GetGetRewind().GetWait():
+	case c.other == nil:
+	case kinds.DurationOf(c.other) == kinds.Long:
 		return longTry
-	case c.req.GetInstant() != nil, c.req.GetNow() != nil:
+	case kinds.DurationOf(c.other) == kinds.AsksEveryNode:
 		// The node may have to connect to every other. Leaving it for a second would start that again.
 		return tryTimeout<<min(c.timeouts, maxDoublings) + 2*ConnectShare*time.Duration(len(*c.r.dir.nodes.Load()))
 	}
@@ -391,16 +399,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 }
 
 // hasEffect reports whether a user must be told that the request may have been carried out.
-func (c *call) hasEffect() bool {
-	switch op := c.req.Op.(type) {
-	case *pb.Request_StartRewind:
-		return op.StartRewind.GetTicket() != 0
-	case *pb.Request_Commit, *pb.Request_CancelRewind, *pb.Request_StepClock, *pb.Request_Trust, *pb.Request_Configure, *pb.Request_Init, *pb.Request_Split,
-		*pb.Request_PutPin, *pb.Request_DropPin, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
-		return true
-	}
-	return len(c.txn.GetThen())+len(c.txn.GetOtherwise()) > 0
-}
+func (c *call) hasEffect() bool { return c.effect != kinds.NoEffect }
 
 // needsTime reports whether a transaction must hear from a node before its next try. A try that goes unanswered fixes
 // the call's start at the router's clock, which stands still while it is idle, and the evidence of a try is kept only for so long.
@@ -415,18 +414,7 @@ func (c *call) needsTime() bool {
 }
 
 // needsReceipt reports whether a late try could undo what a later call has done to the cluster's records.
-// The pins that readers hold have names that are used once, and expire.
-func (c *call) needsReceipt() bool {
-	switch op := c.req.Op.(type) {
-	case *pb.Request_PutPin:
-		return !op.PutPin.GetNoWait()
-	case *pb.Request_DropPin:
-		return !op.DropPin.GetNoWait()
-	case *pb.Request_Configure, *pb.Request_SetNode, *pb.Request_PutUser, *pb.Request_ChangeUser, *pb.Request_DropUser, *pb.Request_AddFreeze, *pb.Request_ReleaseFreeze:
-		return true
-	}
-	return false
-}
+func (c *call) needsReceipt() bool { return c.effect == kinds.RecordChange }
 
 func (c *call) note(from target, e *pb.Error) {
 	if i := slices.IndexFunc(c.causes, func(old cause) bool { return old.from == from }); i >= 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -248,7 +249,7 @@ func (f *fake) serve(node uint32, req *pb.Request) *pb.Response {
 			return resp
 		}
 	}
-	if err := keys.Check(req); err != nil {
+	if err := kinds.Check(req); err != nil {
 		return pb.Failure(err)
 	}
 	switch {

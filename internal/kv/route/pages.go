@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
@@ -51,7 +52,7 @@ func (s *scan) oldest() int64 {
 }
 
 func (s *scan) run(ctx context.Context) error {
-	if err := keys.Check(&pb.Request{Op: &pb.Request_Page{Page: s.query}}); err != nil {
+	if err := kinds.Check(&pb.Request{Op: &pb.Request_Page{Page: s.query}}); err != nil {
 		return err
 	}
 	if s.query.GetHistory() != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -112,11 +113,11 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		return nil, err
 	}
 	for {
-		seg, err := c.locate(want.first)
+		seg, err := c.locate(want.First)
 		if err != nil {
 			return nil, err
 		}
-		if !want.within(seg.span) {
+		if !want.Within(seg.span) {
 			return nil, pb.Errorf(pb.Code_WRONG_RANGE, "the keys are divided between ranges at %q", seg.span.End)
 		}
 		route := seg.route.Load()
@@ -125,7 +126,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			return nil, c.expire(describe(route.Range))
 		}
 		if c.needsTime() {
-			if refusal := c.awaitLeader(seg, want.first, sched.Forever); refusal != nil {
+			if refusal := c.awaitLeader(seg, want.First, sched.Forever); refusal != nil {
 				return nil, c.fail(refusal)
 			}
 			continue
@@ -133,7 +134,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		node := s.next(route, c.r.cfg.Self)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
 		if node == 0 || c.needsLeader(s) && (node != route.Leader || seg.probe.Load() != nil) {
-			if refusal := c.pause(s, seg, want.first); refusal != nil {
+			if refusal := c.pause(s, seg, want.First); refusal != nil {
 				return nil, c.fail(refusal)
 			}
 			continue
@@ -237,73 +238,18 @@ func (c *call) suspect(s *search, seg *segment, rounds int) {
 		c.r.surveySoon()
 	case !s.housed && rounds%homelessRounds == 1, rounds%leaderlessRounds == 0:
 		want, _ := c.extent()
-		c.r.repairs.add(&lookupRequest{span: &pb.Span{Start: slices.Clone(want.first), End: seg.span.End}})
+		c.r.repairs.add(&lookupRequest{span: &pb.Span{Start: slices.Clone(want.First), End: seg.span.End}})
 	}
 }
 
-// extent is the keys that a request needs in one range: from first, through last or up to end.
-type extent struct {
-	first, last []byte
-	end         *pb.Span
-}
-
-func (e extent) within(span *pb.Span) bool {
-	return keys.Below(e.last, span.End) && (e.end == nil || keys.Encloses(span, e.end))
-}
-
-func (c *call) extent() (extent, error) {
-	if c.req.Meta {
-		return extent{}, nil
+func (c *call) extent() (kinds.Extent, error) {
+	switch {
+	case c.req.Meta:
+		return kinds.Extent{}, nil
+	case c.other != nil:
+		return kinds.ExtentOf(c.other)
+	case c.txn != nil:
+		return kinds.ExtentOfTxn(c.txn)
 	}
-	if t := c.txn; t != nil && len(t.Then)+len(t.Otherwise)+len(t.Conditions)+len(t.Reads) > 0 {
-		return extent{first: keys.Anchor(t)}, nil
-	}
-	if ks := c.req.GetGet().GetKeys(); len(ks) > 0 {
-		return extent{first: ks[0], last: ks[len(ks)-1]}, nil
-	}
-	switch op := c.req.Op.(type) {
-	case *pb.Request_FindLeader:
-		return extent{first: op.FindLeader.GetKey()}, nil
-	case *pb.Request_Split:
-		return extent{first: op.Split.GetKey()}, nil
-	case *pb.Request_Decide:
-		return extent{first: op.Decide.GetAnchor()}, nil
-	case *pb.Request_Forget:
-		return extent{first: op.Forget.GetAnchor()}, nil
-	case *pb.Request_Commit:
-		anchor := op.Commit.GetAnchor()
-		if g := op.Commit.GetGroup(); g != nil {
-			return extentOf([]*pb.Span{g.Span})
-		}
-		if op.Commit.GetTxn() == nil {
-			return extent{first: anchor}, nil
-		}
-		return extentOf(keys.Normalize(append(keys.OfTxn(op.Commit.Txn), keys.Point(anchor))))
-	case *pb.Request_Page:
-		return extentOf(op.Page.GetSpans())
-	case *pb.Request_Prepare:
-		return extentOf(op.Prepare.GetLock().GetSpans())
-	case *pb.Request_Resolve:
-		return extentOf(op.Resolve.GetSpans())
-	case *pb.Request_Probe:
-		return extentOf(op.Probe.GetSpans())
-	case *pb.Request_Stage:
-		return extentOf(op.Stage.GetSpans())
-	case *pb.Request_Mend:
-		return extentOf([]*pb.Span{op.Mend.GetSpan()})
-	case *pb.Request_Freeze:
-		return extentOf(op.Freeze.GetSpans())
-	case *pb.Request_Hold:
-		return extentOf(op.Hold.GetSpans())
-	case *pb.Request_Release:
-		return extentOf(op.Release.GetSpans())
-	}
-	return extentOf(nil)
-}
-
-func extentOf(set []*pb.Span) (extent, error) {
-	if len(set) == 0 {
-		return extent{}, pb.Errorf(pb.Code_INVALID, "the request names no key, so it has no range")
-	}
-	return extent{first: set[0].Start, end: set[len(set)-1]}, nil
+	return kinds.ExtentOfGet(c.req.GetGet())
 }

@@ -98,7 +98,7 @@ func TestCommitIsNotResent(t *testing.T) {
 		f.succeeds(f.get(f.ctx, key(0)))
 		f.elect(key(0), 2)
 		f.lose = func(_ *pb.Request, resp *pb.Response) bool { return resp.Error == nil }
-		_, err := f.r.Do(f.ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Anchor: key(0)}}})
+		_, err := f.r.Do(f.ctx, &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: &pb.LockID{}, Txn: &pb.Txn{}, Anchor: key(0)}}})
 		f.fails(err, pb.Code_UNKNOWN_OUTCOME)
 		f.require(count(f, (*pb.Request).GetCommit) == 2, "want one redirect and one commit")
 	})

@@ -41,8 +41,8 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 	}
 
 	want, err := c.extent()
-	seg, timeout := r.dir.find(want.first), min(deadline-r.rt.Mono(), c.tryLimit())
-	if err != nil || seg == nil || !want.within(seg.span) || seg.probe.Load() != nil || seg.route.Load().Leader == 0 || timeout <= 0 {
+	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
+	if err != nil || seg == nil || !want.Within(seg.span) || seg.probe.Load() != nil || seg.route.Load().Leader == 0 || timeout <= 0 {
 		carryOn(nil, nil)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -63,7 +64,7 @@ func (s *Store) admit(q *replica.Request) {
 		return
 	}
 	if l := s.lineFor(q); l != nil {
-		if r := s.replicas.find(replica.FirstKey(q.Request)); r != nil && r.Leading() {
+		if r := s.replicas.find(kinds.FirstKey(q.Request)); r != nil && r.Leading() {
 			l.add(q, s.now())
 			return
 		}

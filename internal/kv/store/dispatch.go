@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -73,7 +74,7 @@ func (s *Store) await(ctx context.Context, q *replica.Request) (*pb.Response, er
 func (s *Store) dispatch(q *replica.Request) {
 	r := s.replicas.meta
 	if !q.Meta {
-		r = s.replicas.find(replica.FirstKey(q.Request))
+		r = s.replicas.find(kinds.FirstKey(q.Request))
 	}
 	if r == nil {
 		q.Done(pb.Failure(s.wrongRange(q.Request)))
@@ -87,7 +88,7 @@ func (s *Store) wrongRange(req *pb.Request) *pb.Error {
 	err := pb.Errorf(pb.Code_WRONG_RANGE, "node %d has no replica of that range", s.cfg.Node)
 	directory := s.cfg.Router.Directory()
 	if !req.Meta {
-		err.Routes = directory.Routes(keys.Point(replica.FirstKey(req)), 1)
+		err.Routes = directory.Routes(keys.Point(kinds.FirstKey(req)), 1)
 	} else if meta := directory.Meta(); meta != nil {
 		err.Routes = []*pb.Route{meta}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -26,36 +27,6 @@ const (
 	// log, and is asked for the rest once it has answered. Otherwise they would queue for longer than a try lasts, and all else behind them.
 	slowStep = 50 * time.Millisecond
 )
-
-// MayBeWide reports whether a request's operation can be divided among ranges.
-func MayBeWide(req *pb.Request) bool { return !req.Meta && narrowed(req, nil) != nil }
-
-func spansOf(req *pb.Request) []*pb.Span {
-	return slices.Concat(req.GetPage().GetSpans(), req.GetProbe().GetSpans(), req.GetPrepare().GetLock().GetSpans(),
-		req.GetResolve().GetSpans(), req.GetFreeze().GetSpans())
-}
-
-// narrowed returns a request's operation on some of its spans, or nil if it cannot be divided.
-func narrowed(req *pb.Request, spans []*pb.Span) *pb.Request {
-	part := &pb.Request{Clock: req.Clock, TimeoutMs: req.TimeoutMs, Pinned: req.Pinned, User: req.User}
-	switch page, prepare, f := req.GetPage(), req.GetPrepare(), req.GetFreeze(); {
-	case page.GetAt() > 0:
-		part.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: page.At, Limit: page.Limit, Query: page.Query}}
-	case req.GetProbe() != nil:
-		part.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans, Arm: req.GetProbe().Arm}}
-	case prepare.GetLock().GetFence() != nil:
-		l := prepare.Lock
-		lock := &pb.Lock{Id: l.Id, Deadline: l.Deadline, Age: l.Age, Spans: spans, Fence: l.Fence}
-		part.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Holding: prepare.Holding, Since: prepare.Since, Spare: prepare.Spare, Watched: prepare.Watched}}
-	case req.GetResolve() != nil:
-		part.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: req.GetResolve().Id, Spans: spans, Outcome: req.GetResolve().Outcome}}
-	case f != nil:
-		part.Op = &pb.Request_Freeze{Freeze: &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}}
-	default:
-		return nil
-	}
-	return part
-}
 
 // spread is a wide request that is being served.
 type spread struct {
@@ -85,7 +56,7 @@ type spread struct {
 
 // spreadOut starts on a wide request.
 func (s *Store) spreadOut(q *replica.Request) {
-	w := &spread{Store: s, request: q, turn: s.env.Leases.Turn(), deadline: s.now() + patience(q.Request), window: 1 << 30, rest: spansOf(q.Request), result: new(pb.WideResult), stepping: true}
+	w := &spread{Store: s, request: q, turn: s.env.Leases.Turn(), deadline: s.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}
@@ -141,7 +112,7 @@ func (w *spread) start() {
 		spans = keys.Clip(spans, bounds)
 	}
 	w.from = bounds.End
-	q := &replica.Request{Request: narrowed(w.request.Request, spans), Deadline: w.deadline, Turn: w.turn}
+	q := &replica.Request{Request: kinds.Narrowed(w.request.Request, spans), Deadline: w.deadline, Turn: w.turn}
 	if q.Done = func(response *pb.Response) { w.take(bounds, response) }; r != nil {
 		r.Submit(q)
 	} else {

@@ -2,10 +2,10 @@ package auth
 
 import (
 	"cmp"
-	"reflect"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -17,66 +17,58 @@ type rule struct {
 	vet func(u *User, req *pb.Request, node asker) (*pb.Response, error)
 }
 
-func op[T any]() reflect.Type { return reflect.TypeFor[*T]() }
+var rules kinds.Table[rule]
 
-// An operation that is in neither of these tables is a peer's. It is refused on any connection that
-// was not opened as a node's, with or without logins.
-var (
-	// clientRules are for reading, writing and rewinding, each by a right over the keys.
-	clientRules = map[reflect.Type]rule{
-		op[pb.Request_Get]():     {check: checkGet},
-		op[pb.Request_Page]():    {check: checkPage},
-		op[pb.Request_Txn]():     {check: checkTxn},
-		op[pb.Request_Instant](): {check: checkInstant},
-		op[pb.Request_Renew]():   {check: anyUser}, // it finds only the user's own transactions
+// allow gives a kind that users or operators may send its rule. A feature calls it from an init function in its own file.
+func allow[Op any](r rule) { kinds.Set[Op](&rules, r) }
 
-		op[pb.Request_Hello]():  {check: anyUser},
-		op[pb.Request_Lookup](): {check: anyUser},
-		op[pb.Request_Now]():    {check: anyUser},
+func init() {
+	allow[pb.Request_Get](rule{check: checkGet})
+	allow[pb.Request_Page](rule{check: checkPage})
+	allow[pb.Request_Txn](rule{check: checkTxn})
+	allow[pb.Request_Instant](rule{check: checkInstant})
+	allow[pb.Request_Renew](rule{check: anyUser}) // it finds only the user's own transactions
 
-		op[pb.Request_GetClocks]():  {check: anyUser},
-		op[pb.Request_FindLeader](): {check: anyUser},
+	allow[pb.Request_Hello](rule{check: anyUser})
+	allow[pb.Request_Lookup](rule{check: anyUser})
+	allow[pb.Request_Now](rule{check: anyUser})
 
-		op[pb.Request_GetPolicy](): {check: anyUser, vet: vetPolicy},
-		op[pb.Request_PutPin]():    {check: checkPin},
-		op[pb.Request_DropPin]():   {check: checkDropPin},
+	allow[pb.Request_GetClocks](rule{check: anyUser})
+	allow[pb.Request_FindLeader](rule{check: anyUser})
 
-		op[pb.Request_StartRewind]():   {check: checkRewind, vet: vetStart},
-		op[pb.Request_GetRewind]():     {check: anyUser, vet: vetGetRewind},
-		op[pb.Request_CancelRewind]():  {check: anyUser, vet: vetCancel},
-		op[pb.Request_PreviewRewind](): {check: checkPreview, vet: vetPreview},
-		op[pb.Request_ListRewinds]():   {check: anyUser, vet: vetRewinds},
+	allow[pb.Request_GetPolicy](rule{check: anyUser, vet: vetPolicy})
+	allow[pb.Request_PutPin](rule{check: checkPin})
+	allow[pb.Request_DropPin](rule{check: checkDropPin})
 
-		op[pb.Request_AddFreeze]():     {check: checkAddFreeze},
-		op[pb.Request_ReleaseFreeze](): {check: anyUser, vet: vetReleaseFreeze},
-		op[pb.Request_ListFreezes]():   {check: anyUser, vet: vetFreezes},
-	}
+	allow[pb.Request_StartRewind](rule{check: checkRewind, vet: vetStart})
+	allow[pb.Request_GetRewind](rule{check: anyUser, vet: vetGetRewind})
+	allow[pb.Request_CancelRewind](rule{check: anyUser, vet: vetCancel})
+	allow[pb.Request_PreviewRewind](rule{check: checkPreview, vet: vetPreview})
+	allow[pb.Request_ListRewinds](rule{check: anyUser, vet: vetRewinds})
 
-	// operatorRules all need the ADMIN right.
-	operatorRules = map[reflect.Type]rule{
-		op[pb.Request_Split]():         {check: checkSplit},
-		op[pb.Request_StepClock]():     {check: admin},
-		op[pb.Request_Init]():          {check: admin},
-		op[pb.Request_Configure]():     {check: admin},
-		op[pb.Request_Trust]():         {check: admin},
-		op[pb.Request_SetNode]():       {check: admin},
-		op[pb.Request_GetStatus]():     {check: admin},
-		op[pb.Request_GetNodeStatus](): {check: admin},
-		op[pb.Request_ListRanges]():    {check: admin},
-		op[pb.Request_PutUser]():       {check: checkPutUser},
-		op[pb.Request_ChangeUser]():    {check: checkChangeUser},
-		op[pb.Request_DropUser]():      {check: admin},
-		op[pb.Request_ListUsers]():     {check: admin},
-	}
-)
+	allow[pb.Request_AddFreeze](rule{check: checkAddFreeze})
+	allow[pb.Request_ReleaseFreeze](rule{check: anyUser, vet: vetReleaseFreeze})
+	allow[pb.Request_ListFreezes](rule{check: anyUser, vet: vetFreezes})
 
-// ruleFor returns the rule for a request, unless only a peer may send it.
+	allow[pb.Request_Split](rule{check: checkSplit})
+	allow[pb.Request_StepClock](rule{check: admin})
+	allow[pb.Request_Init](rule{check: admin})
+	allow[pb.Request_Configure](rule{check: admin})
+	allow[pb.Request_Trust](rule{check: admin})
+	allow[pb.Request_SetNode](rule{check: admin})
+	allow[pb.Request_GetStatus](rule{check: admin})
+	allow[pb.Request_GetNodeStatus](rule{check: admin})
+	allow[pb.Request_ListRanges](rule{check: admin})
+	allow[pb.Request_PutUser](rule{check: checkPutUser})
+	allow[pb.Request_ChangeUser](rule{check: checkChangeUser})
+	allow[pb.Request_DropUser](rule{check: admin})
+	allow[pb.Request_ListUsers](rule{check: admin})
+}
+
+// ruleFor returns the rule for a request, unless only a node may send it.
 func ruleFor(req *pb.Request) (r rule, ok bool) {
-	kind := reflect.TypeOf(req.Op)
-	if r, ok = clientRules[kind]; !ok {
-		r, ok = operatorRules[kind]
-	}
-	return r, ok && !req.Meta
+	r = rules.For(req)
+	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta
 }
 
 // FromClient returns a handler that refuses what only peers may send, whatever the sender's rights.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -223,31 +224,9 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 	}
 }
 
-var peerOps = []reflect.Type{
-	op[pb.Request_ReadClock](),
-	op[pb.Request_Announce](),
-	op[pb.Request_Prepare](),
-	op[pb.Request_Commit](),
-	op[pb.Request_Resolve](),
-	op[pb.Request_Decide](),
-	op[pb.Request_Forget](),
-	op[pb.Request_Stage](),
-	op[pb.Request_Mend](),
-	op[pb.Request_Probe](),
-	op[pb.Request_Hold](),
-	op[pb.Request_Release](),
-	op[pb.Request_Freeze](),
-	op[pb.Request_SnapshotChunk](),
-	op[pb.Request_Bootstrap](),
-	op[pb.Request_Join](),
-	op[pb.Request_Report](),
-	op[pb.Request_Control](),
-}
-
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew"}
-	forAdmins := []string{"init", "configure", "set_node", "trust", "get_status", "get_node_status", "list_ranges", "put_user", "change_user", "drop_user", "list_users", "step_clock"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {
@@ -257,9 +236,9 @@ func TestEveryOperationHasARule(t *testing.T) {
 	c := newCluster(t)
 	for _, field := range opFields() {
 		name, kind := string(field.Name()), reflect.TypeOf(emptyOp(field).Op)
-		_, ruled := ruleFor(emptyOp(field))
-		if ruled == slices.Contains(peerOps, kind) {
-			t.Errorf("%s needs either a rule or a place in peerOps", name)
+		sender, ruled := kinds.Of(emptyOp(field)).Sender, rules.For(emptyOp(field)).check != nil
+		if ruled == (sender == kinds.NodesOnly) {
+			t.Errorf("%s must have a rule unless only nodes may send it", name)
 		}
 		FromClient(func(_ *pb.Request, done func(*pb.Response)) { done(new(pb.Response)) })(emptyOp(field), func(resp *pb.Response) {
 			if (resp.Error == nil) != ruled {
@@ -276,7 +255,7 @@ func TestEveryOperationHasARule(t *testing.T) {
 			record("none", ""): anyone,
 			record("all", "", read, history, write, rewind): anyone,
 			record("local", "a/", adminOf):                  anyone,
-			record("admin", "", adminOf):                    anyone || slices.Contains(forAdmins, name),
+			record("admin", "", adminOf):                    anyone || sender == kinds.Operators,
 		} {
 			if err := c.as(u)(emptyOp(field)).Error; !onKeys[kind] && (err == nil) != want {
 				t.Errorf("%s by %s: got %v, want allowed=%v", name, u.Name, err, want)

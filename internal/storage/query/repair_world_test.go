@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -250,7 +251,7 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 		return &pb.Response{}, nil
 	}
 	n, p := pick(l.world, l.nodes[:]...), req.GetPage()
-	if err := keys.Check(req); err != nil {
+	if err := kinds.Check(req); err != nil {
 		return nil, err
 	}
 	var page *pb.PageResult

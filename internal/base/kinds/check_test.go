@@ -1,4 +1,4 @@
-package keys
+package kinds
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -38,7 +39,7 @@ func TestCheck(t *testing.T) {
 	rewind := func(r *pb.StartRewind) *pb.Request { return &pb.Request{Op: &pb.Request_StartRewind{StartRewind: r}} }
 	points := func(n int) (spans []*pb.Span) {
 		for _, w := range puts(n, 0) {
-			spans = append(spans, Point(fmt.Appendf(nil, "%07s", w.Key)))
+			spans = append(spans, keys.Point(fmt.Appendf(nil, "%07s", w.Key)))
 		}
 		return spans
 	}
@@ -53,8 +54,8 @@ func TestCheck(t *testing.T) {
 		{&pb.Request{}, "INVALID the request has no operation"},
 		{&pb.Request{Op: &pb.Request_Hello{}}, ""},
 
-		{get(0, long(MaxKey)), ""},
-		{get(0, long(MaxKey+1)), "LIMIT the key has 4097 bytes; the limit is 4096"},
+		{get(0, long(keys.MaxKey)), ""},
+		{get(0, long(keys.MaxKey+1)), "LIMIT the key has 4097 bytes; the limit is 4096"},
 		{get(0), "INVALID no keys"},
 		{get(0, nil), "INVALID the key is empty"},
 		{get(0, long(1), k), "INVALID keys must be sorted"},
@@ -62,14 +63,14 @@ func TestCheck(t *testing.T) {
 		{get(-1, k), "INVALID the timestamp -1"},
 
 		{txn(&pb.Txn{}), "INVALID the transaction is empty"},
-		{then(puts(1, MaxValue)...), ""},
-		{then(puts(1, MaxValue+1)...), "LIMIT the value"},
-		{then(puts(MaxTxnOps, 0)...), ""},
-		{txn(&pb.Txn{Then: puts(MaxTxnOps, 0), Otherwise: puts(1, 0)}), "LIMIT the transaction has 10001 operations"},
-		{then(puts(4, MaxValue-5)...), ""},
-		{then(puts(4, MaxValue-4)...), "LIMIT the transaction has 16777220 bytes"},
+		{then(puts(1, keys.MaxValue)...), ""},
+		{then(puts(1, keys.MaxValue+1)...), "LIMIT the value"},
+		{then(puts(keys.MaxTxnOps, 0)...), ""},
+		{txn(&pb.Txn{Then: puts(keys.MaxTxnOps, 0), Otherwise: puts(1, 0)}), "LIMIT the transaction has 10001 operations"},
+		{then(puts(4, keys.MaxValue-5)...), ""},
+		{then(puts(4, keys.MaxValue-4)...), "LIMIT the transaction has 16777220 bytes"},
 		{then(&pb.Write{Key: k, Amount: 1}), "INVALID only an add has an amount"},
-		{then(&pb.Write{Key: long(MaxKey + 1), Kind: pb.Write_ADD}), "LIMIT the key"},
+		{then(&pb.Write{Key: long(keys.MaxKey + 1), Kind: pb.Write_ADD}), "LIMIT the key"},
 		{given(&pb.Condition{Target: pb.Condition_NUMBER}), "INVALID the key is empty"},
 		{txn(&pb.Txn{Then: puts(1, 0), Otherwise: []*pb.Write{{Key: k}}, Anchor: k}), "INVALID the anchor"},
 		{txn(&pb.Txn{Then: puts(1, 0), Reads: ab, Alone: true}), "INVALID a batch"},
@@ -84,9 +85,9 @@ func TestCheck(t *testing.T) {
 		{then(&pb.Write{Key: k, End: k, Kind: pb.Write_DELETE_SPAN}), "INVALID the span"},
 		{txn(&pb.Txn{Then: puts(1, 0), Otherwise: puts(1, 0)}), ""},
 		{txn(&pb.Txn{Reads: checkedSpans("c", "d", "a", "b")}), "INVALID spans must be sorted"},
-		{tagged(string(long(MaxTag))), ""},
-		{tagged(string(long(MaxTag + 1))), "LIMIT the tag"},
-		{txn(&pb.Txn{Then: []*pb.Write{{Key: k}}, User: string(long(MaxUserName + 1))}), "LIMIT the user"},
+		{tagged(string(long(keys.MaxTag))), ""},
+		{tagged(string(long(keys.MaxTag + 1))), "LIMIT the tag"},
+		{txn(&pb.Txn{Then: []*pb.Write{{Key: k}}, User: string(long(keys.MaxUserName + 1))}), "LIMIT the user"},
 		{tagged("rewind:1"), "INVALID tags that start with"},
 		{tagged("\xff"), "INVALID the tag is not valid UTF-8"},
 		{given(&pb.Condition{Key: k}), ""},
@@ -95,9 +96,9 @@ func TestCheck(t *testing.T) {
 		{given(&pb.Condition{Key: k, Comparison: 9}), "INVALID unknown comparison"},
 		{given(&pb.Condition{Key: k, At: -1}), "INVALID the timestamp"},
 
-		{scan(All()), ""},
-		{scan(Point(long(MaxKey))), ""},
-		{scan(Point(long(MaxKey + 1))), "LIMIT a span's key"},
+		{scan(keys.All()), ""},
+		{scan(keys.Point(long(keys.MaxKey))), ""},
+		{scan(keys.Point(long(keys.MaxKey + 1))), "LIMIT a span's key"},
 		{scan(), "INVALID no spans"},
 		{scan(nil), "INVALID spans must be"},
 		{scan(checkedSpans("a", "c", "b", "d")...), "INVALID spans must be"},
@@ -110,8 +111,8 @@ func TestCheck(t *testing.T) {
 		{page(&pb.Page{Spans: ab, Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: 1}}}), "INVALID a bucket"},
 		{page(&pb.Page{Spans: ab, At: 1e9, Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: 1, Width: 1}}}), "LIMIT the chart"},
 
-		{rewind(&pb.StartRewind{Spans: points(MaxRewindSpans), To: 1}), ""},
-		{rewind(&pb.StartRewind{Spans: points(MaxRewindSpans + 1), To: 1}), "LIMIT the request has 100001 spans"},
+		{rewind(&pb.StartRewind{Spans: points(keys.MaxRewindSpans), To: 1}), ""},
+		{rewind(&pb.StartRewind{Spans: points(keys.MaxRewindSpans + 1), To: 1}), "LIMIT the request has 100001 spans"},
 		{rewind(&pb.StartRewind{Spans: ab}), "INVALID the time to go back to"},
 		{rewind(&pb.StartRewind{Undoes: 1}), ""},
 		{rewind(&pb.StartRewind{Undoes: 1, Spans: ab}), "INVALID an undo"},

@@ -1,14 +1,15 @@
-package keys
+package kinds
 
 import (
 	"testing"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // A client's request passes these checks before anything relies on it.
 func FuzzRequest(f *testing.F) {
-	spans := []*pb.Span{Prefix([]byte("a"))}
+	spans := []*pb.Span{keys.Prefix([]byte("a"))}
 	for _, req := range []*pb.Request{
 		{Op: &pb.Request_Txn{Txn: &pb.Txn{Conditions: []*pb.Condition{{Key: []byte("c")}}, Then: []*pb.Write{{Key: []byte("b")}, {Kind: pb.Write_DELETE_SPAN}}, Reads: spans}}},
 		{Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: 9, Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: 1, Width: 1}}}}},
@@ -23,8 +24,8 @@ func FuzzRequest(f *testing.F) {
 		if pb.CheckKnown(req, data) != nil || req.UnmarshalVT(data) != nil || Check(req) != nil {
 			return
 		}
-		if txn := req.GetTxn(); txn != nil && (!IsSet(OfTxn(txn)) || !Has(OfTxn(txn), Anchor(txn))) {
-			t.Fatalf("the keys of %v are %v", txn, OfTxn(txn))
+		if txn := req.GetTxn(); txn != nil && (!keys.IsSet(keys.OfTxn(txn)) || !keys.Has(keys.OfTxn(txn), keys.Anchor(txn))) {
+			t.Fatalf("the keys of %v are %v", txn, keys.OfTxn(txn))
 		}
 	})
 }

@@ -1,0 +1,64 @@
+package kinds
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Rewinds and their previews.
+func init() {
+	define[pb.Request_StartRewind](Kind{
+		Sender: Users, Service: Member, Effect: effectOfStart, CommittedAt: rewindCommittedAt,
+		Check: func(req *pb.Request) error { return keys.CheckRewind(req.GetStartRewind()) },
+	})
+	define[pb.Request_GetRewind](Kind{
+		Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, CommittedAt: rewindCommittedAt, Duration: durationOfGetRewind,
+	})
+	define[pb.Request_CancelRewind](Kind{Sender: Users, Service: Member, Effect: change, Check: checkedWhenServed, CommittedAt: rewindCommittedAt})
+	define[pb.Request_ListRewinds](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed})
+	define[pb.Request_PreviewRewind](Kind{
+		Sender: Users, Service: Member, Effect: noEffect,
+		Check: func(req *pb.Request) error { return keys.CheckPreview(req.GetPreviewRewind()) },
+	})
+	define[pb.Request_Stage](Kind{
+		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
+		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },
+	})
+	define[pb.Request_Mend](Kind{
+		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkMend,
+		Spans: func(req *pb.Request) []*pb.Span { return []*pb.Span{req.GetMend().GetSpan()} },
+	})
+}
+
+// effectOfStart allows for a request without a ticket, which only asks for one.
+func effectOfStart(req *pb.Request) Effect {
+	if req.GetStartRewind().GetTicket() == 0 {
+		return NoEffect
+	}
+	return Change
+}
+
+func rewindCommittedAt(resp *pb.Response) int64 { return resp.GetJob().GetAt() }
+
+func durationOfGetRewind(req *pb.Request) Duration {
+	if req.GetGetRewind().GetWait() {
+		return Long
+	}
+	return Brief
+}
+
+func checkStage(req *pb.Request) error {
+	return require(req, isSet(req.GetStage().GetSpans()...) && req.GetStage().Exceptions != nil)
+}
+
+func checkMend(req *pb.Request) error {
+	m := req.GetMend()
+	return require(req, !req.Meta && m.GetSpan() != nil && isSet(m.Span) && !slices.ContainsFunc(m.Records, isMalformed))
+}
+
+// isMalformed reports whether the record of a span delete cannot be stored by itself.
+func isMalformed(d *pb.SpanDelete) bool {
+	return d.GetAt() <= 0 || slices.ContainsFunc(d.Parts, func(p *pb.SpanDelete_Part) bool { return !isSet(p.GetSpans()...) || p.Within != 0 })
+}

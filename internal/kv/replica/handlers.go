@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"github.com/ebbkv/ebb/internal/base/kinds"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// handler serves one kind of request on the leader, under a lease that is good up to the timestamp safe.
+// It answers the request or logs its effect, or else reports that it must wait and be tried again.
+type handler func(r *Replica, q *Request, safe int64) (answered bool)
+
+// A leader that is handing over goes on serving the first kinds, and makes the second wait.
+var handlersDuringHandover, changeHandlers kinds.Table[handler]
+
+func onAnyLeader[Op any](h handler) { kinds.Set[Op](&handlersDuringHandover, h) }
+func onChange[Op any](h handler)    { kinds.Set[Op](&changeHandlers, h) }
+
+func init() {
+	onAnyLeader[pb.Request_Get]((*Replica).serveGet)
+	onAnyLeader[pb.Request_Page]((*Replica).readCurrent)
+	onAnyLeader[pb.Request_Probe](func(r *Replica, q *Request, safe int64) bool { return r.probe(q, q.GetProbe(), safe) })
+	onAnyLeader[pb.Request_Release](func(r *Replica, q *Request, _ int64) bool { return r.release(q, q.GetRelease()) })
+	onAnyLeader[pb.Request_Forget](func(r *Replica, q *Request, _ int64) bool { return r.forget(q, q.GetForget()) })
+
+	onChange[pb.Request_Txn](func(r *Replica, q *Request, safe int64) bool {
+		return r.awaitClocks(q) || r.transact(q, q.GetTxn(), safe)
+	})
+	onChange[pb.Request_Commit]((*Replica).serveCommit)
+	onChange[pb.Request_Prepare]((*Replica).servePrepare)
+	onChange[pb.Request_Resolve](func(r *Replica, q *Request, _ int64) bool { return r.resolve(q, q.GetResolve()) })
+	onChange[pb.Request_Decide](func(r *Replica, q *Request, _ int64) bool { return r.decide(q, q.GetDecide()) })
+	onChange[pb.Request_Hold](func(r *Replica, q *Request, _ int64) bool { return r.hold(q, q.GetHold()) })
+	onChange[pb.Request_Freeze](func(r *Replica, q *Request, _ int64) bool { return r.freeze(q, q.GetFreeze()) })
+	onChange[pb.Request_Stage](func(r *Replica, q *Request, _ int64) bool { return r.stage(q, q.GetStage()) })
+	onChange[pb.Request_Mend](func(r *Replica, q *Request, _ int64) bool { return r.mend(q, q.GetMend()) })
+	onChange[pb.Request_Split](func(r *Replica, q *Request, _ int64) bool { return r.split(q, q.GetSplit().Key) })
+}
+
+func (r *Replica) serveGet(q *Request, safe int64) (answered bool) {
+	if c := q.GetGet().GetClaim(); c != nil {
+		return r.claim(q, c, safe)
+	}
+	return r.readCurrent(q, safe)
+}
+
+func (r *Replica) serveCommit(q *Request, safe int64) (answered bool) {
+	c := q.GetCommit()
+	if c.Group != nil {
+		return r.commitGroup(q, c)
+	}
+	if err := r.checkOrder(c.Txn); err != nil {
+		return q.fail(err)
+	}
+	return r.commit(q, c, safe)
+}
+
+func (r *Replica) servePrepare(q *Request, safe int64) (answered bool) {
+	p := q.GetPrepare()
+	if p.Group != nil {
+		return r.prepareGroup(q, p)
+	}
+	return r.prepare(q, p, safe)
+}
