@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug in the README's known issues.
+// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md.
 //
 // Such a test sets the scene as any other does, so a failure there is a real one. It then judges the product
 // with a check that returns an error, and hands that to Shows:
@@ -17,7 +17,7 @@ func Shows(t testing.TB, symptom string, verdict error) {
 	t.Helper()
 	switch {
 	case verdict == nil:
-		t.Errorf("the known bug did not show; if it is fixed, require that here and take it out of the README's known issues (symptom: %s)", symptom)
+		t.Errorf("the known bug did not show; if it is fixed, require that here and take it out of docs/known-issues.md (symptom: %s)", symptom)
 	case !regexp.MustCompile(symptom).MatchString(verdict.Error()):
 		t.Errorf("the known bug shows as %q, but this failed in another way: %v", symptom, verdict)
 	default:
