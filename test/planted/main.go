@@ -3,6 +3,7 @@
 //
 //	go run ./test/planted              every fault
 //	go run ./test/planted lease        those whose name contains "lease"
+//	go run ./test/planted -sample 12   some that are quick to catch, as CI does
 //	go run ./test/planted -scripts     those in packages that have scripted tests, hunted by these alone
 //	go run ./test/planted -power-loss  faults in syncing, hunted by the black-box test instead (needs root)
 //
@@ -16,17 +17,20 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 )
 
 var (
 	seeds     = flag.Int("n", 20000, "how many random seeds a fault may survive")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
+	sample    = flag.Int("sample", 0, "plant only this many of the faults that a directed test catches")
 	scripts   = flag.Bool("scripts", false, "plant the faults in packages that have scripted tests, and run only those")
 	powerLoss = flag.Bool("power-loss", false, "plant the faults in syncing, and run the black-box test with --power-loss")
 )
@@ -44,9 +48,6 @@ type fault struct {
 	// takesPeers says that it shows only between nodes, so that no script can catch it.
 	takesPeers bool
 }
-
-// edit replaces the one occurrence of some text in a file under internal. In new, $0 stands for the old text.
-type edit struct{ file, old, new string }
 
 func main() {
 	flag.Parse()
@@ -75,6 +76,9 @@ func plantAll(filter string) (missed int, err error) {
 	if *powerLoss {
 		list, hunt = syncFaults, fault.cutPower
 	}
+	if *sample > 0 {
+		list = sampleOf(list, *sample)
+	}
 	for _, f := range list {
 		if !strings.Contains(f.name, filter) || *scripts && !f.inScriptedPackage() {
 			continue
@@ -100,31 +104,25 @@ func plantAll(filter string) (missed int, err error) {
 	return missed, nil
 }
 
-// apply returns the faulty text of each file that the fault changes, by path.
-func (f fault) apply(root string) (map[string]string, error) {
-	texts := map[string]string{}
-	for _, e := range f.edits {
-		path := filepath.Join(root, "internal", e.file)
-		if texts[path] == "" {
-			data, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			texts[path] = string(data)
-		}
-		if n := strings.Count(texts[path], e.old); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times; update test/planted/faults.go", e.file, e.old, n)
-		}
-		texts[path] = strings.Replace(texts[path], e.old, strings.ReplaceAll(e.new, "$0", e.old), 1)
-	}
-	return texts, nil
+// sampleOf picks by a hash of the names, so that the sample covers all subjects and changes little when a fault is added.
+func sampleOf(list []fault, n int) []fault {
+	list = slices.DeleteFunc(slices.Clone(list), func(f fault) bool { return f.scenario == "" && f.unit == "" && !f.script })
+	slices.SortFunc(list, func(a, b fault) int {
+		return cmp.Compare(crc32.ChecksumIEEE([]byte(a.name)), crc32.ChecksumIEEE([]byte(b.name)))
+	})
+	return list[:min(n, len(list))]
 }
 
 // overlay writes the faulty files and the description that makes the go command use them.
 func (f fault) overlay(root, scratch string) (path string, err error) {
-	texts, err := f.apply(root)
+	src, err := readSource(root)
+	if err != nil {
+		return "", err
+	}
+	texts, err := src.plant(f)
 	replace := map[string]string{}
-	for original, text := range texts {
+	for file, text := range texts {
+		original := filepath.Join(root, "internal", file)
 		replace[original] = filepath.Join(scratch, fmt.Sprintf("%d.go", len(replace)))
 		err = errors.Join(err, os.WriteFile(replace[original], []byte(text), 0o600))
 	}

@@ -3,17 +3,16 @@ package main
 import (
 	"regexp"
 	"slices"
-	"strings"
 )
 
 // scripted are the packages under internal whose scripts should catch their faults unaided.
-var scripted = []string{"kv/replica/", "kv/txn/"}
+var scripted = []string{"kv/replica", "kv/txn"}
 
 // inScriptedPackage reports whether the scripts should catch a fault. They run one node, so
 // not those that take several.
 func (f fault) inScriptedPackage() bool {
 	return !f.takesPeers && slices.ContainsFunc(f.edits, func(e edit) bool {
-		return slices.ContainsFunc(scripted, func(dir string) bool { return strings.HasPrefix(e.file, dir) })
+		return slices.Contains(scripted, e.folder())
 	})
 }
 
