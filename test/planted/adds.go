@@ -4,82 +4,82 @@ func init() {
 	faults = append(faults, []fault{
 		// Adds beside each other.
 		{name: "an add sees the first write in flight, not the last", edits: []edit{
-			{"kv/replica/pipeline.go", "for i := len(p.inflight) - 1; i >= 0; i-- {", "for i := range p.inflight {"},
+			{"kv/replica.pending", "for i := len(p.inflight) - 1; i >= 0; i-- {", "for i := range p.inflight {"},
 		}},
 		{name: "an add misses a resolve in flight", edits: []edit{
-			{"kv/replica/pipeline.go", "l.commitsBy(next.command.Resolve.Outcome)", "false"},
+			{"kv/replica.pending", "l.commitsBy(next.command.Resolve.Outcome)", "false"},
 		}},
 		{name: "an add sees an aborted lock's write", edits: []edit{
-			{"kv/replica/pipeline.go", "l.commitsBy(next.command.Resolve.Outcome)", "true"},
+			{"kv/replica.pending", "l.commitsBy(next.command.Resolve.Outcome)", "true"},
 		}},
 		{name: "an add sees a second resolve as a new write", script: true, edits: []edit{
-			{"kv/replica/lock.go", "return p.command.Resolve != nil &&", "return false &&"},
+			{"kv/replica.free", "return p.command.Resolve != nil &&", "return false &&"},
 		}},
 		{name: "an add is refused before the writes that it saw commit", edits: []edit{
-			{"kv/replica/pipeline.go", "ok && !r.changedInFlight(q) {", "ok {"},
+			{"kv/replica.conclude", "ok && !r.changedInFlight(q) {", "ok {"},
 		}},
 		{name: "an add passes a lock in flight", edits: []edit{
-			{"kv/replica/conflict.go", "p.takes != nil && p.takes.blocks(q) || ", ""},
+			{"kv/replica.obstacle", "p.takes != nil && p.takes.blocks(q) || ", ""},
 		}},
 		{name: "an add wraps around", script: true, edits: []edit{
-			{"kv/replica/evaluate.go", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
+			{"kv/replica.sum", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
 		}},
 		{name: "an add that fails elsewhere commits at the anchor", edits: []edit{
-			{"kv/txn/effects.go", "cmp.Or(total.Error, f.GetError())", "cmp.Or(total.Error)"},
+			{"kv/txn.total", "cmp.Or(total.Error, f.GetError())", "cmp.Or(total.Error)"},
 		}},
 		{name: "an add's retry returns later results", edits: []edit{
-			{"kv/txn/effects.go", "added, earlier.At,", "added, 0,"},
+			{"kv/txn.readSums", "added, earlier.At,", "added, 0,"},
 		}},
 		{name: "an add's two retries both find nothing", script: true, edits: []edit{
-			{"kv/replica/once.go", " || s.logged != logged", ""},
+			{"kv/replica.earlier", " || s.logged != logged", ""},
 		}},
 
 		// Evaluation off the loop.
 		{name: "a lookup misses a write logged meanwhile", edits: []edit{
-			{"kv/replica/pipeline.go", "\tp.outdate(&next)\n", ""},
+			{"kv/replica.log", "\tp.outdate(&next)\n", ""},
 		}},
 		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
-			{"kv/replica/lookup.go", "= exclusive, r.changedInFlight(q)", "= exclusive, false"},
+			{"kv/replica.evaluate", "= exclusive, r.changedInFlight(q)", "= exclusive, false"},
 		}},
 		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
-			{"kv/replica/lookup.go", "l.stale, l.verdict = true, verdict{}", ""},
+			{"kv/replica.retireLookups", "l.stale, l.verdict = true, verdict{}", ""},
 		}},
 		{name: "a lookup runs on the loop", script: true, edits: []edit{
-			{"kv/replica/lookup.go", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
+			{"kv/replica.lookUp", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
 		}},
 
 		// What a version records.
 		{name: "a count leaves out the other ranges", script: true, edits: []edit{
-			{"kv/replica/write.go", "here.count()+elsewhere.GetCount()", "here.count()"},
+			{"kv/replica.commit", "here.count()+elsewhere.GetCount()", "here.count()"},
 		}},
 		{name: "a lock forgets its user", script: true, edits: []edit{
-			{"kv/replica/participant.go", " User: t.User,", ""},
+			{"kv/replica.prepare", " User: t.User,", ""},
 		}},
 
 		// Locks.
 		{name: "a writer passes a shared lock", edits: []edit{
-			{"kv/replica/lock.go", "len(l.Shared) > 0 && l.mayMeet", "false && l.mayMeet"},
+			{"kv/replica.blocks", "len(l.Shared) > 0 && l.mayMeet", "false && l.mayMeet"},
 		}},
 		{name: "locks share nothing", script: true, edits: []edit{
-			{"kv/replica/participant.go", "l.Shared = keys.Subtract(l.Spans, q.written())", "_ = keys.Subtract"},
+			{"kv/replica.prepare", "l.Shared = keys.Subtract(l.Spans, q.written())", "_ = keys.Subtract"},
 		}},
 		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
-			{"kv/replica/conflict.go", "(w.excludes || !fleeting)", "(true || fleeting)"},
+			{"kv/replica.ahead", "(w.excludes || !fleeting)", "(true || fleeting)"},
 		}},
 		{name: "a stuck lock keeps a queue behind it", script: true, edits: []edit{
-			{"kv/replica/lock.go", "2*q.slowestLock) - r.ageOf(l)", "2*q.slowestLock)"},
+			{"kv/replica.patienceWith", "2*q.slowestLock) - r.ageOf(l)", "2*q.slowestLock)"},
 		}},
 		{name: "slow locks pass a waiting scan for ever", script: true, edits: []edit{
-			{"kv/replica/lock.go", "2*q.slowestLock", "0"},
+			{"kv/replica.patienceWith", "2*q.slowestLock", "0"},
 		}},
 		{name: "two commits that wait for each other take their time", script: true, edits: []edit{
-			{"kv/replica/conflict.go", " || keys.Has(q.elsewhere(), l.Anchor)", ""},
+			{"kv/replica.obstacle", " || keys.Has(q.elsewhere(), l.Anchor)", ""},
 		}},
 		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
-			{"kv/replica/participant.go", "r.turnAway(res.Id)\n", "\n"},
+			{"kv/replica.resolve", "r.turnAway(res.Id)\n", "\n"},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
-			{"kv/replica/read.go", "l.Stamp <= q.since &&", "$0 false &&"},
+			{"kv/replica.probe", "l.Stamp <= q.since &&", "$0 false &&"},
 		}},
 	}...)
 }

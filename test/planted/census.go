@@ -39,7 +39,7 @@ func init() {
 		inRule("a key of several pages is summarized twice", chains, "c.totals != nil && !resumed", "c.totals != nil"),
 		inRule("a listing forgets what holds a transaction", listing, "node.by != root {", "false {"),
 		inRule("a listing does not name a marked add", listing, "marks = append(marks, l.marks...)", "marks = marks[:0]"),
-		fault{name: "a node's sum of pages loses those that have more", edits: []edit{{"kv/store/wide.go", " && !page.More && rows.Totals", " && rows.Totals"}}},
+		fault{name: "a node's sum of pages loses those that have more", edits: []edit{{"kv/store.addsUp", " && !page.More && rows.Totals", " && rows.Totals"}}},
 	)
 }
 

@@ -10,22 +10,22 @@ func init() {
 		{name: "clone: the old rule, in random storms", edits: anyLife},
 
 		{name: "clone: a restart forgets the order of lives", scenario: "TestRestartedNeighbourStillRefusesTheOriginal", edits: []edit{
-			{"kv/store/succession.go", "s.log.SetLife(l.Node, l.ID)", ""},
+			{"kv/store.keepSuccession", "s.log.SetLife(l.Node, l.ID)", ""},
 		}},
 		{name: "clone: reclaiming the log forgets it", unit: "TestLivesOutlastTheirSegments", edits: []edit{
-			{"storage/raftlog/reclaim.go", "l.SetLife(node, life)", "_, _ = node, life"},
+			{"storage/raftlog.Reclaim", "l.SetLife(node, life)", "_, _ = node, life"},
 		}},
 		{name: "clone: a recall is answered before the life is on disk", scenario: "TestCloneWaitsUntilItIsOnRecord", edits: []edit{
-			{"kv/store/unheard.go", "m.Kind == pb.RangeMessage_RECALL && ", "false && "},
+			{"kv/store.hear", "m.Kind == pb.RangeMessage_RECALL && ", "false && "},
 		}},
 		{name: "clone: a change of members names no life", scenario: "TestNewVoterRefusesTheOriginalOfAClone", edits: []edit{
-			{"kv/replica/move.go", "r.group.WithLives(members)", "members"},
+			{"kv/replica.logMembers", "r.group.WithLives(members)", "members"},
 		}},
 		{name: "clone: a new voter is not told", unit: "TestChangeOfMembersPassesTheHighestLivesOn", edits: []edit{
-			{"replication/consensus/group.go", "\tg.hearLives(desc)", ""},
+			{"replication/consensus.SetRange", "\tg.hearLives(desc)", ""},
 		}},
 		{name: "clone: a voter that leaves does not tell", unit: "TestAcknowledgementOfAChangeCountsOnceItsLivesAreOnDisk", edits: []edit{
-			{"replication/consensus/ready.go", "len(g.unapplied()) > 0", "false"},
+			{"replication/consensus.send", "len(g.unapplied()) > 0", "false"},
 		}},
 		{name: "restart: a token from a reverted life", unit: "TestNoTokenFromALifeThatWasReverted", edits: []edit{
 			{recallFile, "a.previousTurn > token.Turn", "false"},

@@ -14,10 +14,10 @@ func init() {
 			{index, "x.err = cmp.Or(x.err, x.records.Delete(d.recordKey(), nil))", ""},
 		}},
 		{name: "dead spans: they outlive a large snapshot", unit: property, edits: []edit{
-			{"storage/mvcc/incoming.go", "b.replace(in.space, in.span)\n\t\tif in.prepared", "if in.prepared"},
+			{"storage/mvcc.Prepare", "b.replace(in.space, in.span)\n\t\tif in.prepared", "if in.prepared"},
 		}},
 		{name: "dead spans: a merged one has the earlier time", unit: property, edits: []edit{
-			{"storage/mvcc/dead_set.go", "earliest: earliest, latest: latest,", "earliest: earliest, latest: d.latest,"},
+			{"storage/mvcc.joined", "earliest: earliest, latest: latest,", "earliest: earliest, latest: d.latest,"},
 		}},
 		{name: "dead spans: a run reaches over the blocks that a walk has sieved out", unit: "TestASievedWalkFindsNoDeadSpan", edits: []edit{
 			{walk, "if c.restIsDead && !c.sieving {", "if c.restIsDead {"},

@@ -4,44 +4,44 @@ func init() {
 	const oneBadDisk = "TestFullMemberIsLeftBehindAndThenShrinks"
 	faults = append(faults, []fault{
 		{name: "a range refuses writes for one full disk", takesPeers: true, edits: []edit{
-			{"kv/replica/room.go", "if room := r.group.Room(); room == pb.Room_SPENT {",
+			{"kv/replica.checkRoom", "if room := r.group.Room(); room == pb.Room_SPENT {",
 				"if room := r.group.Room(); room == pb.Room_SPENT || r.group.Cramped(r.group.Fullest()) {"},
 		}},
 		{name: "a leader with a full disk stays", takesPeers: true, scenario: oneBadDisk, edits: []edit{
-			{"kv/replica/room.go", "\t\tr.TransferLeadership()", ""},
+			{"kv/replica.HandOverIfUnfit", "\t\tr.TransferLeadership()", ""},
 		}},
 		{name: "a full disk is sent more entries", scenario: oneBadDisk, edits: []edit{
-			{"replication/consensus/ready.go", "kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo()))", "false"},
+			{"replication/consensus.send", "kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo()))", "false"},
 		}},
 		{name: "a full disk that was left behind never shrinks", scenario: oneBadDisk, edits: []edit{
-			{"kv/store/upkeep.go", "s.offerSmaller(r)", ""},
+			{"kv/store.lookAt", "s.offerSmaller(r)", ""},
 		}},
 		{name: "a full disk keeps its replicas beside a spare node", edits: []edit{
-			{"cluster/placement/repair.go", " || n.Live && n.Full", ""},
+			{"cluster/placement.leaver", " || n.Live && n.Full", ""},
 		}},
 		{name: "a full disk refuses deletes", takesPeers: true, scenario: "TestFullMajorityTakesDeletes", edits: []edit{
-			{"kv/replica/room.go", " && slices.ContainsFunc(branches, addsData)", ""},
+			{"kv/replica.checkRoom", " && slices.ContainsFunc(branches, addsData)", ""},
 		}},
 		{name: "a small deletion waits for collection", unit: "TestCrampedDiskHoldsNoSmallDeletionBack", edits: []edit{
-			{"kv/replica/deletion.go", "> uint64(r.env.FoundBytes)", "> 0"},
+			{"kv/replica.isLarge", "> uint64(r.env.FoundBytes)", "> 0"},
 		}},
 		{name: "a deletion waits for the rewind that waits for it", unit: "TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt", edits: []edit{
-			{"kv/replica/deletion.go", " && r.now() >= d.awaitedUntil", ""},
+			{"kv/replica.holdsBack", " && r.now() >= d.awaitedUntil", ""},
 		}},
 		{name: "any deletion in a range lets a large one begin", unit: "TestOtherDeletionsInARangeLetNoLargeOneBegin", edits: []edit{
-			{"kv/replica/deletion.go", "r.deleted.largeAt < l.Stamp", "!r.uncollected()"},
+			{"kv/replica.holdsBack", "r.deleted.largeAt < l.Stamp", "!r.uncollected()"},
 		}},
 		{name: "settling takes the last of the disk", scenario: "TestSettlingWaitsForRoom", edits: []edit{
-			{"kv/store/room.go", "case !r.short():", "case true:"},
+			{"kv/store.settling", "case !r.short():", "case true:"},
 		}},
 		{name: "settling that waits for disk room holds history for ever", scenario: "TestSettlingWaitsForRoom", edits: []edit{
-			{"kv/store/room.go", "return replica.SettleOverdue", "return replica.SettleNone"},
+			{"kv/store.settling", "return replica.SettleOverdue", "return replica.SettleNone"},
 		}},
 		{name: "a node with a hung disk goes on reporting", edits: []edit{
-			{"kv/store/health.go", ">= hungAfter", ">= 1000*hungAfter"},
+			{"kv/store.watchDisk", ">= hungAfter", ">= 1000*hungAfter"},
 		}},
 		{name: "a failed sync of the disk counts as done", edits: []edit{
-			{"storage/raftlog/writer.go", "return cmp.Or(synced, marked)", "_ = cmp.Or(synced, marked)\nreturn nil"},
+			{"storage/raftlog.append", "return cmp.Or(synced, marked)", "_ = cmp.Or(synced, marked)\nreturn nil"},
 		}},
 	}...)
 }

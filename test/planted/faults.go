@@ -1,12 +1,12 @@
 package main
 
 var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
-	{"kv/store/disk.go", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
+	{"kv/store.releaseSynced", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
 }}
 
 var leaseThroughTransfer = []edit{
-	{"replication/consensus/leader.go", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
-	{"kv/replica/move.go", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
+	{"replication/consensus.Lease", "g.state != raft.StateLeader || g.tenure.resigned != 0", "g.state != raft.StateLeader"},
+	{"kv/replica.advanceHandover", "r.group.Transfer(m.transferee)", "$0\nm.transferee = 0"},
 }
 
 // faults are planted one at a time. Each removes one rule that a promise rests on.
@@ -16,193 +16,193 @@ var faults = []fault{
 
 	// Changes of members.
 	{name: "leaving the best log with a member that cannot stand", edits: []edit{
-		{"replication/consensus/group.go", "\tg.tickRelay()", ""},
+		{"replication/consensus.Tick", "\tg.tickRelay()", ""},
 	}},
 	{name: "taking relayed entries from an older log", scenario: "TestRelayArrivesAfterANewerEntryCommitted", edits: []edit{
-		{"replication/consensus/relay.go", " || m.Term < lastOf(g.log).term", ""},
+		{"replication/consensus.adopt", " || m.Term < lastOf(g.log).term", ""},
 	}},
 	{name: "a leaving member keeps what has left its log", scenario: "TestMemberWithItsOwnRemovalSendsASnapshot", edits: []edit{
-		{"replication/consensus/relay.go", "if g.leaving() {", "if false {"},
+		{"replication/consensus.hearFetch", "if g.leaving() {", "if false {"},
 	}},
 	{name: "a member stands with its own removal in its log", scenario: "TestMemberWithItsOwnRemovalDoesNotStand", edits: []edit{
-		{"replication/consensus/election.go", " && !g.leaving()", ""},
+		{"replication/consensus.mayStand", " && !g.leaving()", ""},
 	}},
 	{name: "letting a node go while it is still a learner", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
-		{"cluster/control/duties.go", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
-		{"cluster/control/duties.go", " || l.countsReplicas(n)", ""}, // a second guard against the same
+		{"cluster/control.removeEmpty", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
+		{"cluster/control.removeEmpty", " || l.countsReplicas(n)", ""}, // a second guard against the same
 	}},
 	{name: "a loss is not checked again as it commits", unit: "TestLossIsCheckedAgainAsItCommits", edits: []edit{
-		{"cluster/node/lost.go", "return checkSpare(id, held, nodes, nil)", "return nil"},
+		{"cluster/node.recordLoss", "return checkSpare(id, held, nodes, nil)", "return nil"},
 	}},
 	{name: "answering every rejection with the same append", scenario: "TestOldDiskIsNotSentTheSameAppendWithoutEnd", edits: []edit{
-		{"replication/consensus/receive.go", "if m.Reject && m.Index <= f.match {", "if false {"},
+		{"replication/consensus.hearFollower", "if m.Reject && m.Index <= f.match {", "if false {"},
 	}},
 
 	// The cluster's records.
 	{name: "carrying out a late try of a change to the records", scenario: "TestLateReleaseLeavesANewPin", edits: []edit{
-		{"cluster/meta/once.go", "if call == nil {", "if true {"},
+		{"cluster/meta.Once", "if call == nil {", "if true {"},
 	}},
 
 	// Snapshots.
 	{name: "sending more snapshots than the log outlasts", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
-		{"kv/store/snapshot_send.go", "queued = queued || bytes > room", ""},
+		{"kv/store.startSnapshots", "queued = queued || bytes > room", ""},
 	}},
 	{name: "going on from before a snapshot that had to wait", scenario: "TestManySnapshotsSlowerThanTheLog", edits: []edit{
-		{"kv/store/snapshot_send.go", "SnapshotSent(t.to, index,", "SnapshotSent(t.to, 0*index,"},
+		{"kv/store.runTransfer", "SnapshotSent(t.to, index,", "SnapshotSent(t.to, 0*index,"},
 	}},
 	{name: "giving a snapshot up at the first unanswered piece", scenario: "TestSnapshotOverConnectionsThatKeepBreaking", edits: []edit{
-		{"kv/store/snapshot_send.go", "try == chunkTries", "try == 1"},
+		{"kv/store.deliverChunk", "try == chunkTries", "try == 1"},
 	}},
 
 	// Leases.
 	{name: "waiting for ever for a transferee", scenario: "TestHandoverThatTheHeirNeverHearsOf", edits: []edit{
-		{"replication/consensus/leader.go", "case t.resigned != 0 && g.overdue(t.resigned+transferLimit):", "case t.resigned != 0:\nreturn false\ncase false:"},
+		{"replication/consensus.tickLeader", "case t.resigned != 0 && g.overdue(t.resigned+transferLimit):", "case t.resigned != 0:\nreturn false\ncase false:"},
 	}},
 	{name: "giving up on a message that is in a queue", unit: "TestTimersAllowForTheMembersQueues", edits: []edit{
-		{"replication/consensus/lag.go", "oneTrip < slightLag ||", "oneTrip < time.Hour ||"},
+		{"replication/consensus.overdue", "oneTrip < slightLag ||", "oneTrip < time.Hour ||"},
 	}},
 	{name: "counting support from before a promise was broken", unit: "TestSupportEndsBeforeTheGroupHasNoticed", edits: []edit{
-		{"replication/consensus/peers.go", "f.peer.Broken > f.backedAt", "false"},
+		{"replication/consensus.epoch", "f.peer.Broken > f.backedAt", "false"},
 	}},
 	{name: "blaming the leader for one's own stall", scenario: "TestStallsThatNeedNoElection", edits: []edit{
-		{"replication/lease/lease.go", "t.stalled = now", "t.stalled = 0"},
+		{"replication/lease.Advance", "t.stalled = now", "t.stalled = 0"},
 	}},
 	{name: "serving after the lease ends", unit: "TestPromiseIsKeptWhileItIsReliedOn", edits: []edit{
-		{"replication/lease/lease.go", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
-		{"replication/lease/lease.go", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
+		{"replication/lease.review", "t.now < p.held.until &&", "t.now < p.held.until+Duration &&"},
+		{"replication/lease.review", "p.held.bound > t.clock.Physical()", "p.held.bound+Duration.Microseconds() > t.clock.Physical()"},
 	}},
 	{name: "voting against a supported leader", scenario: "TestSupporterRefusesACandidateWithTheWholeLog", edits: []edit{
-		{"replication/consensus/election.go", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
+		{"replication/consensus.mayVote", "if !resigned && !handedOver {", "if !resigned && !handedOver && false {"},
 	}},
 	{name: "keeping the lease through a transfer", scenario: "TestLeaderHandsOverAndHearsOnlyEchoes", takesPeers: true, edits: leaseThroughTransfer},
 	{name: "keeping the lease through a transfer, with no echo", scenario: "TestLeaderHandsOverAndHearsNoMore", takesPeers: true,
 		edits: append([]edit{withoutEcho}, leaseThroughTransfer...)},
 	{name: "renewing a promise without an echo", scenario: "TestLeaderThatCannotHearLosesItsRanges", edits: []edit{
-		{"replication/lease/lease.go", " || t.now-time.Duration(h.Echo) >= Duration", ""},
-		{"replication/consensus/leader.go", "case g.overdue(t.leaseless + leaselessLimit):", "case false:"}, // standing down is a second guard
-		{"replication/consensus/leader.go", "case g.alone() &&", "case false &&"},                           // and so is this
+		{"replication/lease.give", " || t.now-time.Duration(h.Echo) >= Duration", ""},
+		{"replication/consensus.tickLeader", "case g.overdue(t.leaseless + leaselessLimit):", "case false:"}, // standing down is a second guard
+		{"replication/consensus.tickLeader", "case g.alone() &&", "case false &&"},                           // and so is this
 	}},
 	{name: "serving before applying an entry of one's own term", edits: []edit{
-		{"kv/replica/replica.go", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
+		{"kv/replica.noticeTerm", "r.group.Leading() && r.applied.Term == r.group.Term()", "r.group.Leading()"},
 	}},
 	{name: "serving the right half during a split", edits: []edit{
-		{"kv/replica/request.go", "s != nil && keys.Overlap(", "s != nil && false && keys.Overlap("},
+		{"kv/replica.serve", "s != nil && keys.Overlap(", "s != nil && false && keys.Overlap("},
 	}},
 
 	// Closed timestamps and reads.
 	{name: "closing past a prepared transaction", edits: []edit{
-		{"kv/replica/read.go", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
+		{"kv/replica.readAsOf", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
 	}},
 	{name: "closing past a write in flight", edits: []edit{
-		{"kv/replica/closed.go", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
+		{"kv/replica.safeTime", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
 	}},
 	{name: "using a closed time before its entry has applied", edits: []edit{
-		{"replication/closedts/closedts.go", "if applied >= t.index {", "if true {"},
+		{"replication/closedts.At", "if applied >= t.index {", "if true {"},
 	}},
 	{name: "leaving a removed member in the closed set", scenario: "TestRemovedReplicaLeavesTheClosedSet", edits: []edit{
-		{"kv/replica/closed.go", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
+		{"kv/replica.Publish", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
 	}},
 	{name: "ignoring a gap in the closed set", edits: []edit{
-		{"replication/closedts/closedts.go", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
+		{"replication/closedts.Receive", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
 	}},
 	{name: "a current read passes a prepared transaction", edits: []edit{
-		{"kv/replica/read.go", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
+		{"kv/replica.readCurrent", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
 	}},
 	{name: "a current read picks its timestamp before waiting", scenario: "TestCurrentReadSeesTheTransactionThatItWaitedFor", edits: []edit{
-		{"kv/replica/read.go", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
+		{"kv/replica.readCurrent", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
-		{"kv/replica/read.go", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
+		{"kv/replica.probe", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
 	}},
 	{name: "reading below the last applied stamp", script: true, edits: []edit{
-		{"kv/replica/closed.go", "return max(safe, r.applied.Stamp), true", "return safe, true"},
+		{"kv/replica.safeTime", "return max(safe, r.applied.Stamp), true", "return safe, true"},
 	}},
 	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
-		{"kv/route/get.go", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
+		{"kv/route.Instant", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
 	}},
 	{name: "a hold passes writes in flight and locks", edits: []edit{
-		{"kv/replica/hold.go", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
+		{"kv/replica.hold", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
 	}},
 	{name: "releasing a broken hold", scenario: "TestReadAcrossRangesOutlastsItsHold", edits: []edit{
-		{"kv/replica/hold.go", "if !held {", "if false {"},
+		{"kv/replica.release", "if !held {", "if false {"},
 	}},
 	{name: "a lock-free read skips its second round", edits: []edit{
-		{"kv/route/get.go", "if lowest < first.At ||", "if first.At > 0 { return first, nil }\n$0"},
+		{"kv/route.collectTwice", "if lowest < first.At ||", "if first.At > 0 { return first, nil }\n$0"},
 	}},
 	{name: "skipping one range in a scan", edits: []edit{
-		{"kv/route/stream.go", "heirs := make([]*lane, len(parts))", "parts = parts[:min(len(parts), 1)]\n$0"},
+		{"kv/route.advance", "heirs := make([]*lane, len(parts))", "parts = parts[:min(len(parts), 1)]\n$0"},
 	}},
 
 	// Transactions.
 	{name: "committing after the deadline", scenario: "TestPrepareAnsweredAfterTheAbort", edits: []edit{
-		{"kv/replica/write.go", "at > c.Deadline || ", ""},
+		{"kv/replica.checkUndecided", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
-		{"kv/replica/lookup.go", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
+		{"kv/replica.newest", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
-		{"kv/replica/once.go", "if r.replicating(t) {", "if false {"},
+		{"kv/replica.earlier", "if r.replicating(t) {", "if false {"},
 	}},
 	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
-		{"kv/replica/claim.go", "next.Pending && next.At > bound", "$0 && false"},
+		{"kv/replica.foresee", "next.Pending && next.At > bound", "$0 && false"},
 	}},
 	{name: "a retry does not look for its first try", edits: []edit{
-		{"kv/replica/once.go", "if t.Attempt == 0 ||", "if true ||"},
+		{"kv/replica.earlier", "if t.Attempt == 0 ||", "if true ||"},
 	}},
 	{name: "a late first try follows its retry", edits: []edit{
-		{"kv/replica/once.go", " || t.Attempt < r.lead.retries[id].attempt", ""},
+		{"kv/replica.checkOrder", " || t.Attempt < r.lead.retries[id].attempt", ""},
 	}},
 	{name: "dropping a decision early", edits: []edit{
-		{"kv/replica/state.go", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
+		{"kv/replica.remember", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
 	}},
 	{name: "dropping a decision whose resolves do not tile", edits: []edit{
-		{"kv/txn/recovery.go", "c.resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
+		{"kv/txn.finish", "c.resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
 	}},
 	{name: "dropping a decision before its deadline", edits: []edit{
-		{"kv/replica/sweep.go", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
+		{"kv/replica.sweepDecisions", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
 	}},
 	{name: "committing an attempt that was aborted", edits: []edit{
-		{"kv/replica/write.go", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
+		{"kv/replica.checkUndecided", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
 	}},
 	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
-		{"kv/replica/apply.go", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
+		{"kv/replica.commitsBy", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
 	}},
 	{name: "a split leaves locks with the left half", edits: []edit{
-		{"kv/replica/split.go", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
+		{"kv/replica.divide", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
 	}},
 
 	// Rewinds.
 	{name: "skipping one range in a rewind", edits: []edit{
-		{"cluster/rewind/fence.go", "lock := &pb.Lock{Id: id,", "if len(part) > 1 { part = part[1:] }\n$0"},
+		{"cluster/rewind.fence", "lock := &pb.Lock{Id: id,", "if len(part) > 1 { part = part[1:] }\n$0"},
 	}},
 	{name: "a split leaves markers with the left half", edits: []edit{
-		{"kv/replica/rewind.go", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
+		{"kv/replica.divideRewinds", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
 	}},
 	{name: "a rewind leaves the cache as it was", edits: []edit{
-		{"kv/replica/rewind.go", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
+		{"kv/replica.commitFence", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
 	}},
 	{name: "a filtered rewind of format 1 goes all the way back", unit: "TestMarkersEqualTheEagerMeaning", unitIn: "storage/query", edits: []edit{
-		{"storage/mvcc/history.go", "v = h.Before(v)", "v = h.AsOf(m.To)"},
+		{"storage/mvcc.target", "v = h.Before(v)", "v = h.AsOf(m.To)"},
 	}},
 	{name: "a marker looks past the markers below it", edits: []edit{
-		{"storage/mvcc/history.go", "v = h.AsOf(m.At - 1);", "v = (Version{At: h.find(m.At-1), source: h.find(m.At-1)});"},
+		{"storage/mvcc.asOfMarker", "v = h.AsOf(m.At - 1);", "v = (Version{At: h.find(m.At-1), source: h.find(m.At-1)});"},
 	}},
 	{name: "settling skips keys that were overwritten since", edits: []edit{
-		{"storage/mvcc/settle.go", "!c.buried(m.At) {", "c.AsOf(1<<62).At == v.At {"},
+		{"storage/mvcc.storeVersions", "!c.buried(m.At) {", "c.AsOf(1<<62).At == v.At {"},
 	}},
 
 	// History.
 	{name: "a cached deletion outlives its collection", scenario: "TestCollectedDeletionReadsAsNeverWritten", edits: []edit{
-		{"kv/replica/read.go", "v.At <= r.thresholds().OfKey(key) {", "false {"},
+		{"kv/replica.cached", "v.At <= r.thresholds().OfKey(key) {", "false {"},
 	}},
 	{name: "collecting under a pin", edits: []edit{
-		{"storage/mvcc/thresholds.go", "; pin.At < limit && ", "; pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
+		{"storage/mvcc.Raise", "; pin.At < limit && ", "; pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"kv/replica/maintenance.go", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
-		{"storage/mvcc/collect.go", "needed = min(needed, m.To)", "_ = m"},
+		{"kv/replica.BeginMaintenance", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
+		{"storage/mvcc.cover", "needed = min(needed, m.To)", "_ = m"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{
-		{"storage/mvcc/collect.go", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},
+		{"storage/mvcc.collectKey", "k.deleteRun(c)\n\tif !exists {", "if exists { k.deleteRun(c) }\nif !exists {"},
 	}},
 }

@@ -46,13 +46,13 @@ func init() {
 			{replica, "Written: written", "Written: false"},
 		}},
 		{name: "fences: a rewind refuses earlier tries for other keys", scenario: "TestManySmallRewindsLetWritesThrough", edits: []edit{
-			{"kv/replica/recent_rewinds.go", "r.at > t.Sent && ", "r.at > t.Sent || "},
+			{"kv/replica.after", "r.at > t.Sent && ", "r.at > t.Sent || "},
 		}},
 		{name: "wide: a node's refusals are dropped", edits: []edit{
-			{"kv/route/wide.go", "append(missed, rest...)", "append(missed[:0], rest...)"},
+			{"kv/route.share", "append(missed, rest...)", "append(missed[:0], rest...)"},
 		}},
 		{name: "wide: a node does not say where it stopped", edits: []edit{
-			{"kv/store/wide.go", "w.result.Resume = w.key()", ""},
+			{"kv/store.proceed", "w.result.Resume = w.key()", ""},
 		}},
 	}...)
 }

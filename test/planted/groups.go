@@ -4,67 +4,67 @@ func init() {
 	faults = append(faults, []fault{
 		// What members see of each other.
 		{name: "a group's member misses an earlier one's write elsewhere", edits: []edit{
-			{"kv/replica/group.go", "elsewhere[string(w.Key)] = &pb", "_ = &pb"},
+			{"kv/replica.commitMember", "elsewhere[string(w.Key)] = &pb", "_ = &pb"},
 		}},
 		{name: "a group's adds all start from the value locked", edits: []edit{
-			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},
+			{"kv/replica.replay", "if !written {", "if true || !written {"},
 		}},
 		{name: "a group's resolve applies a member that was refused", edits: []edit{
-			{"kv/replica/group_lock.go", "if own.At == 0 {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
+			{"kv/replica.replay", "if own.At == 0 {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
 		}},
 		{name: "a group's members share a tag", edits: []edit{
-			{"kv/replica/group_lock.go", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},
+			{"kv/replica.lockedPart", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},
 		}},
 		{name: "a group's members lose their users", edits: []edit{
-			{"kv/replica/group_lock.go", " User: t.User,", ""},
+			{"kv/replica.lockedPart", " User: t.User,", ""},
 		}},
 		{name: "a write misses all but the first member of a group's resolve", edits: []edit{
-			{"kv/replica/pipeline.go", "for j := len(sets) - 1; j >= 0; j-- {", "for j := range sets {"},
+			{"kv/replica.pending", "for j := len(sets) - 1; j >= 0; j-- {", "for j := range sets {"},
 		}},
 
 		// Atomicity.
 		{name: "a group's member passes a lock", edits: []edit{
-			{"kv/replica/group.go", `if r.obstacle(m, a).why == "" {`, "if true {"},
+			{"kv/replica.screen", `if r.obstacle(m, a).why == "" {`, "if true {"},
 		}},
 		{name: "a group commits after it was aborted", edits: []edit{
-			{"kv/replica/group.go", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
+			{"kv/replica.commitGroup", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
 		}},
 		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", takesPeers: true, edits: []edit{
-			{"kv/replica/pipeline.go", " && !gathered[i-1].bound", " && i > 0"},
+			{"kv/replica.seal", " && !gathered[i-1].bound", " && i > 0"},
 		}},
 		{name: "a split drops the members of a group's lock", edits: []edit{
-			{"kv/replica/split.go", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
+			{"kv/replica.divide", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
 		}},
 		{name: "a group's commit is taken for lost when it is interrupted", edits: []edit{
-			{"kv/txn/group.go", "forSender(err); pb.Is(err, pb.Code_INTERRUPTED)", "$0 && false"},
+			{"kv/txn.committed", "forSender(err); pb.Is(err, pb.Code_INTERRUPTED)", "$0 && false"},
 		}},
 
 		// Exactly once.
 		{name: "a retry passes the group that holds its first try", edits: []edit{
-			{"kv/replica/group_lock.go", "return len(l.Members) > 0 &&", "return false &&"},
+			{"kv/replica.holdsTry", "return len(l.Members) > 0 &&", "return false &&"},
 		}},
 		{name: "a group locks a try that its retry has overtaken", script: true, edits: []edit{
-			{"kv/replica/group.go", "keys.WritesKey(t.Then, t.Anchor) || ", ""},
+			{"kv/replica.screen", "keys.WritesKey(t.Then, t.Anchor) || ", ""},
 		}},
 		{name: "a group leaves no receipt at a member's anchor", script: true, edits: []edit{
-			{"kv/replica/apply.go", "r.leaveReceipts(l, res.Outcome)", ""},
+			{"kv/replica.applyResolve", "r.leaveReceipts(l, res.Outcome)", ""},
 		}},
 		{name: "a retry across ranges looks for no earlier try", edits: []edit{
-			{"kv/replica/across.go", "if t.Attempt == 0 {", "if true {"},
+			{"kv/replica.passOn", "if t.Attempt == 0 {", "if true {"},
 		}},
 		{name: "a delegated transaction is said not to have run when its answer is lost", edits: []edit{
-			{"kv/txn/delegate.go", "m.answer(pb.Failure(forSender(err)))", "m.answer(pb.Failure(errTaken))"},
+			{"kv/txn.delegate", "m.answer(pb.Failure(forSender(err)))", "m.answer(pb.Failure(errTaken))"},
 		}},
 
 		// Freezes.
 		{name: "a freeze does not wait for a group", script: true, edits: []edit{
-			{"kv/replica/group_lock.go", "return l.GetMembers()", "return nil"},
+			{"kv/replica.transactions", "return l.GetMembers()", "return nil"},
 		}},
 		{name: "a group passes a freeze where it locks", edits: []edit{
-			{"kv/replica/group.go", "r.checkWrite(t, t.Then, t.Otherwise); err != nil", "$0 && false"},
+			{"kv/replica.readPart", "r.checkWrite(t, t.Then, t.Otherwise); err != nil", "$0 && false"},
 		}},
 		{name: "a group passes a freeze at its home", edits: []edit{
-			{"kv/replica/group.go", "keys.Branch(m.part, v.holds)); err != nil", "$0 && false"},
+			{"kv/replica.commitMember", "keys.Branch(m.part, v.holds)); err != nil", "$0 && false"},
 		}},
 	}...)
 }

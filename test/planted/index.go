@@ -10,21 +10,21 @@ func init() {
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
 		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
-			{"storage/mvcc/incoming.go", "if name == IndexRecord {", "if false {"},
-			{"kv/replica/replica.go", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
+			{"storage/mvcc.addRecord", "if name == IndexRecord {", "if false {"},
+			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
 				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nerr = r.openIndex(index)"},
 		}},
 		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
-			{"kv/replica/rewind.go", "r.indexRewind(at)", ""},
+			{"kv/replica.commitFence", "r.indexRewind(at)", ""},
 		}},
 		{name: "the index is rebuilt while a lock can still commit in its gap", takesPeers: true, edits: []edit{
-			{"kv/replica/index.go", " && end <= r.finalTime()", " && end > 0"},
+			{"kv/replica.mayRebuild", " && end <= r.finalTime()", " && end > 0"},
 		}},
 		{name: "the index keeps the chunks of an abandoned rebuild", edits: []edit{
 			{indexFile, "if !p.begun {", "if false {"},
 		}},
 		{name: "the index counts the other half of a split", edits: []edit{
-			{"storage/mvcc/index_read.go", " && len(around) > 0 && keys.Contains(around[0], s.lastKey)", " && len(around) >= 0"},
+			{"storage/mvcc.Tally", " && len(around) > 0 && keys.Contains(around[0], s.lastKey)", " && len(around) >= 0"},
 		}},
 	}...)
 }

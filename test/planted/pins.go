@@ -4,7 +4,7 @@ func init() {
 	const scenario, thresholds = "TestPinHoldsOnlyItsOwnKeys", "storage/mvcc/thresholds.go"
 	faults = append(faults, []fault{
 		{name: "pins: collection takes a pinned key's history", edits: []edit{
-			{"storage/mvcc/collect.go", "c.cover(min(upTo, c.threshold()))", "c.cover(upTo)"},
+			{"storage/mvcc.Collect", "c.cover(min(upTo, c.threshold()))", "c.cover(upTo)"},
 		}},
 		{name: "pins: a read may reach past the end of a pin", edits: []edit{
 			{thresholds, "if len(parts) == 0 || len(next) > 0 && keys.Below(next, span.GetEnd()) {", "if len(parts) == 0 {"},
@@ -13,22 +13,22 @@ func init() {
 			{thresholds, "max(thresholds[i], t.OfKey(start))", "thresholds[i] + 0*t.OfKey(start)"},
 		}, unit: "TestThresholdsEqualOneForEachKey"},
 		{name: "pins: a pinned deletion reads as never written", edits: []edit{
-			{"storage/mvcc/history.go", "v.At <= h.threshold() {", "v.At <= h.view.Threshold {"},
+			{"storage/mvcc.Copy", "v.At <= h.threshold() {", "v.At <= h.view.Threshold {"},
 		}, unit: "TestAPinHoldsOnlyItsOwnKeys"},
 		{name: "pins: settling skips a version that only a pin shows", edits: []edit{
-			{"storage/mvcc/settle.go", "h.cover(h.threshold())", "h.cover(h.view.Threshold)"},
+			{"storage/mvcc.buried", "h.cover(h.threshold())", "h.cover(h.view.Threshold)"},
 		}, unit: "TestMarkersEqualTheEagerMeaning", unitIn: "storage/query"},
 		{name: "collection's edits outlive a snapshot", unit: "TestEditsAreVoidOnceTheirKeysAreReplaced", edits: []edit{
-			{"storage/mvcc/edits.go", "return keys.Overlap(span, r.view.Span)", "return keys.Overlap(span, r.view.Span) && false"},
+			{"storage/mvcc.Store", "return keys.Overlap(span, r.view.Span)", "return keys.Overlap(span, r.view.Span) && false"},
 		}},
 		{name: "pins: a split loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica/split.go", "right.setPinned(b, r.thresholds())", ""},
+			{"kv/replica.divide", "right.setPinned(b, r.thresholds())", ""},
 		}},
 		{name: "pins: a restart loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica/state.go", "s.pinned = p.Parts", ""},
+			{"kv/replica.decodeState", "s.pinned = p.Parts", ""},
 		}},
 		{name: "pins: a released pin's history stays", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica/threshold.go", "r.collectAgain(from)", "_ = from"},
+			{"kv/replica.applyThresholds", "r.collectAgain(from)", "_ = from"},
 		}},
 	}...)
 }

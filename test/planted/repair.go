@@ -41,7 +41,7 @@ func init() {
 		inPlan("a span delete builds where its deletion is off", "TestASpanDeleteHoldsNothingWhereItsDeletionIsOff", "storage/query/span_deletes.go",
 			"return found && (!s.byKey || s.found[i].Role != pass.Role || pass.Role == chain.Leaves)", "return found && !s.byKey && s.found[i].Role == pass.Role"),
 		fault{name: "repair: an undo looks for later rewinds only before its fence", scenario: "TestAnUndoBringsBackNoHalfAtItsCommit", edits: []edit{
-			{"cluster/repair/plan.go", "return p.readSwitched(ctx, fenced, commit-1, true)", "return nil"},
+			{"cluster/repair.Confirm", "return p.readSwitched(ctx, fenced, commit-1, true)", "return nil"},
 		}},
 
 		// History.
@@ -60,10 +60,10 @@ func init() {
 			{rule, " || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes())", ""},
 		}},
 		fault{name: "repair: a refusal inside lapsed fences is final", unit: "TestLapsedFencesRefuseNothing", edits: []edit{
-			{"cluster/rewind/planning.go", "case err != nil && (trouble{err: err}).final():", "case false:"},
+			{"cluster/rewind.decide", "case err != nil && (trouble{err: err}).final():", "case false:"},
 		}},
 		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
-			{"cluster/rewind/priority.go", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
+			{"cluster/rewind.hasPriority", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
 		}},
 		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "allWrites, p.exceptions.xor(p.told))", "allWrites, nil)"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
@@ -72,7 +72,7 @@ func init() {
 		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
 		inCluster("a split leaves exceptions with the left half", "kv/replica/rewind.go", "if keys.Meet(s.Spans, []*pb.Span{half.desc.Span}) {", "if half != right {"),
 		fault{name: "repair: a crash after a split forgets the last rewind", unit: "TestACrashJustAfterASplitLosesNoState", unitIn: "kv/replica", edits: []edit{
-			{"kv/replica/split.go", "right.saveApplied(b)", "a.Rewound = 0\n\tright.saveApplied(b)\n\ta.Rewound = whole.Rewound"},
+			{"kv/replica.applySplit", "right.saveApplied(b)", "a.Rewound = 0\n\tright.saveApplied(b)\n\ta.Rewound = whole.Rewound"},
 		}},
 		inCluster("a restart loses exceptions", "kv/replica/state.go", "s.staged = append(s.staged, piece)", ""),
 	)

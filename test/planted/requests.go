@@ -3,44 +3,44 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "a request that is delivered twice is served twice", edits: []edit{
-			{"kv/route/replay.go", "case seen&bit != 0:", "case false:"},
+			{"kv/route.admit", "case seen&bit != 0:", "case false:"},
 		}},
 		{name: "a request to change the records never grows too old", edits: []edit{
-			{"kv/route/replay.go", "case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):", "case false:"},
-			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
+			{"kv/route.admit", "case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):", "case false:"},
+			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},
 		}, scenario: "TestLateRequests"},
 		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{
-			{"kv/route/replay.go", "case req.Clock < now-tryLife,", "case req.Clock < now-tryLife && req.GetTxn() == nil,"},
-			{"kv/replica/once.go", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
-			{"kv/replica/recent_rewinds.go", "r.env.rewinds.after(t)", "false"},
+			{"kv/route.admit", "case req.Clock < now-tryLife,", "case req.Clock < now-tryLife && req.GetTxn() == nil,"},
+			{"kv/replica.checkOrder", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
+			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind lands behind it", edits: []edit{
-			{"kv/replica/recent_rewinds.go", "r.env.rewinds.after(t)", "false"},
+			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
-			{"kv/replica/participant.go", "r.checkSinceRewind(asked.Txn)", "nil"},
-			{"kv/replica/group.go", "m.part, r.checkSinceRewind", "m.part, func(*pb.Txn) error { return nil }"},
+			{"kv/replica.prepare", "r.checkSinceRewind(asked.Txn)", "nil"},
+			{"kv/replica.screen", "m.part, r.checkSinceRewind", "m.part, func(*pb.Txn) error { return nil }"},
 		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
-			{"kv/route/origin.go", "case req.Clock > o.Expires:", "case false:"},
+			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},
 		}},
 		{name: "a request for a rewind outlives a listing without it", scenario: "TestRewindThatIsNotOnRecordNeverRuns", edits: []edit{
-			{"cluster/rewind/ticket.go", "tx.Delete(ticket.Key)", "_ = ticket"},
+			{"cluster/rewind.voidTickets", "tx.Delete(ticket.Key)", "_ = ticket"},
 		}},
 		{name: "a request to change a user writes back a record that it read earlier", edits: []edit{
-			{"cluster/meta/users.go", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.Peek(userPrefix + name)\n\tif err != nil {"},
+			{"cluster/meta.editUser", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.Peek(userPrefix + name)\n\tif err != nil {"},
 		}},
 		{name: "a request to change a setting writes back the others as it read them", edits: []edit{
-			{"cluster/meta/window.go", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.window()", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.peekWindow()"},
+			{"cluster/meta.Configure", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.window()", "return db.Once(ctx, nil, func(tx *Tx) error {\n\t\tw, err := tx.peekWindow()"},
 		}},
 		{name: "a request to renew a pin replaces it", edits: []edit{
-			{"cluster/meta/pins.go", "if old == nil {", "if old == nil || ttl >= 0 {"},
+			{"cluster/meta.PutPin", "if old == nil {", "if old == nil || ttl >= 0 {"},
 		}},
 		{name: "no request is relayed", scenario: "TestEachLinkCutInTurn", edits: []edit{
-			{"kv/route/call.go", "r.addressOf(to), to.node != 0 &&", "r.addressOf(to), false &&"},
+			{"kv/route.way", "r.addressOf(to), to.node != 0 &&", "r.addressOf(to), false &&"},
 		}},
 		{name: "a client's requests go to whichever cluster answers first", unit: "TestEndpointsOfAnotherClusterAreOutvoted", edits: []edit{
-			{"kv/route/identify.go", "min(len(seeds)/2+1, enoughVotes)", "1"},
+			{"kv/route.pollEndpoints", "min(len(seeds)/2+1, enoughVotes)", "1"},
 		}},
 	}...)
 }

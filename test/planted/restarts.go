@@ -9,7 +9,7 @@ const (
 )
 
 var (
-	noRelay        = []edit{{"replication/consensus/relay.go", "case g.Led() || !g.recall.admitted:", "case true:"}}
+	noRelay        = []edit{{"replication/consensus.tickRelay", "case g.Led() || !g.recall.admitted:", "case true:"}}
 	learnerIgnored = []edit{{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"}}
 )
 
@@ -17,10 +17,10 @@ var (
 func excusing(condition string) []edit {
 	return []edit{
 		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
-		{"replication/consensus/group.go", "\tTrust *pb.Trust", "$0\nExcused func(uint32) bool"},
-		{"kv/store/store.go", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
-		{"kv/store/store.go", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
-		{"cluster/node/member.go", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
+		{"replication/consensus.Env", "\tTrust *pb.Trust", "$0\nExcused func(uint32) bool"},
+		{"kv/store.newEnv", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
+		{"kv/store.Config", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
+		{"cluster/node.open", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
 		{"cluster/node/known.go", "// sameNodes tells", "func (m *member) excused(id uint32) bool {\n" +
 			"nodes := m.known.Load().Nodes\nn := meta.FindNode(nodes, id)\nreturn n != nil && " + condition + "\n}\n$0"},
 	}
@@ -36,14 +36,14 @@ func init() {
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
 			"slices.ContainsFunc(nodes, func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision })")},
 		{name: "restart: a new node at an address makes the old one lost", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
-			{"cluster/meta/nodes.go", "id = nodes[len(nodes)-1].Id + 1",
+			{"cluster/meta.Register", "id = nodes[len(nodes)-1].Id + 1",
 				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.PutMessage(nodeKey(n.Id), n) } }\n$0"},
 		}},
 		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{
 			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
 		}},
 		{name: "restart: a half that comes by snapshot recalls", scenario: "TestFollowerThatMissedASplitBesideADeadNode", takesPeers: true, edits: []edit{
-			{"kv/replica/split.go", "c.Right.Members = r.bornNow()", ""},
+			{"kv/replica.split", "c.Right.Members = r.bornNow()", ""},
 		}},
 		{name: "restart: a clean stop leaves no token", scenario: "TestCleanRestartsBesideADeadNode", edits: []edit{
 			{lifetimeFile, "s.cleanStop = stop", ""},
@@ -51,10 +51,10 @@ func init() {
 
 		// Birth and recall.
 		{name: "restart: voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-			{"replication/consensus/group.go", "member.Born == env.Leases.Life()", "true"},
+			{"replication/consensus.New", "member.Born == env.Leases.Life()", "true"},
 		}},
 		{name: "restart: a birth admits every life", scenario: "TestOldDiskOfAHalf", edits: []edit{
-			{"replication/consensus/group.go", "member.Born == env.Leases.Life()", "member.Born != 0"},
+			{"replication/consensus.New", "member.Born == env.Leases.Life()", "member.Born != 0"},
 		}},
 		{name: "restart: asking only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
 			{recallFile, "len(g.unheard()) == 0)", "len(r.answers) > 0)"},
@@ -63,17 +63,17 @@ func init() {
 			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 2)"},
 		}},
 		{name: "restart: voting below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
-			{"replication/consensus/election.go", " && !last.before(g.floor())", ""},
+			{"replication/consensus.mayElect", " && !last.before(g.floor())", ""},
 		}},
 		{name: "restart: leaving a learner's log out of the floor", unit: "TestLearnersLogCountsTowardsTheFloor", edits: learnerIgnored},
 		{name: "restart: voting in the term of admission", unit: "TestToken", edits: []edit{
-			{"replication/consensus/election.go", " || binding && m.Term <= g.recall.term", ""},
+			{"replication/consensus.mayVote", " || binding && m.Term <= g.recall.term", ""},
 		}},
 		{name: "restart: reading the log for every question", unit: "TestWaitingReplicaReadsItsLogOnce", edits: []edit{
-			{"replication/consensus/changes.go", "err != nil || term != c.scanned.term {", "err != nil || term >= 0 {"},
+			{"replication/consensus.after", "err != nil || term != c.scanned.term {", "err != nil || term >= 0 {"},
 		}},
 		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", takesPeers: true, edits: []edit{
-			{"kv/replica/move.go", ", r.group.Stuck() == m.add:", ":"},
+			{"kv/replica.advanceAdd", ", r.group.Stuck() == m.add:", ":"},
 		}},
 
 		// Promotions.
@@ -101,33 +101,33 @@ func init() {
 			{tokensFile, " && me.Born == t.stop.Life", ""},
 		}},
 		{name: "restart: promoting a demoted member", unit: "TestDemotedMemberIsNotPromotedEvenInAHalf", takesPeers: true, edits: []edit{
-			{"kv/replica/move.go", "case member.Born == 0, ", "case "},
+			{"kv/replica.advanceAdd", "case member.Born == 0, ", "case "},
 		}},
 		{name: "restart: a half has no token", scenario: "TestCleanRestartInTheMiddleOfASplit", takesPeers: true, edits: []edit{
 			{tokensFile, "stopped = whole", "_ = whole"},
 		}},
 		{name: "restart: stopping before a missing half has come", scenario: "TestStopWaitsForAMissingHalf", edits: []edit{
-			{"kv/store/control.go", "s.awaitsHalves()", "false"},
+			{"kv/store.Drain", "s.awaitsHalves()", "false"},
 		}},
 
 		// Copies from when a range had one voter.
 		{name: "restart: a sole voter passes over its --join", scenario: "TestCopyFromOneNodeStartsFirst", edits: []edit{
-			{"cluster/node/strangers.go", "len(addresses) == 0 && !unmet", "!unmet"},
+			{"cluster/node.accountForOthers", "len(addresses) == 0 && !unmet", "!unmet"},
 		}},
 		{name: "restart: a sole voter asks for no news", unit: "TestSoleVoterAsksForNewsOfLaterNodes", edits: []edit{
-			{"cluster/node/strangers.go", "len(addresses) == 0 && !unmet", "len(addresses) == 0 && (unmet || true)"},
+			{"cluster/node.accountForOthers", "len(addresses) == 0 && !unmet", "len(addresses) == 0 && (unmet || true)"},
 		}},
 		{name: "restart: a sole voter keeps what it wrote alone", scenario: "TestCopyThatRanAloneIsRebuilt", edits: []edit{
-			{"replication/consensus/sole.go", "return !g.hasOtherVoter(g.desc) &&", "return false &&"},
+			{"replication/consensus.sole", "return !g.hasOtherVoter(g.desc) &&", "return false &&"},
 		}},
 
 		// Knowing when the next node may stop.
 		{name: "restart: a voter counts as soon as its node is up", scenario: "TestHealthyOnlyOnceARestoredNodeHasEveryRange", edits: []edit{
-			{"replication/consensus/leader.go", "if f.voter && (f.peer.Backs", "if false && (f.peer.Backs"},
+			{"replication/consensus.Behind", "if f.voter && (f.peer.Backs", "if false && (f.peer.Backs"},
 		}},
 
 		{name: "restart: any replica's word ends a decommission", scenario: "TestAncientReplicaEndsNoDecommission", edits: []edit{
-			{"cluster/control/duties.go", "l.picture.vouched[state.Route.Range.Id]", "state.Route.Range.Id != 0"},
+			{"cluster/control.layout", "l.picture.vouched[state.Route.Range.Id]", "state.Route.Range.Id != 0"},
 		}},
 
 		// Trust.
@@ -139,7 +139,7 @@ func init() {
 			{lifetimeFile, "s.env.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
 		}},
 		{name: "restart: committing what the leader has not synced", scenario: "TestNothingIsCommittedBeforeTheLeaderHasSyncedIt", edits: []edit{
-			{"replication/consensus/ready.go", "g.announced(m.GetCommit())", "m.GetCommit()"},
+			{"replication/consensus.send", "g.announced(m.GetCommit())", "m.GetCommit()"},
 		}},
 		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneLife", edits: []edit{
 			{lifetimeFile, "case word.GetLife() != s.boot:", "case false:"},
@@ -147,15 +147,15 @@ func init() {
 
 		// Addresses.
 		{name: "restart: two moves under one revision", edits: []edit{
-			{"cluster/node/peers.go", "max(self.Revision+1, uint32(r.rt.Wall().Unix()))", "self.Revision+1"},
-			{"cluster/node/peers.go", "\tr.save()", ""},
-			{"cluster/node/peers.go", "news[i].Revision++", ""},
+			{"cluster/node.claimAddress", "max(self.Revision+1, uint32(r.rt.Wall().Unix()))", "self.Revision+1"},
+			{"cluster/node.claimAddress", "\tr.save()", ""},
+			{"cluster/node.hear", "news[i].Revision++", ""},
 		}},
 		{name: "restart: carrying on after a copy has run", scenario: "TestCopyRunsWhileTheOriginalIsPaused", edits: append([]edit{
-			{"cluster/node/peers.go", "if self.Revision != r.revision {", "if false {"},
+			{"cluster/node.claimAddress", "if self.Revision != r.revision {", "if false {"},
 		}, anyLife...)}, // the order of lives would notice too
 		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
-			{"cluster/placement/planner.go", "return n.StandIn && ", "return false && "},
+			{"cluster/placement.secondStandIn", "return n.StandIn && ", "return false && "},
 		}},
 	}...)
 }

@@ -4,10 +4,10 @@ func init() {
 	const file = "replication/slow/slow.go"
 	faults = append(faults, []fault{
 		{name: "slow: a slow node keeps its leaderships", scenario: "TestSlowNodeGivesUpItsLeaderships", edits: []edit{
-			{"kv/store/health.go", `why != "" {`, "false {"},
+			{"kv/store.checkHealth", `why != "" {`, "false {"},
 		}},
 		{name: "slow: its handovers get no more time", scenario: "TestSlowNodeGivesUpItsLeaderships", edits: []edit{
-			{"kv/replica/move.go", "limit = reluctantLimit", "_ = reluctantLimit"},
+			{"kv/replica.advanceHandover", "limit = reluctantLimit", "_ = reluctantLimit"},
 		}},
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},

@@ -3,28 +3,28 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "a call on a connection that failed is said not to have arrived", unit: "TestFailuresSayWhetherTheRequestMayHaveArrived", edits: []edit{
-			{"transport/peer.go", "if p.up {\n\t\tfailure =", "if false {\n\t\tfailure ="},
+			{"transport.disconnect", "if p.up {\n\t\tfailure =", "if false {\n\t\tfailure ="},
 		}},
 		{name: "a call that was said not to have arrived goes when its connection comes up", unit: "TestCallThatWasNotDeliveredNeverIs", edits: []edit{
-			{"transport/peer.go", "\t\tc.drop()\n", ""},
+			{"transport.tick", "\t\tc.drop()\n", ""},
 		}},
 		{name: "a long request that found no memory may be served as a copy", unit: "TestTheCopyOfATryThatFoundNoMemoryIsNotServed", unitIn: "serve/server", edits: []edit{
-			{"transport/peer.go", "Serial: req.Serial, ", ""},
+			{"transport.requestTransfer", "Serial: req.Serial, ", ""},
 		}},
 		{name: "a client may send what only peers may", unit: "TestEachRoleRefusesWhoItShould", edits: []edit{
-			{"serve/server/native.go", "handle = auth.FromClient(handle)", "_ = auth.FromClient"},
+			{"serve/server.admitNative", "handle = auth.FromClient(handle)", "_ = auth.FromClient"},
 		}},
 		{name: "a user may open a connection as a node", unit: "TestEachRoleRefusesWhoItShould", edits: []edit{
-			{"serve/server/native.go", "audience := nodes", "audience := users"},
+			{"serve/server.admitNative", "audience := nodes", "audience := users"},
 		}},
 		{name: "a range's short message passes its long one", unit: "TestEveryRangeKeepsItsOrderAtEverySize", edits: []edit{
-			{"transport/link.go", "bareSize+bytes > maxFrame || l.conn.holdsOrder(order)", "bareSize+bytes > maxFrame"},
+			{"transport.sendLong", "bareSize+bytes > maxFrame || l.conn.holdsOrder(order)", "bareSize+bytes > maxFrame"},
 		}},
 		{name: "a packet that waited for its turn looks late", unit: "TestPacketIsDatedByWhenItLeaves", edits: []edit{
-			{"transport/link.go", "packet.Sent += int64(waited)", "_ = waited"},
+			{"transport.decode", "packet.Sent += int64(waited)", "_ = waited"},
 		}},
 		{name: "chunks need no credit", unit: "TestShortMessagesPassLongOnes", edits: []edit{
-			{"transport/window.go", "w.inFlight > 0 && w.inFlight+bytes > w.size", "false"},
+			{"transport.take", "w.inFlight > 0 && w.inFlight+bytes > w.size", "false"},
 		}},
 	}...)
 }
