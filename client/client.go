@@ -129,7 +129,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}
-	c.router = route.New(route.Config{Runtime: rt, Network: withVersions(network), Seeds: c.endpoints, Timeout: c.timeout})
+	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout})
 	c.router.Directory().SetCluster(opts.Cluster)
 	return c
 }

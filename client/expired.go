@@ -50,7 +50,7 @@ func (p *Preview) findExpired(ctx context.Context, policy *pb.Policy, edges []ed
 		if after <= began {
 			after = 1
 		}
-		if policy.ClusterVersion() < pb.Version3 || slices.ContainsFunc(edges, func(e edge) bool { return p.countHeld(ctx, e.spans, after, min(upTo, e.at)) != nil }) {
+		if slices.ContainsFunc(edges, func(e edge) bool { return p.countHeld(ctx, e.spans, after, min(upTo, e.at)) != nil }) {
 			p.expired.unsearched = upTo
 			return
 		}

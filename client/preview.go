@@ -90,9 +90,6 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 
 // askPreview waits for as long as the node is at work. Past the timeout, it ends when the node gives up on a range.
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
-	if err := c.fitRewind(ctx, &pb.StartRewind{Filter: question.Rule.GetFilter()}); err != nil {
-		return nil, err
-	}
 	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
 		if !resp.GetPreview().GetWorking() {
@@ -149,7 +146,7 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 
 // Confirmed returns Plan for someone who has read the preview and agrees to it. A rewind without a filter is then refused if
 // another rewind changes its spans first, or if by its commit it would discard more than twice the writes that the preview
-// does. If the preview has warned of StillWriting, it may discard 100 more. The bound needs cluster version 3.
+// does. If the preview has warned of StillWriting, it may discard 100 more.
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {

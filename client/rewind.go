@@ -183,9 +183,6 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 }
 
 func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
-	if err := c.fitRewind(ctx, start); err != nil {
-		return Rewind{}, err
-	}
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
 	if len(start.Token) == 0 {

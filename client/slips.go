@@ -179,11 +179,11 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	inForce, searched := policy.GetPolicy().ClusterVersion() >= pb.Version3, p.To
+	searched := p.To
 	if p.givenTo {
 		err = p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
-			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To, inForce)
+			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To)
 			return err
 		})
 	}
@@ -194,7 +194,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 			continue
 		}
 		var n uint64
-		if n, _, err = p.chosenBetween(ctx, part, Timestamp(pin.At), searched, inForce); errors.Is(err, ErrTooOld) { // it has been released
+		if n, _, err = p.chosenBetween(ctx, part, Timestamp(pin.At), searched); errors.Is(err, ErrTooOld) { // it has been released
 			err = nil
 			continue
 		}
@@ -208,11 +208,11 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	return err
 }
 
-// chosenBetween counts the chosen writes after from and up to a time. With inForce, it leaves out those that rewinds have taken back since.
-func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp, inForce bool) (uint64, Timestamp, error) {
+// chosenBetween counts the chosen writes after from and up to a time. It leaves out those that rewinds have taken back since.
+func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp) (uint64, Timestamp, error) {
 	q := query{spans: spansOf(spans), at: upTo}
 	n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
-	if err != nil || first == 0 || !inForce {
+	if err != nil || first == 0 {
 		return n, first, err
 	}
 	earlier := p.meant.Rule.Filter.CloneVT()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -73,7 +71,7 @@ func hashOf(token string) []byte {
 // To change a part of a user, call Grant, Revoke or SetToken.
 func (c *Client) PutUser(ctx context.Context, u User, token string) error {
 	user := &pb.User{Name: u.Name, Grants: each(u.Grants, Grant.wire), TokenHash: hashOf(token)}
-	_, err := c.askChange(ctx, &pb.Request{Op: &pb.Request_PutUser{PutUser: &pb.PutUser{User: user}}})
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PutUser{PutUser: &pb.PutUser{User: user}}})
 	return err
 }
 
@@ -108,43 +106,14 @@ func (c *Client) Revoke(ctx context.Context, name string, grants ...Grant) (User
 }
 
 func (c *Client) changeUser(ctx context.Context, change *pb.ChangeUser) (User, error) {
-	resp, err := c.askChange(ctx, &pb.Request{Op: &pb.Request_ChangeUser{ChangeUser: change}})
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ChangeUser{ChangeUser: change}})
 	return userOf(resp.GetUser()), err
 }
 
 // DropUser removes a user.
 func (c *Client) DropUser(ctx context.Context, name string) error {
-	_, err := c.askChange(ctx, &pb.Request{Op: &pb.Request_DropUser{DropUser: &pb.DropUser{Name: name}}})
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_DropUser{DropUser: &pb.DropUser{Name: name}}})
 	return err
-}
-
-// askChange changes a user. A node of the second release, whose answer has no cluster version, says that a right is
-// gone without the word of the nodes that are down. A node that is up has reported since, and so has heard.
-func (c *Client) askChange(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	revokes := req.MayRevoke()
-	resp, err := c.ask(ctx, req)
-	if err != nil || !revokes || resp.ClusterVersion != 0 {
-		return resp, err
-	}
-	const unconfirmed = "the change is recorded, but may not be in force on every node yet: %v"
-	status, err := c.Status(ctx)
-	if err != nil {
-		return nil, errorf(ErrUnknownOutcome, unconfirmed, err)
-	}
-	if status.MayBeStale() {
-		return nil, errorf(ErrUnknownOutcome, unconfirmed, "the meta range does not answer")
-	}
-	var silent []string
-	for _, n := range status.Nodes {
-		down := func(p Problem) bool { return p.Kind == "node_down" && p.Node == n.ID }
-		if n.State != Lost && n.State != Removed && (!n.Live || slices.ContainsFunc(status.Problems, down)) {
-			silent = append(silent, fmt.Sprintf("node %d (%s)", n.ID, n.Address))
-		}
-	}
-	if len(silent) > 0 {
-		return nil, errorf(ErrUnknownOutcome, unconfirmed, strings.Join(silent, ", ")+" may go by the old rights until back in touch, or stopped")
-	}
-	return resp, nil
 }
 
 // Users lists the users.
@@ -159,7 +128,7 @@ type Reach struct {
 	Write, Rewind []Span
 }
 
-// Reach returns that of the client's own user. It is zero if there are no logins, or a node of the second release answers.
+// Reach returns that of the client's own user. It is zero if there are no logins.
 func (c *Client) Reach(ctx context.Context) (Reach, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
 	reach := resp.GetPolicy().GetReach()

@@ -11,28 +11,42 @@ import (
 )
 
 // Preface is the first that a Pool sends, inside TLS if there is any. A line end and a greeting follow it.
-// So an HTTP server, which is what the first release takes the connection for, refuses it at once.
+// So an HTTP server, which is what release 0.1.0 takes the connection for, refuses it at once.
 const Preface, prefaceEnd = "EBB", "\r\n"
 
 // maxGreeting bounds what a stranger can have a node read.
 const maxGreeting = 16 << 10
 
-// UpgradeAdvice is for whoever finds the first release at the other end.
-const UpgradeAdvice = "stop every node, upgrade them all, and rebuild Go programs"
+// UpgradeAdvice is for whoever finds too old a build at the other end.
+const UpgradeAdvice = "upgrade the older: rebuild a Go program, and for a node stop every node and start them all with the newer build"
 
 var errOtherBuild = errors.New("the two builds of Ebb cannot work together")
 
+// statedVersions returns the cluster versions that this build states on a connection, at either end of it. Each end
+// refuses the other unless their versions meet. This build opens the folders of every version, but it states fewer,
+// so that older builds refuse it just as it refuses them.
+//
+// The clients' protocol has only been added to since version 3. But nodes without version 4 order writes in another way,
+// and beside this build could stamp a write before one that was already acknowledged.
+func statedVersions(role pb.Greeting_Role) *pb.Versions {
+	versions := &pb.Versions{Oldest: pb.Version4, Newest: pb.BuildVersions().Newest}
+	if role == pb.Greeting_CLIENT {
+		versions.Oldest = pb.Version3
+	}
+	return versions
+}
+
 // checkVersions judges the versions of the other end, which the error calls who.
-func checkVersions(theirs *pb.Versions, who string) error {
-	if own := pb.BuildVersions(); !theirs.Meets(own) {
-		return fmt.Errorf("%w: the %s has cluster versions %s, and the other %s; upgrade the older", errOtherBuild, who, theirs.Format(), own.Format())
+func checkVersions(own, theirs *pb.Versions, who string) error {
+	if !theirs.Meets(own) {
+		return fmt.Errorf("%w: the %s has cluster versions %s, and the other %s; %s", errOtherBuild, who, theirs.Format(), own.Format(), UpgradeAdvice)
 	}
 	return nil
 }
 
 // greet is the dialler's part of the handshake. A node's refusal is a *pb.Error.
 func greet(stream io.ReadWriter, greeting *pb.Greeting) error {
-	greeting.Versions = pb.BuildVersions()
+	greeting.Versions = statedVersions(greeting.Role)
 	if err := writeFrame(stream, Preface+prefaceEnd, kindGreeting, greeting); err != nil {
 		return err
 	}
@@ -40,7 +54,7 @@ func greet(stream io.ReadWriter, greeting *pb.Greeting) error {
 	if err := readFrame(stream, kindWelcome, welcome); err != nil {
 		return err
 	}
-	if err := checkVersions(welcome.Versions, "node"); err != nil {
+	if err := checkVersions(greeting.Versions, welcome.Versions, "node"); err != nil {
 		return err
 	} else if welcome.Refusal != nil {
 		return welcome.Refusal
@@ -75,13 +89,14 @@ func welcome(stream io.ReadWriter, admit func(*pb.Greeting) error) error {
 	}
 	greeting := new(pb.Greeting)
 	err := readFrame(stream, kindGreeting, greeting)
+	own := statedVersions(greeting.Role)
 	if err == nil {
-		err = checkVersions(greeting.Versions, "caller")
+		err = checkVersions(own, greeting.Versions, "caller")
 	}
 	if err == nil {
 		err = admit(greeting)
 	}
-	answer := &pb.Welcome{Versions: pb.BuildVersions()}
+	answer := &pb.Welcome{Versions: own}
 	if err != nil {
 		answer.Refusal = pb.AsError(err)
 	}
@@ -101,7 +116,7 @@ func readFrame(r io.Reader, want kind, body message) error {
 		return err
 	}
 	if bytes.Equal(header, []byte("HTTP")) {
-		return fmt.Errorf("%w: the node has the first release, or is some other server; %s", errOtherBuild, UpgradeAdvice)
+		return fmt.Errorf("%w: the node has release 0.1.0, or is some other server; %s", errOtherBuild, UpgradeAdvice)
 	}
 	k, size := readHeader(header)
 	if k != want || size > maxGreeting {

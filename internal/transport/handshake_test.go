@@ -16,9 +16,13 @@ func TestGreetingsThatAreRefused(t *testing.T) {
 	_, address := serve(t, plenty, Caller{})
 	newest := pb.BuildVersions().Newest
 	for greeting, want := range map[*pb.Greeting]string{
-		{Versions: pb.BuildVersions()}:                                   "",
-		{Versions: &pb.Versions{Oldest: newest, Newest: newest + 1}}:     "",
-		{Versions: &pb.Versions{Oldest: newest + 1, Newest: newest + 2}}: "upgrade the older",
+		{Versions: pb.BuildVersions()}:                                              "",
+		{Versions: &pb.Versions{Oldest: newest, Newest: newest + 1}}:                "",
+		{Versions: &pb.Versions{Oldest: newest + 1, Newest: newest + 2}}:            "upgrade the older",
+		{Versions: &pb.Versions{Oldest: 1, Newest: 2}}:                              "upgrade the older",
+		{Versions: &pb.Versions{Oldest: 1, Newest: 3}}:                              "",
+		{Versions: &pb.Versions{Oldest: 1, Newest: 3}, Role: pb.Greeting_PEER}:      "upgrade the older",
+		{Versions: &pb.Versions{Oldest: 1, Newest: 3}, Role: pb.Greeting_NEIGHBOUR}: "upgrade the older",
 		{}:                                       "upgrade the older",
 		{Versions: pb.BuildVersions(), Role: 99}: "does not know the role",
 		{Versions: pb.BuildVersions(), Token: strings.Repeat("x", maxGreeting)}: "broke the protocol",
@@ -47,7 +51,7 @@ func TestNodesOfOtherBuildsAreNamed(t *testing.T) {
 			defer conn.Close()
 		}
 	}()
-	for l, want := range map[net.Listener]string{first: "the node has the first release", later: "the node has cluster versions 99 to 99"} {
+	for l, want := range map[net.Listener]string{first: "the node has release 0.1.0", later: "the node has cluster versions 99 to 99"} {
 		if err := do(newPool(t), l.Addr().String(), get([]byte("k"))).Error; err.GetCode() != pb.Code_INVALID || !strings.Contains(err.Message, want) {
 			t.Errorf("got %v, want %q", err, want)
 		}

@@ -109,8 +109,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	if greeting.Role == pb.Greeting_NEIGHBOUR {
 		c = s.acceptLink(caller, greeting).conn
 	} else {
-		session := newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER)
-		session.patient, c = !session.node && greeting.Versions.GetNewest() >= pb.Version3, session.conn
+		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

@@ -14,8 +14,6 @@ type session struct {
 	memory *Memory
 	caller Caller
 	node   bool
-	// patient says that the caller waits for as long as answers keep arriving, and declines those that it no longer wants.
-	patient bool
 }
 
 func newSession(memory *Memory, caller Caller, node bool) *session {
@@ -123,7 +121,8 @@ func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 	s.caller.Handle(req, done)
 }
 
-// answer queues a response. A long one is given up once its caller surely has, if that has a timeout.
+// answer queues a response. A long one to a node is given up once that node surely has, if it has a timeout.
+// A client waits for as long as answers keep arriving, and declines those that it no longer wants.
 //
 // If there is no memory, or the caller is not taking its responses, a read's larger answer is dropped for a refusal.
 // Any other may report a write, and is kept.
@@ -147,7 +146,7 @@ func (s *session) answer(resp *pb.Response, read bool, timeoutMs uint32) {
 	} else {
 		t = transferOf(resp, size)
 	}
-	if t.Id = resp.Id; timeoutMs > 0 && !s.patient {
+	if t.Id = resp.Id; timeoutMs > 0 && s.node {
 		t.expires = now() + time.Duration(timeoutMs)*time.Millisecond
 	}
 	c.mu.Lock()

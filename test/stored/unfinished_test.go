@@ -70,8 +70,8 @@ func TestUnfinishedWorkOpensWhole(t *testing.T) {
 			t.Errorf("opening changed the tables from %q to %q", tables, now)
 		}
 
-		// The first release reads this byte before it touches anything, and refuses all but 1.
-		if identity := must(os.ReadFile(filepath.Join(dir, "n0", "identity")))(t); identity[4] != 2 {
+		// Every release reads this byte before it touches anything, and the earlier ones refuse all above 2.
+		if identity := must(os.ReadFile(filepath.Join(dir, "n0", "identity")))(t); identity[4] != 3 {
 			t.Errorf("the folder is stamped %d", identity[4])
 		}
 

@@ -1,4 +1,4 @@
-// Package upgrade runs nodes and commands of the last release beside those of this build.
+// Package upgrade takes clusters of real processes from each release to this build, and from this build to a pretended next one.
 //
-// It builds that release from the repository's history.
+// It builds the releases from the repository's history, each with one of the Go programs in testdata.
 package upgrade

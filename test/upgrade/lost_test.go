@@ -2,85 +2,41 @@ package upgrade
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
+	"github.com/ebbkv/ebb/client"
 )
 
-// A node of the last release gives up any node that does not answer. The command knows only such a node's address.
-func TestOnlyAnUpgradedNodeJudgesALoss(t *testing.T) {
-	cluster, programs := startReleasedNodes(t, 5)
-	ebb, addresses := programs[1], cluster.Endpoints()
-	ebb.endpoints = addresses[:1]
-	refused := func(node int, words string) {
-		t.Helper()
-		if out, err := ebb.command("nodes", "lost", addresses[node], "--yes").CombinedOutput(); err == nil || !strings.Contains(string(out), words) {
-			t.Fatalf("giving up node %d: %v: %s", node, err, out)
-		}
-	}
-	cluster.Kill(4)
-	refused(4, "upgrade one node")
-	check(t, cluster.Restart(4))
-	ebb.awaitHealth(false)
-
-	for i := 1; i <= 3; i++ {
-		cluster.Kill(i)
-	}
-	time.Sleep(3 * time.Second)
-	for i := 1; i <= 3; i++ {
-		refused(i, "start the nodes that are down")
-	}
-	for i := 1; i <= 3; i++ {
-		check(t, cluster.Restart(i))
-	}
-	ebb.awaitHealth(false)
-	cluster.Kill(1)
-	ebb.run("nodes", "lost", addresses[1], "--yes")
+func TestAbandonedRangesPassTheCheckAfterAnUpgrade(t *testing.T) {
+	s := startRelease(t, release2, 5)
+	s.upgradeWithoutTheLastRange()
+	s.next.awaitHealth(newest)
 }
 
-// The record of abandoned keys needs cluster version 3, and the upgrade waits for the check before each restart.
-func TestAbandonedRangesFailTheCheckUntilTheUpgradeEnds(t *testing.T) {
-	cluster, programs := startReleasedNodes(t, 5)
-	ebb, addresses := programs[1], cluster.Endpoints()
-	upgrade := func(i int) {
-		cluster.Terminate(i)
-		check(t, cluster.Restart(i))
-		check(t, cluster.AwaitReady(t.Context(), i))
+// upgradeWithoutTheLastRange loses two of that range's three disks in the full stop, and gives their nodes up.
+func (s *site) upgradeWithoutTheLastRange() *client.Client {
+	var last struct{ Voters []uint32 }
+	for line := range strings.Lines(s.old.run("ranges", "--json")) {
+		check(s.t, json.Unmarshal([]byte(line), &last))
 	}
-	ebb.awaitHealth(false)
-	upgrade(0)
-	ebb.awaitHealth(false)
-	var first struct{ Voters []int }
-	check(t, json.NewDecoder(strings.NewReader(ebb.run("ranges", "--json"))).Decode(&first))
-	var dead, old []int
-	for line := range strings.Lines(ebb.run("nodes", "--json")) {
+	gone := last.Voters[:2]
+	var dead []int
+	for line := range strings.Lines(s.old.run("nodes", "--json")) {
 		var node struct {
-			ID      int
+			ID      uint32
 			Address string
 		}
-		check(t, json.Unmarshal([]byte(line), &node))
-		switch i := slices.Index(addresses, node.Address); {
-		case i == 0:
-		case len(dead) < 2 && slices.Contains(first.Voters, node.ID):
-			dead = append(dead, i)
-		default:
-			old = append(old, i)
+		if check(s.t, json.Unmarshal([]byte(line), &node)); slices.Contains(gone, node.ID) {
+			dead = append(dead, slices.Index(s.Endpoints(), node.Address))
+			s.Kill(dead[len(dead)-1])
 		}
 	}
-	for _, i := range dead {
-		cluster.Kill(i)
-	}
-	time.Sleep(3 * time.Second)
-	for _, i := range dead {
-		ebb.run("nodes", "lost", addresses[i], "--yes", "--abandon-ranges")
-	}
-	knownbug.Shows(t, `range unavailable .* has 1 of 3 replicas up`, ebb.checkWithin(10*time.Second, false))
+	s.upgrade(dead...)
 
-	for _, i := range old {
-		upgrade(i)
-	}
-	ebb.awaitHealth(true)
+	c, ctx := s.client(), s.t.Context()
+	s.trustUntil(func() error { return errors.Join(c.AbandonNode(ctx, gone[0]), c.AbandonNode(ctx, gone[1])) })
+	return c
 }

@@ -5,21 +5,18 @@ import (
 	"time"
 )
 
-// The pin and the rewind are both the last release's, so neither tells the pin to keep the transaction.
+// The pin and the rewind are both release 0.2.0's, so neither tells the pin to keep the transaction.
 func TestAnOldPinKeepsItsUndoAfterTheUpgrade(t *testing.T) {
-	cluster, programs := startReleased(t)
-	old, current := programs[0], programs[1]
+	s := startRelease(t, release2, nodes)
+	old, current := s.old, s.next
 	old.run("put", "b/x", "1")
 	before := old.run("now")
 	old.run("txn", "put", "a/invoice", "30", "put", "a/account", "30")
 	old.run("put", "a/account", "31")
 	old.run("pin", "add", "incident", "--prefix", "a/", "--at", old.run("now"))
 	old.run("rewind", "--key", "a/invoice", "--to", before, "--yes")
-	for i := range nodes {
-		cluster.Terminate(i)
-		check(t, cluster.Restart(i))
-		current.awaitHealth(i == nodes-1)
-	}
+	s.upgrade()
+	current.awaitHealth(newest)
 	current.run("put", "b/x", "2")
 	current.run("rewind", "--prefix", "b/", "--to", before, "--yes")
 	current.run("retention", "3s", "--yes")

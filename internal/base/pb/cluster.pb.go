@@ -605,7 +605,7 @@ type Policy struct {
 	Stale bool `protobuf:"varint,15,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The set of keys whose ranges can never serve again. It came with cluster version 3.
 	Abandoned []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	// Only in an answer to a user, and never from the second release.
+	// Only in an answer to a user.
 	Reach         *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1519,7 +1519,7 @@ type SetNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	State Node_State             `protobuf:"varint,2,opt,name=state,proto3,enum=ebb.v1.Node_State" json:"state,omitempty"`
-	// Declare the node lost even if users' ranges can then never serve again. The second release refuses this field.
+	// Declare the node lost even if users' ranges can then never serve again.
 	AbandonRanges bool `protobuf:"varint,3,opt,name=abandon_ranges,json=abandonRanges,proto3" json:"abandon_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

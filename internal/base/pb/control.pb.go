@@ -23,7 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The other steps need Version3.
 type Bootstrap_Step int32
 
 const (
@@ -1299,7 +1298,7 @@ func (x *Control_Survey) GetEveryReplica() bool {
 type Control_Publish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless this is set, a user may have lost a right. Each node must then confirm, or be known to refuse every user
-	// until it has heard. The second release never sets it.
+	// until it has heard.
 	KeepsRights   bool `protobuf:"varint,2,opt,name=keeps_rights,json=keepsRights,proto3" json:"keeps_rights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

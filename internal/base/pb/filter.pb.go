@@ -35,7 +35,7 @@ type Filter struct {
 	Users []string `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	// The write committed at or before this timestamp.
 	Until int64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
-	// If set, only the one transaction with this chain.Write.Txn, which committed at until. It needs cluster version 3.
+	// If set, only the one transaction with this chain.Write.Txn, which committed at until.
 	// Only a chain can test it. Whatever tests less just reads more.
 	Transaction   uint64 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields

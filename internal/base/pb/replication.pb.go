@@ -168,7 +168,7 @@ type Packet struct {
 	Epoch    uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Asks for a packet in return, at once.
 	Ping bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
-	// The sender's wall clock has left cluster time, and it has yet to ask the others. Builds before Version3 pass over it.
+	// The sender's wall clock has left cluster time, and it has yet to ask the others.
 	Astray        bool `protobuf:"varint,15,opt,name=astray,proto3" json:"astray,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,7 +341,7 @@ type Heartbeat struct {
 	// Some neighbour has taken the sender's life for the highest.
 	Adopted bool  `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	Pace    *Pace `protobuf:"bytes,44,opt,name=pace,proto3" json:"pace,omitempty"`
-	// How long the work of the sender's replicas waits in its queues, in nanoseconds. Builds before Version3 pass over it.
+	// How long the work of the sender's replicas waits in its queues, in nanoseconds.
 	Lag           int64 `protobuf:"varint,45,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -56,7 +56,7 @@ func (l *leader) noteAbandoned() {
 
 // doubtsAbandoned reports whether a census could be complete, and might change the record.
 func (l *leader) doubtsAbandoned(records *meta.Snapshot) bool {
-	if records.Policy.ClusterVersion() < pb.Version3 || !slices.ContainsFunc(records.Nodes, func(n *pb.Node) bool { return n.State == pb.Node_LOST }) {
+	if !slices.ContainsFunc(records.Nodes, func(n *pb.Node) bool { return n.State == pb.Node_LOST }) {
 		return false
 	}
 	l.mu.Lock()

@@ -1,6 +1,6 @@
 package control
 
-// widenPins widens the large pins of the second release, which its nodes may store until they are upgraded.
+// widenPins widens the large pins that release 0.2.0 stored.
 // If the records cannot be read, such pins may be why.
 func (l *leader) widenPins() {
 	if records, err := l.recent(); err == nil && !records.HasLargePins() {

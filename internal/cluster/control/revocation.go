@@ -67,8 +67,7 @@ func (l *leader) revoke(ctx context.Context) error {
 	if len(silent) == 0 {
 		return err
 	}
-	// A build from before Version3 has no lease.
-	if len(silent) > MaySilent(records.Nodes) || records.Policy.ClusterVersion() < pb.Version3 {
+	if len(silent) > MaySilent(records.Nodes) {
 		return unbound(silent)
 	}
 	l.mu.Lock()
@@ -81,20 +80,6 @@ func (l *leader) revoke(ctx context.Context) error {
 	l.await(ctx, time.Second, func() bool { return l.Runtime.Mono() >= binding })
 	if left := binding - l.Runtime.Mono(); left > 0 {
 		return pb.Errorf(pb.Code_CONFLICT, "%s not confirmed it, and may go by the old rights for %v more", nodesHave(silent), left.Round(100*time.Millisecond))
-	}
-	return nil
-}
-
-// ConfirmOnAll fails unless every node puts in force what the meta leader has published. A leader from before Version3 does not say whether they have.
-func (c *Controller) ConfirmOnAll(ctx context.Context, nodes []*pb.Node) error {
-	var silent []*pb.Node
-	for i, answer := range c.AskAll(ctx, nodes, &pb.Control{Op: &pb.Control_Nudge_{Nudge: &pb.Control_Nudge{Wait: true}}}) {
-		if answer.GetError() != nil {
-			silent = append(silent, nodes[i])
-		}
-	}
-	if len(silent) > 0 {
-		return unbound(silent)
 	}
 	return nil
 }

@@ -59,9 +59,6 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
 		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
 	}
-	if err := s.Meta.Require(ctx, pb.Version2, "a freeze"); err != nil {
-		return nil, err
-	}
 	f := new(pb.Freeze)
 	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
 		live, expired, err := read(tx)

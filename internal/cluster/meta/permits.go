@@ -19,23 +19,17 @@ const (
 )
 
 // preparePermits completes a record that is about to be stored, and that had the grants before.
-func (tx *Tx) preparePermits(u *pb.User, before []*pb.Grant) error {
-	w, err := tx.peekWindow()
-	if err != nil {
-		return err
-	}
-	keyed := w.settings.Version >= pb.Version3
-	for keyed && len(u.PermitKey) < permitKeyBytes {
+func (tx *Tx) preparePermits(u *pb.User, before []*pb.Grant) {
+	for len(u.PermitKey) < permitKeyBytes {
 		u.PermitKey = binary.BigEndian.AppendUint64(u.PermitKey, tx.db.rt.Uint64())
 	}
 	grants := make([]*pb.Grant, len(u.Grants))
 	for i, g := range u.Grants {
-		if grants[i] = (&pb.Grant{Prefix: g.Prefix, Rights: g.Rights}); keyed && g.Gives(pb.Grant_READ) {
+		if grants[i] = (&pb.Grant{Prefix: g.Prefix, Rights: g.Rights}); g.Gives(pb.Grant_READ) {
 			grants[i].ReadableSince = readableSince(before, g.Prefix, tx.at)
 		}
 	}
 	u.Grants = grants
-	return nil
 }
 
 func readableSince(before []*pb.Grant, prefix []byte, now int64) int64 {
@@ -52,7 +46,7 @@ func readableSince(before []*pb.Grant, prefix []byte, now int64) int64 {
 func (db *DB) KeyUsers(ctx context.Context, s *Snapshot) (keyed bool, _ error) {
 	var names []string
 	for _, u := range s.Users {
-		if len(u.PermitKey) == 0 && len(names) < keysAtOnce && s.Policy.ClusterVersion() >= pb.Version3 {
+		if len(u.PermitKey) == 0 && len(names) < keysAtOnce {
 			names = append(names, u.Name)
 		}
 	}

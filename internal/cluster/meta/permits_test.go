@@ -5,27 +5,22 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/meta/metatest"
 )
 
-func TestUsersGetPermitKeysWithTheVersionThatHasThem(t *testing.T) {
+func TestUsersOfEarlierReleasesGetPermitKeys(t *testing.T) {
 	db, ctx := metatest.New(t), t.Context()
 	reading := func(prefix string) *pb.Grant {
 		return &pb.Grant{Prefix: []byte(prefix), Rights: []pb.Grant_Right{pb.Grant_READ}, ReadableSince: 1}
 	}
 	stored := func() *pb.User { return snapshot(t, db).Users[0] }
-	must(t, db.PutUser(ctx, &pb.User{Name: "u", TokenHash: make([]byte, 32), Grants: []*pb.Grant{reading("a/")}}))
-	if u := stored(); len(u.PermitKey) > 0 || u.Grants[0].ReadableSince != 0 {
-		t.Fatalf("an earlier build could not read %v", u)
-	}
-
-	var ids []uint32
-	for _, n := range snapshot(t, db).Nodes {
-		ids = append(ids, n.Id)
-	}
-	_, err := db.RaiseVersion(ctx, pb.Version3, ids)
-	must(t, err)
-	_, err = db.KeyUsers(ctx, snapshot(t, db))
+	must(t, db.Update(ctx, func(tx *meta.Tx) error { // as release 0.2.0 stored it
+		grant := &pb.Grant{Prefix: []byte("a/"), Rights: []pb.Grant_Right{pb.Grant_READ}}
+		tx.PutMessage("cluster/user/u", &pb.User{Name: "u", TokenHash: make([]byte, 32), Grants: []*pb.Grant{grant}})
+		return nil
+	}))
+	_, err := db.KeyUsers(ctx, snapshot(t, db))
 	must(t, err)
 	key, before := stored().PermitKey, snapshot(t, db).Edition.At
 

@@ -125,7 +125,7 @@ func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin
 	return stored, err
 }
 
-// KeepUnderPin lowers the KeepsFrom of a pin, if it is still there and starts no later. It needs pb.Version3.
+// KeepUnderPin lowers the KeepsFrom of a pin, if it is still there and starts no later.
 func (db *DB) KeepUnderPin(ctx context.Context, pin *pb.Pin, from int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
 		r, err := tx.pinToChange(pin.Name, nil)

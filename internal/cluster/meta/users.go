@@ -88,9 +88,7 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 	if err := edit(stored, e.At != 0); err != nil {
 		return nil, err
 	}
-	if err := tx.preparePermits(stored, before); err != nil {
-		return nil, err
-	}
+	tx.preparePermits(stored, before)
 	if stored.Name = name; len(tokenHash) > 0 {
 		stored.TokenHash, err = tokenHash, tx.checkRoomForToken(name, tokenHash)
 	} else if e.At == 0 {

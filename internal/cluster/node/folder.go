@@ -29,7 +29,7 @@ const (
 // identity before it touches anything else, so that file's format is the whole folder's.
 const (
 	magic         = "ebb\x00"
-	formatVersion = 2
+	formatVersion = 3
 )
 
 const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"

@@ -81,8 +81,8 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 	}
 	n.starting.Store(cluster)
 	defer n.starting.Store(0)
-	order := byToken(founders) // for builds that take no reservations, the first to enter is the only lock
-	if begun == 0 && plan.Settings.Version >= pb.Version3 {
+	order := byToken(founders)
+	if begun == 0 {
 		if err := n.reserveAll(ctx, plan); err != nil {
 			return nil, err
 		}

@@ -44,8 +44,8 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	if err := cmp.Or(checkPinName(pin.Name), checkRoomForPin(m.known.Load().Policy.Pins, pin)); err != nil {
 		return nil, err
 	}
-	if policy := m.known.Load().Policy; keys.PinKind(pin.Name) == keys.PreviewPin && policy.ClusterVersion() >= pb.Version3 {
-		pin.KeepsFrom = keys.KeptByName(policy.Pins, pin) // it stands for those pins once they are released
+	if keys.PinKind(pin.Name) == keys.PreviewPin {
+		pin.KeepsFrom = keys.KeptByName(m.known.Load().Policy.Pins, pin) // it stands for those pins once they are released
 	}
 	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
 	// A reader's pin has a name that is used once, and expires, so it needs no receipt.

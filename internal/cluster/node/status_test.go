@@ -169,13 +169,9 @@ func TestStatusNamesTheStandInsThatAreInTheWay(t *testing.T) {
 	}
 }
 
-// Leaders of older builds do not say who is behind, so the node must.
-func TestNodeSaysThatItIsBehindDuringAnUpgrade(t *testing.T) {
+func TestStatusNamesANodeThatIsBehindAfterASplit(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines := l.add(3)
-		for _, m := range machines {
-			l.upgrade(m, &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
-		}
 		c := l.client(machines...)
 		l.must(c.Init(ctx, client.InitOptions{}))
 		l.healthy(c, active(3)...)
@@ -190,7 +186,8 @@ func TestNodeSaysThatItIsBehindDuringAnUpgrade(t *testing.T) {
 		}
 		l.start(machines[2])
 		l.driver.Sleep(10 * time.Second)
-		l.names(c, "under_replicated", "node 3 has yet to catch up since it started")
+		l.names(c, "under_replicated", "range 2 has yet to catch up on node 3")
+		l.names(c, "under_replicated", "range 3 has yet to catch up on node 3")
 		l.network.Divert = nil
 		l.healthy(c, active(3)...)
 	})

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -138,23 +137,15 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 	if err != nil {
 		return nil, err
 	}
-	revokes := req.MayRevoke()
-	for err = m.announceUsers(ctx, revokes); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
-		err = m.announceUsers(ctx, revokes)
+	publish := &pb.Control_Publish{KeepsRights: !req.MayRevoke()}
+	for err = m.announce(ctx, publish); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
+		err = m.announce(ctx, publish)
 	}
 	if err != nil {
 		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
 	}
-	resp.ClusterVersion = m.policy().ClusterVersion() // which tells the client that this is not the second release's answer
+	resp.ClusterVersion = m.policy().ClusterVersion() // without it, a client of release 0.3.0 doubts the answer
 	return resp, nil
-}
-
-func (m *member) announceUsers(ctx context.Context, revokes bool) error {
-	err := m.announce(ctx, &pb.Control_Publish{KeepsRights: !revokes})
-	if known := m.known.Load(); (err == nil || pb.Is(err, pb.Code_CONFLICT)) && revokes && known.Policy.ClusterVersion() < pb.Version3 {
-		return cmp.Or(m.control.ConfirmOnAll(ctx, known.Nodes), err) // an old leader's refusal names only one node, and no address
-	}
-	return err
 }
 
 func (m *member) recordUser(ctx context.Context, req *pb.Request) (*pb.Response, error) {

@@ -7,14 +7,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// ClusterVersion returns the cluster's version as far as the node knows, or 0 before it has joined.
-func (n *Node) ClusterVersion() uint32 {
-	if m := n.member.Load(); m != nil {
-		return m.policy().ClusterVersion()
-	}
-	return 0
-}
-
 // checkVersion refuses a policy whose cluster version this build cannot run at.
 func (n *Node) checkVersion(p *pb.Policy) error {
 	if p == nil || n.cfg.Versions.Has(p.ClusterVersion()) {

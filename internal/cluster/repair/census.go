@@ -17,8 +17,6 @@ import (
 type census struct {
 	shards [shards]shard
 	bytes  atomic.Int64
-	// keysOnly says that it will be told of no span delete, and so overlooks their sums.
-	keysOnly bool
 	// sieved is what sieve last returned, and of how many transactions.
 	sieved struct {
 		sync.Mutex
@@ -153,9 +151,6 @@ func (c *census) take(page *pb.Census, origin int64) (prints []uint32, err error
 		if w, rest = chain.CutCounted(rest, origin); w.At <= 0 {
 			err = pb.Errorf(pb.Code_INTERNAL, "a range sent a malformed census")
 			break
-		}
-		if c.keysOnly {
-			w.SpanSum = 0
 		}
 		i := w.Txn >> (64 - shardBits)
 		if prints, waiting[i] = append(prints, chain.Print(w.Txn, w.Held)), append(waiting[i], w); len(waiting[i]) == batchLength {

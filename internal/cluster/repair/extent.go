@@ -106,11 +106,11 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 			failure = err
 		}
 	}
-	when, remains := p.whenPartial(), p.env.version() >= pb.Version3
+	when := p.whenPartial()
 	// The census has only the writes that the undo sets out to switch, and the spans may have more.
 	// It does not say which pieces of a span delete it has, so a transaction that has any here is counted afresh from its total.
 	inSpans, totals := map[transaction]int32{}, map[transaction]int32{}
-	note(p.eachWrite(ctx, Reading{p.Spans, p.To}, when, remains, func(t transaction, head *chain.Head) bool { // what it has found is true
+	note(p.eachWrite(ctx, Reading{p.Spans, p.To}, when, true, func(t transaction, head *chain.Head) bool { // what it has found is true
 		if inSpans[t] += share(head); head.Piece != nil {
 			totals[t] = int32(head.Piece.Total)
 		}
@@ -130,7 +130,7 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 		}
 		var found []*pb.Span
 		if len(lacking) > 0 {
-			err := p.eachWrite(ctx, Reading{spans, p.To}, when, remains, func(t transaction, head *chain.Head) bool {
+			err := p.eachWrite(ctx, Reading{spans, p.To}, when, true, func(t transaction, head *chain.Head) bool {
 				if n := lacking[t]; n != 0 {
 					if found, lacking[t] = append(found, hullOf(head)), n-share(head); lacking[t] == 0 {
 						delete(lacking, t)

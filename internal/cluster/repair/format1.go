@@ -38,9 +38,6 @@ type format1 struct {
 var errSpanDelete = pb.Errorf(pb.Code_REFUSED, "it would revive keys that were deleted before Ebb recorded span deletes, and a later deletion beside them "+
 	"may have been of a span that had them too: leave those keys, or check them in the preview and let the rewind cut transactions")
 
-var errMixedBuilds = pb.Errorf(pb.Code_REFUSED, "it concerns writes of the first release, which cannot be checked until every node has run this build: "+
-	"finish the upgrade, or let the rewind cut transactions and check them in the preview")
-
 // Format1Doubt returns the refusal that is owed to what disk format 1 did not record, or nil.
 func (p *Plan) Format1Doubt() *pb.Error { return p.doubt }
 
@@ -56,11 +53,6 @@ func (p *Plan) checkFormat1(ctx context.Context) error {
 			return nil
 		}
 		search = p.searchExposures
-	}
-	// A node of the second release takes the search's questions for others, and so finds nothing.
-	if p.env.Policy != nil && p.env.version() < pb.Version3 && p.Rule.Dependents != pb.Rule_CUT {
-		p.doubt = errMixedBuilds
-		return nil
 	}
 	if !p.checked {
 		p.revived, p.going, p.covers = 0, p.going[:0], false

@@ -92,23 +92,6 @@ func TestRepairIsRefusedWhereFormat1SaysTooLittle(t *testing.T) {
 	}
 }
 
-func TestRepairOfFormat1IsRefusedWhileANodeMayNotCheckIt(t *testing.T) {
-	for _, c := range []struct {
-		version    uint32
-		dependents pb.Rule_Dependents
-		want       *pb.Error
-	}{{pb.Version2, pb.Rule_KEEP, errMixedBuilds}, {pb.Version2, pb.Rule_CUT, nil}, {pb.Version3, pb.Rule_KEEP, nil}} {
-		s := newStore(t)
-		s.commitFormat1("", "a=0")
-		p := s.plan(s.now, c.dependents)
-		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: c.version}} }
-		s.commitFormat1("bad", "a")
-		if s.round(p, 1); p.Refusal(nil) != c.want {
-			t.Errorf("at version %d with %v, the refusal is %v", c.version, c.dependents, p.Refusal(nil))
-		}
-	}
-}
-
 func TestALateWriteCanKeepADeletionOfFormat1(t *testing.T) {
 	s := newStore(t)
 	s.commitFormat1("", "a=0", "b=0")

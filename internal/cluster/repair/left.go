@@ -47,7 +47,7 @@ func (p *Plan) readLeft(ctx context.Context, at int64) error {
 	p.leftUnpinned = keys.Subtract(p.Leave, pinned)
 	// A range goes by the highest threshold of the spans that it is asked about. A pin may have been released just now.
 	for _, spans := range [][]*pb.Span{p.leftUnpinned, keys.Common(p.Leave, pinned)} {
-		if err := read(spans, p.env.version() >= pb.Version3); pb.Is(err, pb.Code_TOO_OLD) {
+		if err := read(spans, true); pb.Is(err, pb.Code_TOO_OLD) {
 			p.leftGone.Store(true)
 		} else if err != nil {
 			return err

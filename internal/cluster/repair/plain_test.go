@@ -32,7 +32,6 @@ func TestAPlainPreviewSeesAllOfASpanDelete(t *testing.T) {
 		{Spec{Spans: under("cart/"), Leave: under("erased/")}, 0},
 		{Spec{Spans: under("d"), Leave: under("cart/")}, 0},
 		{Spec{Spans: everything}, 0},
-		{Spec{Spans: everything, KeysOnly: true}, 0},
 	} {
 		if c.To = to; s.cutBy(c.Spec) != c.cut {
 			t.Errorf("%v less %v does not cut %d", c.Spans, c.Leave, c.cut)

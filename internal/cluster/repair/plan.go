@@ -61,13 +61,6 @@ type Env struct {
 	reading queue
 }
 
-func (e *Env) version() uint32 {
-	if e.Policy == nil {
-		return 0
-	}
-	return e.Policy().ClusterVersion()
-}
-
 // Limits say how much of a plan is passed on at once.
 type Limits struct {
 	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is at least chain.ExceptionBytes.
@@ -93,8 +86,6 @@ type Spec struct {
 	Spans, Leave []*pb.Span
 	To           int64
 	Rule         *pb.Rule
-	// KeysOnly keeps the plan of a plain rewind from asking for span deletes, which needs cluster version 3.
-	KeysOnly bool
 	// Later, if set, returns the rewinds that committed in (after, upTo] or still may, with all their spans.
 	Later func(ctx context.Context, after, upTo int64) ([]*pb.Job, error)
 }
@@ -146,7 +137,6 @@ type Plan struct {
 func New(env *Env, spec Spec) *Plan {
 	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
 	p.init(spec.Rule.ByKey())
-	p.census.keysOnly = spec.KeysOnly
 	return p
 }
 

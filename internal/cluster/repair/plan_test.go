@@ -144,26 +144,22 @@ func TestTransactionsWithOneHashGoTheirOwnWays(t *testing.T) {
 	if chain.TxnOf(at, 1, 1) != chain.TxnOf(at+1, 1, twin) {
 		t.Fatal("the hashes differ")
 	}
-	for _, untimed := range []bool{false, true} {
-		s := newStore(t)
-		s.now = at
-		s.write("a", mvcc.Stored{Exists: true, Value: []byte("bad"), Tag: "bad", Client: 1, Sequence: 1, Count: 1})
-		s.now++
-		s.write("b", mvcc.Stored{Exists: true, Value: []byte("bad"), Tag: "bad", Client: 1, Sequence: twin, Count: 1})
-		s.commit("good", put("a", "good"))
-		p := s.plan(began, pb.Rule_KEEP)
-		p.Untimed = untimed
-		s.round(p, 1)
-		page, err := p.Changes(t.Context(), &pb.Page{Spans: p.Spans})
-		if s.must(err); len(page.Changes) != 2 || !page.Changes[0].Conflict || page.Changes[1].Conflict {
-			t.Errorf("the preview has %v", page.Changes)
-		}
-		// A node of the release before would stop at the times.
-		if piece := s.views[0].Staged[0].Exceptions; untimed != (len(piece.Times) == 0) {
-			t.Errorf("the range was told %v", piece)
-		}
-		if s.mark(p, 1); s.get("a") != "good" || !untimed && s.get("b") != "" {
-			t.Errorf("the keys hold %q and %q", s.get("a"), s.get("b"))
-		}
+	s := newStore(t)
+	s.now = at
+	s.write("a", mvcc.Stored{Exists: true, Value: []byte("bad"), Tag: "bad", Client: 1, Sequence: 1, Count: 1})
+	s.now++
+	s.write("b", mvcc.Stored{Exists: true, Value: []byte("bad"), Tag: "bad", Client: 1, Sequence: twin, Count: 1})
+	s.commit("good", put("a", "good"))
+	p := s.plan(began, pb.Rule_KEEP)
+	s.round(p, 1)
+	page, err := p.Changes(t.Context(), &pb.Page{Spans: p.Spans})
+	if s.must(err); len(page.Changes) != 2 || !page.Changes[0].Conflict || page.Changes[1].Conflict {
+		t.Errorf("the preview has %v", page.Changes)
+	}
+	if piece := s.views[0].Staged[0].Exceptions; len(piece.Times) == 0 {
+		t.Errorf("the range was told %v", piece)
+	}
+	if s.mark(p, 1); s.get("a") != "good" || s.get("b") != "" {
+		t.Errorf("the keys hold %q and %q", s.get("a"), s.get("b"))
 	}
 }

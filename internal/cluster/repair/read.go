@@ -30,7 +30,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
 			query.SpanDeleteSieve = q.SpanDeleteSieve
-			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil && p.env.version() >= pb.Version3
+			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
 					query.Known = append(query.Known, l.key)
@@ -51,7 +51,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			return p.takePage(ctx, covered, q, page, take)
 		},
 	}.all(ctx, r.Spans)
-	if err != nil || q.Rule.Selective() || q.Locate || p.census.keysOnly {
+	if err != nil || q.Rule.Selective() || q.Locate {
 		return err
 	}
 	return p.readPieces(ctx, r, q, q.Since)

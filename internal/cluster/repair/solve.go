@@ -37,9 +37,7 @@ func (p *Plan) Solve(ctx context.Context) error {
 	if err := p.countOutside(ctx); err != nil {
 		return err
 	}
-	if p.env.version() >= pb.Version3 {
-		p.account.Unchecked = p.unchecked
-	}
+	p.account.Unchecked = p.unchecked
 	if err := p.checkMislaid(ctx); err != nil {
 		return err
 	}

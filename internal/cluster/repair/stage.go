@@ -12,9 +12,6 @@ import (
 
 // staging is what the ranges have been told in one attempt at the rewind.
 type staging struct {
-	// Untimed leaves the exceptions' times out of what is logged, for a cluster with nodes that do not know them.
-	Untimed bool
-
 	// Begin, if set, is called before each round in which a range is told anything. An error ends the round.
 	Begin func(context.Context) error
 
@@ -74,9 +71,7 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 			}
 		}
 		for _, piece := range p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull)) {
-			if piece.Sequence = p.sequence.Add(1); p.Untimed {
-				piece.Times, piece.WithdrawnTimes = nil, nil
-			}
+			piece.Sequence = p.sequence.Add(1)
 			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
 			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
 				return err

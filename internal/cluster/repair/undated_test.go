@@ -2,14 +2,12 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -28,6 +26,12 @@ func (s *store) settleAt(version uint32) {
 			s.batch.Apply(edits)
 			s.must(s.batch.Commit())
 		}
+	}
+}
+
+func laterOf(jobs []*pb.Job) func(context.Context, int64, int64) ([]*pb.Job, error) {
+	return func(_ context.Context, after, upTo int64) ([]*pb.Job, error) {
+		return slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At <= after || job.At > upTo }), nil
 	}
 }
 
@@ -50,9 +54,7 @@ func TestAnUndoTreatsASpanDeleteAlikeWhicheverBuildSwitchedIt(t *testing.T) {
 			case n == 1:
 				spec.Rule = byTag("erasure", pb.Rule_KEEP)
 			}
-			spec.Later = func(_ context.Context, after, upTo int64) ([]*pb.Job, error) {
-				return slices.DeleteFunc(slices.Clone(jobs), func(job *pb.Job) bool { return job.At <= after || job.At > upTo }), nil
-			}
+			spec.Later = laterOf(jobs)
 			p := s.planOf(spec)
 			p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version3}} }
 			s.now += 10
@@ -84,19 +86,27 @@ func TestAnUndoTreatsASpanDeleteAlikeWhicheverBuildSwitchedIt(t *testing.T) {
 	}
 }
 
-// Until cluster version 3 a range is not asked for its undated span deletes, since it may run the second release.
-func TestRepeatedUndoReversesALaterRewindDuringTheUpgrade(t *testing.T) {
+// The cluster version stays at that of release 0.2.0 for as long as a node is off.
+func TestRepeatedUndoReversesNoLaterRewindBeforeTheVersionRises(t *testing.T) {
 	s := newStore(t)
 	repair := Spec{Spans: everything, To: s.now, Rule: byTag("wipe", pb.Rule_KEEP)}
 	s.clear("wipe", keys.Prefix([]byte("cart/")))
-	s.apply(1, repair)
-	undo := undoOf(s.now)
-	s.apply(2, undo)
-	s.apply(3, repair)
-	s.settleAt(pb.Version2)
-	var verdict error
-	if s.apply(4, undo).Account().Undone > 0 {
-		verdict = errors.New("the second repair is reversed")
+	var jobs []*pb.Job
+	apply := func(spec Spec) *Plan {
+		spec.Later = laterOf(jobs)
+		p, id := s.planOf(spec), uint64(len(jobs)+1)
+		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}} }
+		s.round(p, id)
+		s.mark(p, id)
+		jobs = append(jobs, &pb.Job{Id: id, Spans: everything, At: s.now, To: spec.To, Rule: spec.Rule})
+		return p
 	}
-	knownbug.Shows(t, "is reversed", verdict)
+	apply(repair)
+	undo := undoOf(s.now)
+	apply(undo)
+	apply(repair)
+	s.settleAt(pb.Version2)
+	if apply(undo).Account().Undone > 0 {
+		t.Error("the second repair is reversed")
+	}
 }

@@ -43,7 +43,7 @@ func (j *Jobs) UndoNeeds(ctx context.Context, pin *pb.Pin, rights *pb.PinRights)
 		if job.List != nil {
 			lists = append(lists, job)
 		}
-		if job.To < cmp.Or(needs.KeepsFrom, from) && mayKeep(j.cfg.Policy(), pin) {
+		if job.To < cmp.Or(needs.KeepsFrom, from) && mayKeep(pin) {
 			needs.KeepsFrom = job.To
 		}
 	})

@@ -142,10 +142,7 @@ func (c *coordinator) attempt() {
 	}
 	defer func() { c.division = nil }()
 	attempt := c.job.Attempt
-	var since int64
-	if c.cfg.Policy().ClusterVersion() >= pb.Version3 {
-		since = c.cfg.Clock.Now()
-	}
+	since := c.cfg.Clock.Now()
 	if !c.advance(attempt, pb.Job_ARMING, func(job *pb.Job) { job.Phase, job.Ranges, job.FencingSince = pb.Job_FENCING, uint64(c.ranges), since }) {
 		return
 	}

@@ -327,14 +327,3 @@ func TestListAgesOnlyByTimeThatHasPassed(t *testing.T) {
 		c.check(!stored(), "the list has not expired")
 	})
 }
-
-func TestRewindThatNeedsAnUpgradeLeavesNoRecord(t *testing.T) {
-	simulateAt(t, 1, 1, 3, func(c *cluster) {
-		_, err := c.try(0, &pb.StartRewind{Spans: span(0, 1), To: c.epoch, OnlyTag: "bad"})
-		c.check(err != nil && strings.Contains(err.Error(), "version"), "a filtered rewind: %v", err)
-		c.check(c.start(0, span(0, 1)) == 1, "the refused rewind took an id")
-		c.wantEnd(1, pb.Job_DONE)
-		_, err = c.try(0, &pb.StartRewind{Undoes: 1})
-		c.check(err != nil && strings.Contains(err.Error(), "version"), "an undo: %v", err)
-	})
-}

@@ -13,7 +13,7 @@ import (
 
 // A named pin keeps what its keys still have from the earliest time that any rewind, from the pin's time on, went back to.
 // A new pin is given that KeepsFrom as it is stored. A pass gives it to the others. A coordinator starts one for its rewind, and
-// the meta leader does for what both have missed: a pin added as a rewind starts, one from before pb.Version3, or a pass that failed.
+// the meta leader does for what both have missed: a pin added as a rewind starts, one from release 0.2.0, or a pass that failed.
 
 const (
 	keepPatience = time.Minute
@@ -30,13 +30,13 @@ type keeping struct {
 	due, pause time.Duration
 }
 
-func mayKeep(policy *pb.Policy, pin *pb.Pin) bool {
-	return policy.ClusterVersion() >= pb.Version3 && keys.PinKind(pin.Name) == keys.NamedPin
+func mayKeep(pin *pb.Pin) bool {
+	return keys.PinKind(pin.Name) == keys.NamedPin
 }
 
 func (j *Jobs) keepingPins() []*pb.Pin {
 	policy := j.cfg.Policy()
-	return slices.DeleteFunc(slices.Clone(policy.GetPins()), func(pin *pb.Pin) bool { return !mayKeep(policy, pin) })
+	return slices.DeleteFunc(slices.Clone(policy.GetPins()), func(pin *pb.Pin) bool { return !mayKeep(pin) })
 }
 
 // keepFor starts a pass if some pin may keep too little for a job.

@@ -16,8 +16,9 @@ import (
 // restartLag also allows for the nodes of a cluster that starts together.
 const versionLag, restartLag = 3 * time.Second, 20 * time.Second
 
-// waitsForMending reports whether a job that needs the mending should wait for it, and not be refused. That follows the last node's
-// upgrade within seconds. Before that, a job waits only until it can tell, since the upgrade's next step waits for the job.
+// waitsForMending reports whether a job that needs the mending should wait for it, and not be refused. The mending needs every
+// node. Once the cluster version has risen, all have been up, and it ends within seconds. Until then some may stay off for
+// days, so a job waits only for as long as the version would take to rise if none were.
 func (c *coordinator) waitsForMending() bool {
 	until := c.job.Requested + versionLag.Microseconds()
 	if n := len(c.job.Setbacks); c.takeovers > 0 && n > 0 { // the last is the takeover, or the first wait since
@@ -28,7 +29,7 @@ func (c *coordinator) waitsForMending() bool {
 
 // DoubtMislaid gives each span delete that a split of the second release mislaid, as its UnsureUntil, the last rewind that should
 // perhaps have switched it. Its range cannot tell, since a rewind that saw nothing to switch there has spared it.
-// This build spares no range until the mending has ended, so every such rewind is on record by cluster version 3.
+// This build spares no range until the mending has ended, so every such rewind is on record before this build starts.
 func (j *Jobs) DoubtMislaid(ctx context.Context, records []*pb.SpanDelete) error {
 	ctx, cancel := j.rt.WithTimeout(ctx, lookupTimeout)
 	defer cancel()

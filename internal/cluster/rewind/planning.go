@@ -101,7 +101,6 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		if c.staged.GetAttempt() != attempt {
 			c.plan.Locate(ctx)
 			c.plan.Restart()
-			c.plan.Untimed = c.cfg.Policy().ClusterVersion() < pb.Version3
 			c.plan.Begin = c.countRound
 			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
 		}

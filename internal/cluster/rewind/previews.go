@@ -135,8 +135,6 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		if kept.plan != nil {
 			return kept.plan, nil
 		}
-		// A range may have heard of the version before this node, and have recorded sums since.
-		spec.KeysOnly = !spec.Rule.Selective() && p.cfg.Policy().ClusterVersion() < pb.Version3 && p.cfg.Meta.Require(ctx, pb.Version3, "a count of span deletes") != nil
 		plan := repair.NewPreview(p.plans, spec)
 		err := plan.Advance(ctx, req.At)
 		if err == nil {

@@ -103,10 +103,9 @@ type numbering struct {
 }
 
 func (n *numbering) next(ctx context.Context, tx *meta.Tx) (uint64, error) {
-	mayAdd := n.cfg.Policy().ClusterVersion() >= pb.Version2
-	if n.reserved == 0 && (!mayAdd || n.rt.Mono() >= time.Duration(n.crowded.Load())) {
+	if n.reserved == 0 && n.rt.Mono() >= time.Duration(n.crowded.Load()) {
 		last, err := tx.Peek(lastIDKey)
-		if id := decodeID(last.Value) + 1; err != nil || !mayAdd || n.tried == 0 || n.tried == id {
+		if id := decodeID(last.Value) + 1; err != nil || n.tried == 0 || n.tried == id {
 			n.tried = id
 			tx.Replace(last, encodeID(id))
 			return id, err

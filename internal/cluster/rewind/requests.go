@@ -72,17 +72,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if err != nil {
 		return nil, err
 	}
-	if plan.User = user; plan.Rule.Selective() || plan.List != nil {
-		// The ranges would refuse it too, but by then it is on record, and would commit whenever the last node came back.
-		if err := j.cfg.Meta.Require(ctx, pb.Version2, "a filtered or listed rewind, or an undo,"); err != nil {
-			return nil, err
-		}
-	}
-	if plan.Rule.GetFilter().GetTransaction() != 0 || plan.Seen != nil {
-		if err := j.cfg.Meta.Require(ctx, pb.Version3, "a rewind of one transaction, or one that its preview bounds,"); err != nil {
-			return nil, err
-		}
-	}
+	plan.User = user
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool
@@ -188,10 +178,6 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if req.Undoes == 0 {
 		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
-		// A node that has yet to be upgraded must not hold up a plain rewind, which format 1 can express.
-		if policy := j.cfg.Policy(); job.Rule.Filter == nil && req.List == nil && policy.GetSettings() != nil && policy.ClusterVersion() < pb.Version2 {
-			job.Rule = nil
-		}
 		return job, nil
 	}
 	undone, err := j.read(ctx, req.Undoes)

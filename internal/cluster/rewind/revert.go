@@ -22,9 +22,6 @@ func (c counted) in(attempt uint64) uint64 {
 }
 
 func (c *coordinator) countRound(ctx context.Context) error {
-	if c.cfg.Policy().ClusterVersion() < pb.Version3 {
-		return nil
-	}
 	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
 	agrees, attempt := false, c.staged.Attempt

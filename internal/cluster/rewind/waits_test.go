@@ -21,7 +21,6 @@ func TestAJobWaitsForAVersionThatMayBeAboutToMove(t *testing.T) {
 	}
 }
 
-// The upgrade's next step waits until no rewind is stuck.
 func TestAnInterruptedJobDoesNotWaitForTheUpgradeForEver(t *testing.T) {
 	clock := hlc.New(sched.Real)
 	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}}

@@ -47,6 +47,8 @@ type Options struct {
 	Wrap func(i int) []string
 	// Admin is how to reach nodes that NodeArgs has given certificates.
 	Admin transport.Config
+	// Unformed has Start return as soon as the nodes listen, and leaves `ebb init` to the caller.
+	Unformed bool
 	// Waiting, if set, is told each thing that is wrong with the cluster while its start takes long.
 	Waiting func(problem string)
 }
@@ -98,7 +100,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.saveAddresses(); err != nil {
+	if err := c.saveAddresses(); err != nil || c.options.Unformed {
 		return err
 	}
 	return c.form(ctx)

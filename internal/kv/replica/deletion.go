@@ -28,34 +28,9 @@ const (
 	stalledAfter = time.Minute
 )
 
-// listable returns the most bytes of keys that a branch may list for its deleted spans, and a refusal if it may have no more than those.
-func (r *Replica) listable() (most int, refusal *pb.Error) {
-	if r.mayUnlist() {
-		return r.env.FoundBytes, nil
-	}
-	return keys.MaxTxnBytes, errTooManyToList
-}
-
-var errTooManyToList = pb.Errorf(pb.Code_LIMIT, "until every node has been upgraded, a transaction may delete at most %d MiB of keys in one range", keys.MaxTxnBytes>>20)
-
-func (r *Replica) mayUnlist() bool {
-	return r.env.Window.Policy.Require(pb.Version3, "a lock without its keys") == nil
-}
-
-func (v *verdict) refuseUnlisted(refusal *pb.Error) {
-	for _, f := range [...]*effect{&v.then, &v.otherwise} {
-		if f.unlisted > 0 {
-			*f = effect{err: refusal}
-		}
-	}
-}
-
 // unlist takes the keys that were found in deleted spans out of a lock, if they are many, and reports whether it did.
 // If one branch lacks its own already, the other loses them too.
 func (r *Replica) unlist(l *pb.Lock, lacking bool) bool {
-	if !lacking && !r.mayUnlist() {
-		return false
-	}
 	size := 0
 	withoutFound := func(branch []*pb.Write) (kept []*pb.Write) {
 		spans := deletedSpans(branch)

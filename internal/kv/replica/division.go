@@ -45,11 +45,7 @@ func (r *Replica) Reach() *pb.Range {
 func (e *Env) divisionStep() int { return max(e.PageLimits.Work/32, 1) }
 
 func (e *Env) beginDivision(left, right *pb.Range) {
-	budget := math.MaxInt
-	if e.Window.Policy.ClusterVersion() >= pb.Version3 {
-		budget = e.divisionStep()
-	}
-	if from := e.Batch.SplitSpanDeletes(left, right, nil, budget); from != nil {
+	if from := e.Batch.SplitSpanDeletes(left, right, nil, e.divisionStep()); from != nil {
 		e.Batch.SetRecord(left.Id, divisionKey, encode(right))
 		e.divisions = append(e.divisions, &division{left, right, from})
 	}

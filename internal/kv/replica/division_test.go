@@ -85,14 +85,6 @@ func TestDivisionLeavesNothingToAHalfThatHasGone(t *testing.T) {
 	}
 }
 
-func TestSplitStoresNoDivisionThatTheSecondReleaseCouldMeet(t *testing.T) {
-	h := withManySpanDeletes(t)
-	h.env.Window.Policy.Settings.Version = pb.Version3 - 1
-	if h.splitAt("m"); h.env.Dividing(2) || h.spanDeletes(3) != manySpanDeletes {
-		t.Errorf("the new half has %d records", h.spanDeletes(3))
-	}
-}
-
 // Applying it would move all the records that are left at once, on every replica.
 func TestLeaderBeginsNoSplitOfADividingHalf(t *testing.T) {
 	h := withManySpanDeletes(t)

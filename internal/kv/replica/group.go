@@ -41,13 +41,6 @@ func (q *Request) standIn(part *pb.Txn) *Request {
 
 // admitGroup reports whether a group may go ahead, as admit does.
 func (r *Replica) admitGroup(q *Request, g *pb.Group, holding bool) (ok, answered bool) {
-	if err := r.env.Window.Policy.Require(pb.Version2, "a group"); err != nil {
-		all := &pb.GroupResult{}
-		for i := range g.Members {
-			all.LeftOut = append(all.LeftOut, &pb.LeftOut{Member: uint32(i)})
-		}
-		return false, q.reply(groupResponse(q, all, &pb.Outcome{}))
-	}
 	if ok, answered := r.fetch(q, g); !ok || len(q.keys()) == 0 {
 		return ok, answered
 	}

@@ -121,14 +121,11 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 }
 
 func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
-	listable, refusal := r.listable()
+	listable := r.env.FoundBytes
 	return r.lookUpKeys(q, !few && hasSpans(t), few, func(e *evaluator, l *lookup) {
 		e.reader.Ration(maxSteps)
 		e.listable = listable
 		l.verdict, l.err = e.evaluate(t)
-		if refusal != nil {
-			l.verdict.refuseUnlisted(refusal)
-		}
 	})
 }
 

@@ -179,7 +179,7 @@ func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
 		step.strides = 1
 	}
 	step.at = *t
-	if step.reader, err = r.Reader(); err == nil && r.env.Window.Policy.ClusterVersion() >= pb.Version3 {
+	if step.reader, err = r.Reader(); err == nil {
 		step.reader.ShareSpans(mvcc.SharedSpans)
 		step.reader.StoreBackTo()
 	}

@@ -7,9 +7,6 @@ import (
 
 // mend logs mislaid records of span deletes even if the leader has them, since another replica may not.
 func (r *Replica) mend(q *Request, m *pb.Mend) (answered bool) {
-	if err := r.env.Window.Policy.Require(pb.Version3, "mending a span delete"); err != nil {
-		return q.fail(err)
-	}
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Mend: m}, q, &pb.Response{})
 	return true
 }

@@ -40,9 +40,6 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	if r.marks(s) { // a late copy
 		return q.reply(&pb.Response{})
 	}
-	if err := r.env.Window.Policy.Require(pb.Version2, "a rewind with a filter"); err != nil {
-		return q.fail(err)
-	}
 	if slices.ContainsFunc(r.staged, func(other *pb.Stage) bool { return clash(s, other) }) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return clash(s, p.command.Stage) }) {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has another piece of the rewind's plan under that number, so its coordinator has been reverted", r.desc.Id))
@@ -63,11 +60,7 @@ func (r *Replica) checkFence(l *pb.Lock) error {
 	if f.Expires != 0 && l.Stamp > f.Expires {
 		return pb.Errorf(pb.Code_CONFLICT, "the rewind took too long to reach its fence")
 	}
-	var err error
-	if f.Rule != nil {
-		err = r.env.Window.Policy.Require(pb.Version2, "a rewind")
-	}
-	return cmp.Or(r.checkThreshold(f.To, r.proposedThresholds(), l.Spans), err)
+	return r.checkThreshold(f.To, r.proposedThresholds(), l.Spans)
 }
 
 // commitFence turns a fence into a marker.

@@ -79,9 +79,6 @@ func (r *Replica) RaiseThreshold() {
 		return
 	}
 	next := old.Raise(r.desc.Span, limit, pins)
-	if len(next.Pinned) > 0 && r.env.Window.Policy.Require(pb.Version2, "a threshold for each pin") != nil {
-		next = old.Raise(r.desc.Span, next.Lowest(), nil)
-	}
 	if _, released := old.Released(next); !released && (next.Highest == old.Highest || !due(next.Highest)) {
 		return
 	}

@@ -90,7 +90,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 		return q.fail(err)
 	}
 	command := commandOf(t, at, here.writes, count)
-	command.SpanSum = r.spanSum(c, succeeded)
+	command.SpanSum = spanSum(c, succeeded)
 	result := written(at, succeeded)
 	result.Sums = here.sums()
 	if !wrote {
@@ -113,11 +113,8 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 }
 
 // spanSum returns what a transaction records of the spans that it deletes.
-func (r *Replica) spanSum(c *pb.Commit, succeeded bool) uint32 {
-	switch {
-	case r.env.Window.Policy.ClusterVersion() < pb.Version3:
-		return 0
-	case succeeded:
+func spanSum(c *pb.Commit, succeeded bool) uint32 {
+	if succeeded {
 		return c.ThenSpanSum
 	}
 	return c.OtherwiseSpanSum
@@ -144,10 +141,5 @@ func commitResponse(c *pb.Commit, result *pb.TxnResult, outcome *pb.Outcome) *pb
 
 // checkWrite refuses a transaction that may not be logged now, given the branches that it may take.
 func (r *Replica) checkWrite(t *pb.Txn, branches ...[]*pb.Write) error {
-	if countAdds(t) > 0 {
-		if err := r.env.Window.Policy.Require(pb.Version2, "an add"); err != nil {
-			return err
-		}
-	}
 	return cmp.Or(r.checkFrozen(t, branches...), r.checkRoom(branches))
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// The second release cannot read a version that has a sum.
-func TestASpanSumIsStoredOnlyFromVersion3(t *testing.T) {
+// The cluster version may not have risen yet, but no node of an earlier release can read the record.
+func TestASpanSumIsStoredAtEveryVersion(t *testing.T) {
 	span := []*pb.Span{keys.Prefix([]byte("a00"))}
-	for version, want := range map[uint32]uint32{pb.Version2: 0, pb.Version3: keys.Sum(span)} {
+	for version, want := range map[uint32]uint32{pb.Version2: keys.Sum(span), pb.Version4: keys.Sum(span)} {
 		h := newDeletions(t)
 		h.env.Window.Policy.Settings.Version = version
 		r, now := h.replicas[0], h.env.Clock.Stamp()

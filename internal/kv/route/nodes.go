@@ -52,10 +52,6 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 	}
 	local := c.req.GetLookup() != nil || c.req.GetInstant() != nil
 	for to := range c.r.candidates(local, anyone) {
-		if unfit := c.checkJudge(to); unfit != nil {
-			c.note(to, unfit)
-			continue
-		}
 		timeout := c.timeLeft()
 		if timeout == 0 {
 			break

@@ -39,23 +39,14 @@ func (c *call) renew(to target) {
 		Node: to.node, Cluster: r.dir.Cluster(), Clock: now, TimeoutMs: uint32(TryLife.Milliseconds()), User: c.txn.User,
 		Op: &pb.Request_Renew{Renew: &pb.Renew{Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Sent: now}},
 	}
-	if !r.mayRenew.Load() { // a try's date lasts while the version is asked for
-		req.Op = &pb.Request_Hello{Hello: new(pb.Hello)}
-	}
 	if c.origin.vouch(req) != nil {
 		return
 	}
 	switch t, refusal := r.way(to, req); {
 	case refusal != nil:
 	case t.address == "":
-		r.cfg.Local(req, r.renewed)
+		r.cfg.Local(req, r.hear)
 	default:
-		r.cfg.Network.Send(t.address, req, r.renewed)
-	}
-}
-
-func (r *Router) renewed(resp *pb.Response) {
-	if r.hear(resp); resp.ClusterVersion >= pb.Version3 {
-		r.mayRenew.Store(true)
+		r.cfg.Network.Send(t.address, req, r.hear)
 	}
 }

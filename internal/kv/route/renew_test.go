@@ -14,15 +14,12 @@ type copying struct {
 	takes    time.Duration
 	again    time.Duration
 	users    []string // of the renewals
-	version  uint32
 	tries    []*pb.Txn
 	renewals []*pb.Renew
 }
 
 func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	switch {
-	case req.GetHello() != nil:
-		done(&pb.Response{Clock: n.now(), ClusterVersion: n.version})
 	case req.GetRenew() != nil:
 		n.renewals, n.users = append(n.renewals, req.GetRenew()), append(n.users, req.User)
 		done(&pb.Response{Clock: n.now()})
@@ -38,11 +35,7 @@ func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response))
 }
 
 func (f *fake) copyLarge(ctx context.Context, takes time.Duration) (*copying, error) {
-	return f.copyLargeAt(ctx, pb.Version3, takes)
-}
-
-func (f *fake) copyLargeAt(ctx context.Context, version uint32, takes time.Duration) (*copying, error) {
-	n := &copying{fake: f, takes: takes, version: version}
+	n := &copying{fake: f, takes: takes}
 	f.r = New(Config{Runtime: f.rt, Network: n, Seeds: []string{"n1"}})
 	_, err := f.r.Txn(ctx, &pb.Txn{Then: []*pb.Write{{Key: key(1), Value: make([]byte, LargeTxn)}}})
 	return n, err
@@ -58,14 +51,6 @@ func TestLargeTryIsRenewedOnlyWhileItsSenderWaits(t *testing.T) {
 		last, try := n.renewals[len(n.renewals)-1], n.tries[0]
 		f.require(last.Client == try.Client && last.Sequence == try.Sequence && last.Attempt == 0, "%v is for another try", last)
 		f.require(last.Sent <= ended && last.Sent > ended-4*renewEvery.Microseconds(), "the last date is %d µs before the call ended", ended-last.Sent)
-	})
-}
-
-func TestNothingIsRenewedBelowVersion3(t *testing.T) {
-	run(t, 1, 3, func(f *fake) {
-		n, err := f.copyLargeAt(f.within(time.Minute), pb.Version3-1, TryLife/2)
-		f.succeeds(err)
-		f.require(len(n.renewals) == 0, "there are %d renewals", len(n.renewals))
 	})
 }
 
@@ -92,7 +77,7 @@ func TestLateRefusalEndsTheRenewalOfATry(t *testing.T) {
 // The node renews only the try that has the same number and user.
 func TestRenewalNamesALaterTryAndItsUser(t *testing.T) {
 	run(t, 1, 3, func(f *fake) {
-		n := &copying{fake: f, takes: 2 * TryLife, again: 3 * renewEvery / 2, version: pb.Version3}
+		n := &copying{fake: f, takes: 2 * TryLife, again: 3 * renewEvery / 2}
 		f.r = New(Config{Runtime: f.rt, Network: n, Seeds: []string{"n1"}})
 		_, err := f.r.Txn(f.within(time.Minute), &pb.Txn{User: "ann", Then: []*pb.Write{{Key: key(1), Value: make([]byte, LargeTxn)}}})
 		f.succeeds(err)

@@ -64,8 +64,6 @@ type Router struct {
 	dir   *Directory
 	// heard is when a response last told the time, on the monotonic clock. It stays 0 in a node, whose clock runs by itself.
 	heard atomic.Int64
-	// mayRenew is set once a response has shown that the cluster's version has renewals.
-	mayRenew atomic.Bool
 
 	// client and sequence name each transaction, so that a range can recognize its retries.
 	client   atomic.Uint64

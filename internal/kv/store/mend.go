@@ -22,16 +22,7 @@ const (
 // mendSpanDeletes sends the records that splits of the second release left with this node's replicas to the ranges that
 // have their keys. It does so after each start, until the records have been collected.
 func (s *Store) mendSpanDeletes() {
-	// During an upgrade, a replica that has some may leave or be replaced. And older nodes may mislay more.
 	batches := s.keepMislaid(s.findMislaid())
-	if s.version.Load() < pb.Version3 {
-		for s.version.Load() < pb.Version3 {
-			if !sched.Sleep(s.ctx, s.rt, mendEvery) {
-				return
-			}
-		}
-		batches = s.keepMislaid(append(batches, s.findMislaid()...))
-	}
 	for len(batches) > 0 && !s.doubt(slices.Concat(batches...)) {
 		if !sched.Sleep(s.ctx, s.rt, mendEvery) {
 			return

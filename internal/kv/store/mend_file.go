@@ -13,7 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// An upgrade may take days, in which the replica that has a mislaid record may leave, or be replaced from one that lacks it.
+// The range that needs a mislaid record may be down for days. Meanwhile the replica that has it may leave, or be replaced from one that lacks it.
 // So the node keeps what it has found in a file until that is mended:
 //
 //	hash of the rest (8 bytes) | pb.Mend

@@ -15,9 +15,12 @@ import (
 func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 	alone(t, pb.Version2, func(l *lone) {
 		var sent []*pb.SpanDelete
-		cfg := l.cfg
+		cfg, metaDown := l.cfg, true
 		cfg.Abandoned = func() []*pb.Span { return []*pb.Span{keys.All()} } // so that there is nobody to wait for
 		cfg.DoubtMislaid = func(_ context.Context, records []*pb.SpanDelete) error {
+			if metaDown {
+				return errors.New("the meta range is down")
+			}
 			sent = append(sent, records...)
 			return nil
 		}
@@ -44,8 +47,10 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 		if restart(); len(l.findMislaid()) > 0 {
 			l.check(errors.New("a replica still has the record"))
 		}
-		l.version = pb.Version3
-		for range 2 { // the second start has nothing left to mend
+		l.check(l.Close())
+		metaDown = false
+		l.open(cfg)
+		for range 2 { // a later start has nothing left to mend
 			if restart(); len(sent) != 1 || string(sent[0].Parts[0].Spans[0].Start) != "m" || !l.mended.Load() {
 				t.Errorf("it has mended %v, and whether it has finished is %t", sent, l.mended.Load())
 			}

@@ -210,7 +210,7 @@ func (s *Store) greet(n *neighbour) bool {
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
 	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
-	h.Reluctant, h.Lag, h.Pace = s.env.Reluctant, int64(s.sharedLag()), s.health.judge.Tell(n.Node, s.now())
+	h.Reluctant, h.Lag, h.Pace = s.env.Reluctant, int64(s.env.Lag), s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
 }
@@ -222,7 +222,7 @@ func (s *Store) heartbeat() {
 	s.env.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling(s.cfg.Clock.Physical())
 	s.env.Overloaded = s.engine.Pressure() >= 1
-	s.health.pace.judge(s.now(), s.sharedLag(), leases.Peers())
+	s.health.pace.judge(s.now(), s.env.Lag, leases.Peers())
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
 	s.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })

@@ -3,7 +3,6 @@ package store
 import (
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -39,12 +38,4 @@ func (o *outpacing) judge(now, lag time.Duration, peers []*lease.Peer) {
 		o.kept = now
 	}
 	o.outpaced = now-o.kept >= outpacedAfter
-}
-
-// sharedLag is the lag that the node tells its neighbours, and compares with theirs. Builds before Version3 tell none, and would all seem quick.
-func (s *Store) sharedLag() time.Duration {
-	if s.env.Window.Policy.ClusterVersion() < pb.Version3 {
-		return 0
-	}
-	return s.env.Lag
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -37,34 +36,20 @@ func TestOnlyANodeFarBehindMostNeighboursIsOutpaced(t *testing.T) {
 	}
 }
 
-func TestLagIsComparedOnlyOnceEveryBuildTellsIt(t *testing.T) {
-	for version, want := range map[uint32]time.Duration{pb.Version2: 0, pb.Version3: time.Minute} {
-		s := &Store{env: new(replica.Env)}
-		s.env.Lag, s.env.Window.Policy = time.Minute, &pb.Policy{Settings: &pb.Settings{Version: version}}
-		if got := s.sharedLag(); got != want {
-			t.Errorf("at version %d the lag is told as %v", version, got)
-		}
-	}
-}
-
-// Before version 3 the neighbours may be of a build that tells no lag.
-func TestOutpacedNodeAsksForNoPromisesFromVersion3(t *testing.T) {
-	for version, outpaced := range map[uint32]bool{pb.Version2: false, pb.Version3: true} {
-		alone(t, version, func(l *lone) {
-			l.do(func() {
-				for _, node := range []uint32{2, 3} {
-					p := l.neighbour(node).Peer
-					p.Shared = 1
-					l.env.Leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
-				}
-				l.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
-				l.heartbeat()
-				l.checkHealth()
-				h := l.neighbour(2).packet.GetHeartbeat()
-				if (h.GetLag() > 0) != outpaced || (h.GetBound() == 0) != outpaced || l.env.Reluctant != outpaced {
-					t.Errorf("at version %d the heartbeat is %v, and whether the node is reluctant is %t", version, h, l.env.Reluctant)
-				}
-			})
+func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
+	alone(t, pb.Version4, func(l *lone) {
+		l.do(func() {
+			for _, node := range []uint32{2, 3} {
+				p := l.neighbour(node).Peer
+				p.Shared = 1
+				l.env.Leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
+			}
+			l.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
+			l.heartbeat()
+			l.checkHealth()
+			if h := l.neighbour(2).packet.GetHeartbeat(); h.GetLag() == 0 || h.GetBound() != 0 || !l.env.Reluctant {
+				t.Errorf("the heartbeat is %v, and whether the node is reluctant is %t", h, l.env.Reluctant)
+			}
 		})
-	}
+	})
 }

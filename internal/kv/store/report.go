@@ -36,9 +36,6 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if p := s.ailing(); p != nil {
 			state.Problems = append(state.Problems, p)
 		}
-		if p := s.catchingUp(); p != nil {
-			state.Problems = append(state.Problems, p)
-		}
 		s.count(state)
 		anyWaits = s.replicas.census.Waiting > 0
 		state.Problems = append(state.Problems, s.failingCopies()...)

@@ -39,9 +39,6 @@ type lastStop struct {
 
 // recordClocks completes the record of a clean stop.
 func (s *Store) recordClocks(stop *pb.CleanStop) {
-	if s.version.Load() < pb.Version3 {
-		return
-	}
 	stop.Wall = s.wallAt(s.now()).UnixNano()
 	for _, p := range s.env.Leases.Peers() {
 		holds := func(r *pb.StoppedReplica) bool { return consensus.NodeOf(r.Holder) == p.Node }

@@ -39,7 +39,6 @@ type upkeep struct {
 	notes map[*replica.Replica]*note
 	// reported is the state in which Led last returned each range.
 	reported map[uint64]*pb.RangeState
-	catchUp  catchUp
 }
 
 type note struct {

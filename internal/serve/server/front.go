@@ -32,7 +32,6 @@ type backend interface {
 	Ready() bool
 	Left() error
 	CutOff() bool
-	ClusterVersion() uint32
 	Users() []*pb.User
 	UsersStanding() (grants, denies bool)
 	Status(ctx context.Context) (*pb.NodeStatus, error)

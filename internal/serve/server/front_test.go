@@ -63,7 +63,6 @@ func (stubNode) Router() *route.Router                { return nil }
 func (stubNode) Left() error                          { return nil }
 func (stubNode) CutOff() bool                         { return false }
 func (stubNode) UsersStanding() (grants, denies bool) { return true, true }
-func (stubNode) ClusterVersion() uint32               { return pb.Version3 }
 func (stubNode) Ready() bool                          { return true }
 
 func (stubNode) Users() []*pb.User {

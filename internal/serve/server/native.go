@@ -31,28 +31,12 @@ func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (
 	switch greeting.Role {
 	case pb.Greeting_NEIGHBOUR:
 		return f.asNeighbour(), nil
-	case pb.Greeting_PEER:
-		handle = f.unlessOutgrown(greeting.Versions, handle)
-	default:
+	case pb.Greeting_CLIENT:
 		if session.IsNode() { // for anyone else, Restrict has seen to it
 			handle = auth.FromClient(handle)
 		}
 	}
 	return transport.Caller{Handle: handle, Refused: f.spend}, nil
-}
-
-// unlessOutgrown keeps users' data from a node whose build the cluster has passed. Such a node has left and hears
-// of no removed user, yet the second release goes on serving etcd's clients. It may still learn why it is refused.
-func (f *front) unlessOutgrown(theirs *pb.Versions, handle func(*pb.Request, func(*pb.Response))) func(*pb.Request, func(*pb.Response)) {
-	return func(req *pb.Request, done func(*pb.Response)) {
-		version := f.node.ClusterVersion()
-		if version <= theirs.GetNewest() || req.Meta || req.GetGet() == nil && req.GetPage() == nil && req.GetTxn() == nil {
-			handle(req, done)
-			return
-		}
-		f.spend(req)
-		done(&pb.Response{Id: req.Id, Error: pb.Errorf(pb.Code_INVALID, "the cluster is at version %d, and the node that asks runs at %s; stop that node", version, theirs.Format())})
-	}
 }
 
 func (f *front) asNeighbour() transport.Caller {

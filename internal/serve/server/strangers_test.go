@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -53,37 +52,6 @@ func TestToAClientThatKnowsItsClusterAStrangerIsAnAbsentNode(t *testing.T) {
 				}
 			}
 			pool.Close()
-		}
-	}
-}
-
-// movingNode's cluster changes its version.
-type movingNode struct {
-	stubNode
-	version *atomic.Uint32
-}
-
-func (n movingNode) ClusterVersion() uint32 { return n.version.Load() }
-
-func TestANodeOfAnOutgrownBuildGetsNoUsersData(t *testing.T) {
-	listener, node := must(net.Listen("tcp", "127.0.0.1:0")), movingNode{version: new(atomic.Uint32)}
-	f := openFront(listener, frontConfig{node: node, memory: 64 << 20, loopback: true, logger: slog.New(slog.DiscardHandler)})
-	defer f.close()
-	pool, answer := transport.NewPool(transport.Config{Node: true}), make(chan *pb.Error, 1)
-	defer pool.Close()
-	for past := range uint32(2) { // over one connection
-		node.version.Store(pb.BuildVersions().Newest + past)
-		for req, usersData := range map[*pb.Request]bool{
-			{Op: &pb.Request_Get{Get: new(pb.Get)}}:             true,
-			{Op: &pb.Request_Page{Page: new(pb.Page)}}:          true,
-			{Op: &pb.Request_Txn{Txn: new(pb.Txn)}}:             true,
-			{Op: &pb.Request_Get{Get: new(pb.Get)}, Meta: true}: false,
-			{Op: &pb.Request_Lookup{Lookup: new(pb.Lookup)}}:    false,
-		} {
-			pool.Send(listener.Addr().String(), req, func(resp *pb.Response) { answer <- resp.Error })
-			if err := <-answer; (err != nil) != (usersData && past > 0) {
-				t.Errorf("%d versions past the caller, %v gives %v", past, req, err)
-			}
 		}
 	}
 }

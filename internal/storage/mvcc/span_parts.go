@@ -31,10 +31,10 @@ const (
 	SharedSpans = 64
 )
 
-// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets. That needs pb.Version3.
+// ShareSpans lets settling store the parts of span deletes that have at least so many spans as shared sets.
 func (r *Reader) ShareSpans(fewest int) { r.sets.fewest = fewest }
 
-// StoreBackTo lets settling store with each part of a span delete what its rewinds went back to. That needs pb.Version3 too.
+// StoreBackTo lets settling store with each part of a span delete what its rewinds went back to.
 func (r *Reader) StoreBackTo() { r.sets.backTo = true }
 
 // spanSet is a set of keys that parts share. The nil one has every key.

@@ -1,0 +1,95 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+)
+
+// release is a build that users have run.
+type release struct {
+	name, commit string
+	// build returns a folder with the release's ebb, and a program from testdata that is linked with its client.
+	build func() (string, error)
+}
+
+var (
+	release2 = newRelease("0.2.0", "07d86dc", "mislay")
+	release3 = newRelease("0.3.0", "32b9b05b", "updater")
+)
+
+// builds holds what the tests build, each thing once.
+var builds string
+
+func TestMain(m *testing.M) {
+	var err error
+	if builds, err = os.MkdirTemp("", "ebb-builds"); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(builds)
+	m.Run()
+}
+
+func newRelease(name, commit, program string) release {
+	return release{name, commit, sync.OnceValues(func() (string, error) {
+		dir := filepath.Join(builds, name)
+		if err := os.CopyFS(filepath.Join(dir, "cmd", program), os.DirFS(filepath.Join("testdata", program))); err != nil {
+			return "", err
+		}
+		return dir, runAll(
+			exec.Command("git", "-C", "../..", "archive", "--output", dir+".tar", commit),
+			exec.Command("tar", "-C", dir, "-xf", dir+".tar"),
+			exec.Command("go", "-C", dir, "build", "-trimpath", "-o", ".", "./cmd/ebb", "./cmd/"+program), // -trimpath lets the build cache serve any folder
+		)
+	})}
+}
+
+// path returns that of one of the release's programs.
+func (r release) path(t *testing.T, program string) string {
+	t.Helper()
+	if err := exec.Command("git", "cat-file", "-e", r.commit+"^{commit}").Run(); err != nil {
+		t.Skipf("this copy of the source lacks the history of release %s: %v", r.name, err)
+	}
+	dir, err := r.build()
+	check(t, err)
+	return filepath.Join(dir, program)
+}
+
+// eachRelease runs a test for each release whose nodes speak today's protocol.
+func eachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, r := range []release{release2, release3} {
+		t.Run(r.name, func(t *testing.T) { test(t, r) })
+	}
+}
+
+// buildNext returns the path of this build with one more cluster version.
+func buildNext(t *testing.T) string {
+	original, err := filepath.Abs("../../internal/base/pb/version.go")
+	check(t, err)
+	source, err := os.ReadFile(original)
+	check(t, err)
+	dir := t.TempDir()
+	altered, overlay, program := filepath.Join(dir, "version.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "ebb")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: altered}})
+	source = regexp.MustCompile(`Newest: Version\d+`).ReplaceAll(source, []byte("$0 + 1"))
+	check(t, errors.Join(err, os.WriteFile(altered, source, 0o600), os.WriteFile(overlay, replace, 0o600)))
+	check(t, runAll(exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "../../cmd/ebb")))
+	return program
+}
+
+func runAll(commands ...*exec.Cmd) error {
+	for _, cmd := range commands {
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w\n%s", cmd, err, out)
+		}
+	}
+	return nil
+}
